@@ -1,0 +1,103 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+    <modelVersion>4.0.0</modelVersion>
+
+    <parent>
+        <groupId>io.tierstream</groupId>
+        <artifactId>tierstream-parent</artifactId>
+        <version>0.1.0-SNAPSHOT</version>
+        <relativePath>../../pom.xml</relativePath>
+    </parent>
+
+    <artifactId>tierstream-cli</artifactId>
+    <description>The tierstream command and the local cluster launcher.</description>
+
+    <dependencies>
+        <dependency>
+            <groupId>io.tierstream</groupId>
+            <artifactId>tierstream-client</artifactId>
+        </dependency>
+        <dependency>
+            <groupId>io.tierstream</groupId>
+            <artifactId>tierstream-server</artifactId>
+        </dependency>
+        <dependency>
+            <groupId>io.tierstream</groupId>
+            <artifactId>tierstream-bench</artifactId>
+        </dependency>
+        <dependency>
+            <groupId>io.tierstream</groupId>
+            <artifactId>tierstream-s3-emulator</artifactId>
+        </dependency>
+        <dependency>
+            <groupId>info.picocli</groupId>
+            <artifactId>picocli</artifactId>
+        </dependency>
+        <dependency>
+            <groupId>com.fasterxml.jackson.core</groupId>
+            <artifactId>jackson-databind</artifactId>
+        </dependency>
+        <dependency>
+            <groupId>org.slf4j</groupId>
+            <artifactId>slf4j-simple</artifactId>
+            <scope>runtime</scope>
+        </dependency>
+        <dependency>
+            <groupId>org.duckdb</groupId>
+            <artifactId>duckdb_jdbc</artifactId>
+            <scope>test</scope>
+        </dependency>
+        <dependency>
+            <groupId>com.tngtech.archunit</groupId>
+            <artifactId>archunit</artifactId>
+            <scope>test</scope>
+        </dependency>
+    </dependencies>
+
+    <build>
+        <!-- bin/tierstream runs target/tierstream-cli.jar with the jars in target/lib. -->
+        <finalName>tierstream-cli</finalName>
+        <plugins>
+            <plugin>
+                <artifactId>maven-dependency-plugin</artifactId>
+                <executions>
+                    <execution>
+                        <phase>package</phase>
+                        <goals>
+                            <goal>copy-dependencies</goal>
+                        </goals>
+                        <configuration>
+                            <includeScope>runtime</includeScope>
+                            <outputDirectory>${project.build.directory}/lib</outputDirectory>
+                            <overWriteSnapshots>true</overWriteSnapshots>
+                            <silent>true</silent>
+                        </configuration>
+                    </execution>
+                </executions>
+            </plugin>
+            <plugin>
+                <artifactId>maven-failsafe-plugin</artifactId>
+                <configuration>
+                    <argLine>${test.jvm.options}</argLine>
+                    <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+                    <environmentVariables>
+                        <JAVA_HOME>${java.home}</JAVA_HOME>
+                        <TIERSTREAM_SKIP_BUILD>1</TIERSTREAM_SKIP_BUILD>
+                    </environmentVariables>
+                    <systemPropertyVariables>
+                        <tierstream.launcher>${maven.multiModuleProjectDirectory}/bin/tierstream</tierstream.launcher>
+                    </systemPropertyVariables>
+                </configuration>
+                <executions>
+                    <execution>
+                        <goals>
+                            <goal>integration-test</goal>
+                            <goal>verify</goal>
+                        </goals>
+                    </execution>
+                </executions>
+            </plugin>
+        </plugins>
+    </build>
+</project>
