@@ -1,0 +1,89 @@
+package io.tierstream.protocol.codec;
+
+import io.netty.buffer.ByteBuf;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the primitives of one untrusted {@link RecordCodec} value, with memory and depth bounded by the input. */
+final class Decoder {
+    private static final int MAX_DEPTH = 32;
+
+    private final ByteBuf input;
+    private @Nullable ByteBuf payload;
+    private int depth;
+
+    Decoder(ByteBuf input) {
+        this.input = input;
+    }
+
+    long readLong() {
+        long value = 0;
+        for (int shift = 0; shift < Long.SIZE; shift += 7) {
+            byte next = input.readByte();
+            value |= (long) (next & 0x7f) << shift;
+            if (next >= 0) {
+                return (value >>> 1) ^ -(value & 1);
+            }
+        }
+        throw new IllegalArgumentException("a varint is longer than 10 bytes");
+    }
+
+    int readInt() {
+        long value = readLong();
+        if (value != (int) value) {
+            throw new IllegalArgumentException("value=%d does not fit in 32 bits".formatted(value));
+        }
+        return (int) value;
+    }
+
+    boolean readBoolean() {
+        return input.readBoolean();
+    }
+
+    /** Reads a number of bytes or list elements. Each element occupies at least one byte. */
+    int readLength() {
+        int length = readInt();
+        if (length < 0 || length > input.readableBytes()) {
+            throw new IllegalArgumentException(
+                    "length=%d is outside the remaining %d bytes".formatted(length, input.readableBytes()));
+        }
+        return length;
+    }
+
+    byte[] readArray() {
+        byte[] array = new byte[readLength()];
+        input.readBytes(array);
+        return array;
+    }
+
+    ByteBuf readPayload() {
+        if (payload != null) {
+            throw new IllegalArgumentException("a value may contain only one payload");
+        }
+        int length = readLength();
+        payload = input.slice(input.writerIndex() - length, length);
+        return payload;
+    }
+
+    void enterRecord() {
+        if (++depth > MAX_DEPTH) {
+            throw new IllegalArgumentException("records are nested deeper than the limit of " + MAX_DEPTH);
+        }
+    }
+
+    void exitRecord() {
+        depth--;
+    }
+
+    /** Checks that only the payload remains, and retains it. */
+    void finish() {
+        int payloadLength = payload == null ? 0 : payload.readableBytes();
+        if (input.readableBytes() != payloadLength) {
+            throw new IllegalArgumentException(
+                    "%d bytes follow the value, expected %d".formatted(input.readableBytes(), payloadLength));
+        }
+        input.skipBytes(payloadLength);
+        if (payload != null) {
+            payload.retain();
+        }
+    }
+}

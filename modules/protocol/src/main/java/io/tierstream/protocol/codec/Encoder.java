@@ -1,0 +1,45 @@
+package io.tierstream.protocol.codec;
+
+import io.netty.buffer.ByteBuf;
+import org.jspecify.annotations.Nullable;
+
+/** Writes the primitives of one {@link RecordCodec} value. */
+final class Encoder {
+    private final ByteBuf output;
+    private @Nullable ByteBuf payload;
+
+    Encoder(ByteBuf output) {
+        this.output = output;
+    }
+
+    void writeLong(long value) {
+        long remaining = (value << 1) ^ (value >> 63);
+        while ((remaining & ~0x7fL) != 0) {
+            output.writeByte((int) remaining | 0x80);
+            remaining >>>= 7;
+        }
+        output.writeByte((int) remaining);
+    }
+
+    void writeBoolean(boolean value) {
+        output.writeBoolean(value);
+    }
+
+    void writeArray(byte[] array) {
+        writeLong(array.length);
+        output.writeBytes(array);
+    }
+
+    void writePayload(ByteBuf buffer) {
+        if (payload != null) {
+            throw new IllegalStateException("a value may contain only one ByteBuf");
+        }
+        payload = buffer;
+        writeLong(buffer.readableBytes());
+    }
+
+    @Nullable
+    ByteBuf getPayload() {
+        return payload;
+    }
+}

@@ -1,0 +1,66 @@
+package io.tierstream.protocol.codec;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.TierstreamException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The binary encoding of messages, log records and snapshots, derived from their record declarations. Thread-safe.
+ *
+ * <p>A record is its components in declaration order. Integers are zigzag varints and enums are ordinals. Strings, byte
+ * strings and lists are a length and their content. A {@code @Nullable} component has a presence byte. A value of a
+ * sealed interface starts with its {@link TypeId}. A value may contain one {@link ByteBuf}, the payload: only its length
+ * is encoded in place, and its bytes follow the whole value, so that they are never copied.
+ *
+ * <p>The encoding has no version of its own; each format that embeds it states one.
+ */
+public final class RecordCodec {
+    private RecordCodec() {}
+
+    /**
+     * Appends {@code value} to {@code output}, without the bytes of its payload.
+     *
+     * @return the payload that must follow those bytes, with its reference count unchanged, or null
+     */
+    public static <T> @Nullable ByteBuf encode(Class<T> type, T value, ByteBuf output) {
+        var encoder = new Encoder(output);
+        ValueCodecs.getCodec(type).write(encoder, value);
+        return encoder.getPayload();
+    }
+
+    /** Encodes {@code value}, followed by a copy of its payload if it has one. */
+    public static <T> byte[] encodeToArray(Class<T> type, T value) {
+        ByteBuf output = Unpooled.buffer();
+        ByteBuf payload = encode(type, value, output);
+        if (payload != null) {
+            output.writeBytes(payload, payload.readerIndex(), payload.readableBytes());
+        }
+        return ByteBufUtil.getBytes(output);
+    }
+
+    /**
+     * Decodes all readable bytes of {@code input}. A payload is a slice of {@code input} with a reference of its own.
+     *
+     * @throws TierstreamException when the input is malformed; no reference is then retained
+     */
+    public static <T> T decode(Class<T> type, ByteBuf input) {
+        var decoder = new Decoder(input);
+        try {
+            T value = type.cast(ValueCodecs.getCodec(type).read(decoder));
+            decoder.finish();
+            return value;
+        } catch (IndexOutOfBoundsException | IllegalArgumentException exception) {
+            throw new TierstreamException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "malformed %s: %s".formatted(type.getSimpleName(), exception.getMessage()),
+                    exception);
+        }
+    }
+
+    public static <T> T decode(Class<T> type, byte[] input) {
+        return decode(type, Unpooled.wrappedBuffer(input));
+    }
+}

@@ -1,0 +1,194 @@
+package io.tierstream.protocol.codec;
+
+import io.netty.buffer.ByteBuf;
+import io.tierstream.protocol.model.Bytes;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Derives and caches the codec of each type that {@link RecordCodec} supports. */
+final class ValueCodecs {
+    private static final ClassValue<Codec> CODECS = new ClassValue<>() {
+        @Override
+        protected Codec computeValue(Class<?> type) {
+            return createCodec(type);
+        }
+    };
+
+    /** Writes and reads the non-null values of one type. */
+    record Codec(BiConsumer<Encoder, Object> writer, Function<Decoder, Object> reader) {
+        void write(Encoder encoder, Object value) {
+            writer.accept(encoder, value);
+        }
+
+        Object read(Decoder decoder) {
+            return reader.apply(decoder);
+        }
+    }
+
+    private record Component(Method accessor, boolean nullable, Codec codec) {}
+
+    private ValueCodecs() {}
+
+    static Codec getCodec(Class<?> type) {
+        return CODECS.get(type);
+    }
+
+    private static Codec createCodec(Class<?> type) {
+        if (type == long.class || type == Long.class) {
+            return new Codec((encoder, value) -> encoder.writeLong((Long) value), Decoder::readLong);
+        } else if (type == int.class || type == Integer.class) {
+            return new Codec((encoder, value) -> encoder.writeLong((Integer) value), Decoder::readInt);
+        } else if (type == boolean.class || type == Boolean.class) {
+            return new Codec((encoder, value) -> encoder.writeBoolean((Boolean) value), Decoder::readBoolean);
+        } else if (type == String.class) {
+            return new Codec(
+                    (encoder, value) -> encoder.writeArray(((String) value).getBytes(StandardCharsets.UTF_8)),
+                    decoder -> new String(decoder.readArray(), StandardCharsets.UTF_8));
+        } else if (type == Bytes.class) {
+            return new Codec(
+                    (encoder, value) -> encoder.writeArray(((Bytes) value).getArray()),
+                    decoder -> Bytes.wrap(decoder.readArray()));
+        } else if (type == ByteBuf.class) {
+            return new Codec((encoder, value) -> encoder.writePayload((ByteBuf) value), Decoder::readPayload);
+        } else if (type.isEnum()) {
+            List<?> constants = List.of(type.getEnumConstants());
+            return new Codec(
+                    (encoder, value) -> encoder.writeLong(constants.indexOf(value)),
+                    decoder -> constants.get(decoder.readInt()));
+        } else if (type.isRecord()) {
+            return createRecordCodec(type);
+        } else if (type.isSealed()) {
+            return createSealedCodec(type);
+        }
+        throw new IllegalStateException("type=%s has no encoding".formatted(type.getName()));
+    }
+
+    private static Codec createGenericCodec(Type type) {
+        if (!(type instanceof ParameterizedType listType && listType.getRawType() == List.class)) {
+            return getCodec((Class<?>) type);
+        }
+        Codec elementCodec = createGenericCodec(listType.getActualTypeArguments()[0]);
+        return new Codec(
+                (encoder, value) -> {
+                    List<?> list = (List<?>) value;
+                    encoder.writeLong(list.size());
+                    for (Object element : list) {
+                        elementCodec.write(encoder, element);
+                    }
+                },
+                decoder -> {
+                    int size = decoder.readLength();
+                    if (size == 0) {
+                        return List.of();
+                    }
+                    List<Object> list = new ArrayList<>();
+                    for (int index = 0; index < size; index++) {
+                        list.add(elementCodec.read(decoder));
+                    }
+                    return Collections.unmodifiableList(list);
+                });
+    }
+
+    private static Codec createRecordCodec(Class<?> type) {
+        RecordComponent[] declarations = type.getRecordComponents();
+        Component[] components = new Component[declarations.length];
+        Class<?>[] parameterTypes = new Class<?>[declarations.length];
+        for (int index = 0; index < declarations.length; index++) {
+            RecordComponent declaration = declarations[index];
+            Method accessor = declaration.getAccessor();
+            accessor.setAccessible(true);
+            boolean nullable = declaration.getAnnotatedType().isAnnotationPresent(Nullable.class);
+            components[index] = new Component(accessor, nullable, createGenericCodec(declaration.getGenericType()));
+            parameterTypes[index] = declaration.getType();
+        }
+        try {
+            Constructor<?> constructor = type.getDeclaredConstructor(parameterTypes);
+            constructor.setAccessible(true);
+            return new Codec(
+                    (encoder, value) -> writeRecord(encoder, components, value),
+                    decoder -> readRecord(decoder, components, constructor));
+        } catch (NoSuchMethodException exception) {
+            throw new IllegalStateException(exception);
+        }
+    }
+
+    private static void writeRecord(Encoder encoder, Component[] components, Object value) {
+        try {
+            for (Component component : components) {
+                Object componentValue = component.accessor.invoke(value);
+                if (component.nullable) {
+                    encoder.writeBoolean(componentValue != null);
+                }
+                if (!component.nullable || componentValue != null) {
+                    component.codec.write(encoder, componentValue);
+                }
+            }
+        } catch (ReflectiveOperationException exception) {
+            throw new IllegalStateException(exception);
+        }
+    }
+
+    private static Object readRecord(Decoder decoder, Component[] components, Constructor<?> constructor) {
+        decoder.enterRecord();
+        Object[] arguments = new Object[components.length];
+        for (int index = 0; index < components.length; index++) {
+            if (!components[index].nullable || decoder.readBoolean()) {
+                arguments[index] = components[index].codec.read(decoder);
+            }
+        }
+        decoder.exitRecord();
+        try {
+            return constructor.newInstance(arguments);
+        } catch (InvocationTargetException exception) {
+            throw new IllegalArgumentException(String.valueOf(exception.getCause()), exception);
+        } catch (ReflectiveOperationException exception) {
+            throw new IllegalStateException(exception);
+        }
+    }
+
+    /** Resolves each member's codec on use, which allows recursive types and keeps start-up short. */
+    private static Codec createSealedCodec(Class<?> type) {
+        Map<Integer, Class<?>> typesById = new HashMap<>();
+        collectMembers(type, typesById);
+        Map<Class<?>, Integer> idsByType = new HashMap<>();
+        typesById.forEach((typeId, member) -> idsByType.put(member, typeId));
+        return new Codec(
+                (encoder, value) -> {
+                    encoder.writeLong(Objects.requireNonNull(idsByType.get(value.getClass())));
+                    getCodec(value.getClass()).write(encoder, value);
+                },
+                decoder -> {
+                    int typeId = decoder.readInt();
+                    Class<?> member = typesById.get(typeId);
+                    if (member == null) {
+                        throw new IllegalArgumentException("typeId=%d is unknown".formatted(typeId));
+                    }
+                    return getCodec(member).read(decoder);
+                });
+    }
+
+    private static void collectMembers(Class<?> type, Map<Integer, Class<?>> typesById) {
+        for (Class<?> member : type.getPermittedSubclasses()) {
+            TypeId typeId = member.getAnnotation(TypeId.class);
+            if (member.isSealed()) {
+                collectMembers(member, typesById);
+            } else if (typeId == null || typesById.put(typeId.value(), member) != null) {
+                throw new IllegalStateException("type=%s needs a unique @TypeId".formatted(member.getName()));
+            }
+        }
+    }
+}

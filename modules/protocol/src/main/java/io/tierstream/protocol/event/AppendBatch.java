@@ -1,0 +1,119 @@
+package io.tierstream.protocol.event;
+
+import io.netty.buffer.ByteBuf;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.Limits;
+import io.tierstream.protocol.model.TierstreamException;
+
+/**
+ * The encoding of one writer's consecutive events for one segment. An append request is a sequence of batches. Accessors
+ * take the absolute index of the batch.
+ *
+ * <pre>
+ *  0 i64 segmentId
+ *  8 i32 writerHandle   from an earlier OpenWriter on the same connection
+ * 12 i32 attempt        increases with each resend, for each session and segment
+ * 16 i32 counter        the number of earlier batches in this attempt
+ * 20 i32 ageSeconds     the time since the oldest of the events was first sent
+ * 24 i32 eventCount     at least 1
+ * 28 i32 bodyLength     the bytes after this field
+ * 32 eventCount x i64   sequences, not negative and strictly increasing
+ *    eventCount x {@link EventRecord}
+ * </pre>
+ */
+public final class AppendBatch {
+    public static final int HEADER_BYTES = 32;
+
+    private AppendBatch() {}
+
+    /**
+     * Writes the header. The caller then writes the sequences and the records.
+     *
+     * @param recordBytes the total length of the event records
+     */
+    public static void writeHeader(
+            ByteBuf output,
+            long segmentId,
+            int writerHandle,
+            int attempt,
+            int counter,
+            int ageSeconds,
+            int eventCount,
+            int recordBytes) {
+        output.writeLong(segmentId).writeInt(writerHandle).writeInt(attempt).writeInt(counter);
+        output.writeInt(ageSeconds).writeInt(eventCount).writeInt(eventCount * Long.BYTES + recordBytes);
+    }
+
+    public static long getSegmentId(ByteBuf buffer, int index) {
+        return buffer.getLong(index);
+    }
+
+    public static int getWriterHandle(ByteBuf buffer, int index) {
+        return buffer.getInt(index + 8);
+    }
+
+    public static int getAttempt(ByteBuf buffer, int index) {
+        return buffer.getInt(index + 12);
+    }
+
+    public static int getCounter(ByteBuf buffer, int index) {
+        return buffer.getInt(index + 16);
+    }
+
+    public static int getAgeSeconds(ByteBuf buffer, int index) {
+        return buffer.getInt(index + 20);
+    }
+
+    public static int getEventCount(ByteBuf buffer, int index) {
+        return buffer.getInt(index + 24);
+    }
+
+    /** Returns the index that follows the batch. */
+    public static int getEndIndex(ByteBuf buffer, int index) {
+        return index + HEADER_BYTES + buffer.getInt(index + 28);
+    }
+
+    public static long getSequence(ByteBuf buffer, int index, int eventIndex) {
+        return buffer.getLong(index + HEADER_BYTES + eventIndex * Long.BYTES);
+    }
+
+    /** Returns the index of the first event record. */
+    public static int getRecordsIndex(ByteBuf buffer, int index) {
+        return index + HEADER_BYTES + getEventCount(buffer, index) * Long.BYTES;
+    }
+
+    /**
+     * Checks an untrusted request payload: every batch, sequence and event record.
+     *
+     * @throws TierstreamException when any of them is malformed or exceeds a limit
+     */
+    public static void validateAll(ByteBuf batches) {
+        int limitIndex = batches.writerIndex();
+        checkField(
+                batches.readableBytes() <= Limits.MAX_APPEND_REQUEST_BYTES, "request length", batches.readableBytes());
+        for (int index = batches.readerIndex(); index < limitIndex; index = getEndIndex(batches, index)) {
+            checkField(limitIndex - index >= HEADER_BYTES, "header length", limitIndex - index);
+            int bodyLength = batches.getInt(index + 28);
+            checkField(bodyLength >= 0 && bodyLength <= limitIndex - index - HEADER_BYTES, "bodyLength", bodyLength);
+            int eventCount = getEventCount(batches, index);
+            checkField(eventCount > 0 && eventCount <= bodyLength / Long.BYTES, "eventCount", eventCount);
+            int endIndex = getEndIndex(batches, index);
+            int recordIndex = getRecordsIndex(batches, index);
+            long previousSequence = -1;
+            for (int eventIndex = 0; eventIndex < eventCount; eventIndex++) {
+                long sequence = getSequence(batches, index, eventIndex);
+                checkField(sequence > previousSequence, "sequence", sequence);
+                previousSequence = sequence;
+                recordIndex += EventRecord.validate(batches, recordIndex, endIndex);
+            }
+            checkField(recordIndex == endIndex, "bodyLength", bodyLength);
+        }
+    }
+
+    private static void checkField(boolean valid, String field, long value) {
+        if (!valid) {
+            throw new TierstreamException(
+                    ErrorCode.INVALID_ARGUMENT, "append batch has an invalid %s=%d".formatted(field, value));
+        }
+    }
+}

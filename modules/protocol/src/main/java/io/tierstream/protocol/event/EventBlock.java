@@ -1,0 +1,78 @@
+package io.tierstream.protocol.event;
+
+import io.netty.buffer.ByteBuf;
+
+/**
+ * The encoding of consecutive stored events of one segment. Journal entries hold blocks, and tail reads forward them
+ * unchanged. Accessors take the absolute index of the block.
+ *
+ * <pre>
+ *  0 i32 length            of the whole block
+ *  4 i32 eventCount
+ *  8 i64 segmentId
+ * 16 i64 firstOffset
+ * 24 i64 appendTimeMicros  of every event in the block
+ * 32 i64 lastSequence      used by the store only
+ * 40 i32 sessionNumber     used by the store only
+ * 44 eventCount x {@link EventRecord}
+ * </pre>
+ */
+public final class EventBlock {
+    public static final int HEADER_BYTES = 44;
+
+    private EventBlock() {}
+
+    /**
+     * Writes the header. The caller then writes the records.
+     *
+     * @param recordBytes the total length of the event records
+     */
+    public static void writeHeader(
+            ByteBuf output,
+            int recordBytes,
+            int eventCount,
+            long segmentId,
+            long firstOffset,
+            long appendTimeMicros,
+            long lastSequence,
+            int sessionNumber) {
+        output.writeInt(HEADER_BYTES + recordBytes)
+                .writeInt(eventCount)
+                .writeLong(segmentId)
+                .writeLong(firstOffset);
+        output.writeLong(appendTimeMicros).writeLong(lastSequence).writeInt(sessionNumber);
+    }
+
+    public static int getLength(ByteBuf buffer, int index) {
+        return buffer.getInt(index);
+    }
+
+    public static int getEventCount(ByteBuf buffer, int index) {
+        return buffer.getInt(index + 4);
+    }
+
+    public static long getSegmentId(ByteBuf buffer, int index) {
+        return buffer.getLong(index + 8);
+    }
+
+    public static long getFirstOffset(ByteBuf buffer, int index) {
+        return buffer.getLong(index + 16);
+    }
+
+    public static long getAppendTimeMicros(ByteBuf buffer, int index) {
+        return buffer.getLong(index + 24);
+    }
+
+    public static long getLastSequence(ByteBuf buffer, int index) {
+        return buffer.getLong(index + 32);
+    }
+
+    public static int getSessionNumber(ByteBuf buffer, int index) {
+        return buffer.getInt(index + 40);
+    }
+
+    /** Returns the index of the first event record. */
+    public static int getRecordsIndex(int index) {
+        return index + HEADER_BYTES;
+    }
+}

@@ -1,0 +1,210 @@
+package io.tierstream.protocol.event;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.Limits;
+import io.tierstream.protocol.model.TierstreamException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The encoding of one event, identical in append requests, journal entries and tail reads. Accessors take the absolute
+ * index of the record, allocate nothing and leave the buffer's indexes unchanged. Integers are big-endian.
+ *
+ * <pre>
+ * u8  flags        1 null key, 2 null value, 4 has event time, 8 has headers
+ * u16 keyLength
+ * i32 bodyLength   the bytes after this field
+ * key, [i64 eventTimeMicros], [i32 headersLength, headers], value
+ *
+ * header: u16 nameLength, UTF-8 name, i32 valueLength (-1 for null), value
+ * </pre>
+ */
+public final class EventRecord {
+    public static final int HEADER_BYTES = 7;
+
+    /** The event time of an event that has none. */
+    public static final long NO_EVENT_TIME = Long.MIN_VALUE;
+
+    private static final int NULL_KEY = 1;
+    private static final int NULL_VALUE = 2;
+    private static final int HAS_EVENT_TIME = 4;
+    private static final int HAS_HEADERS = 8;
+    private static final int ALL_FLAGS = 15;
+    private static final int MAX_HEADER_NAME_BYTES = 0xffff;
+    private static final byte[] EMPTY = {};
+
+    private EventRecord() {}
+
+    /** Encodes an event, or throws a {@link TierstreamException} when it exceeds a limit. */
+    public static byte[] encode(
+            byte @Nullable [] key, byte @Nullable [] value, long eventTimeMicros, List<Header> headers) {
+        byte[] keyBytes = key == null ? EMPTY : key;
+        byte[] valueBytes = value == null ? EMPTY : value;
+        byte[] headerBytes = headers.isEmpty() ? EMPTY : encodeHeaders(headers);
+        checkSizes(keyBytes.length, (long) valueBytes.length + headerBytes.length);
+        boolean hasEventTime = eventTimeMicros != NO_EVENT_TIME;
+        int bodyLength = keyBytes.length
+                + (hasEventTime ? Long.BYTES : 0)
+                + (headers.isEmpty() ? 0 : Integer.BYTES + headerBytes.length)
+                + valueBytes.length;
+        int flags = (key == null ? NULL_KEY : 0)
+                | (value == null ? NULL_VALUE : 0)
+                | (hasEventTime ? HAS_EVENT_TIME : 0)
+                | (headers.isEmpty() ? 0 : HAS_HEADERS);
+        byte[] encoded = new byte[HEADER_BYTES + bodyLength];
+        ByteBuffer output = ByteBuffer.wrap(encoded);
+        output.put((byte) flags)
+                .putShort((short) keyBytes.length)
+                .putInt(bodyLength)
+                .put(keyBytes);
+        if (hasEventTime) {
+            output.putLong(eventTimeMicros);
+        }
+        if (!headers.isEmpty()) {
+            output.putInt(headerBytes.length).put(headerBytes);
+        }
+        output.put(valueBytes);
+        return encoded;
+    }
+
+    /**
+     * Checks an untrusted record that must end at or before {@code endIndex}, and returns its length. The accessors are
+     * safe on a record that passed.
+     *
+     * @throws TierstreamException when the record is malformed or exceeds a limit
+     */
+    public static int validate(ByteBuf buffer, int index, int endIndex) {
+        checkStructure(endIndex - index >= HEADER_BYTES, "header", index);
+        int flags = buffer.getUnsignedByte(index);
+        int keyLength = getKeyLength(buffer, index);
+        int bodyLength = buffer.getInt(index + 3);
+        checkStructure((flags & ~ALL_FLAGS) == 0 && ((flags & NULL_KEY) == 0 || keyLength == 0), "flags", index);
+        int fixedLength = getHeadersIndex(buffer, index) - getKeyIndex(index);
+        checkStructure(bodyLength >= fixedLength && bodyLength <= endIndex - getKeyIndex(index), "bodyLength", index);
+        checkSizes(keyLength, bodyLength - fixedLength);
+        int headersLength = getHeadersLength(buffer, index);
+        checkStructure(headersLength >= 0 && headersLength <= bodyLength - fixedLength, "headersLength", index);
+        if (headersLength > 0) {
+            validateHeaders(buffer, getHeadersIndex(buffer, index), headersLength);
+        }
+        checkStructure((flags & NULL_VALUE) == 0 || bodyLength == fixedLength + headersLength, "null value", index);
+        return HEADER_BYTES + bodyLength;
+    }
+
+    /** Returns the length of the whole record. */
+    public static int getLength(ByteBuf buffer, int index) {
+        return HEADER_BYTES + buffer.getInt(index + 3);
+    }
+
+    public static boolean isKeyNull(ByteBuf buffer, int index) {
+        return hasFlag(buffer, index, NULL_KEY);
+    }
+
+    public static boolean isValueNull(ByteBuf buffer, int index) {
+        return hasFlag(buffer, index, NULL_VALUE);
+    }
+
+    public static int getKeyIndex(int index) {
+        return index + HEADER_BYTES;
+    }
+
+    public static int getKeyLength(ByteBuf buffer, int index) {
+        return buffer.getUnsignedShort(index + 1);
+    }
+
+    /** Returns the event time, or {@link #NO_EVENT_TIME}. */
+    public static long getEventTimeMicros(ByteBuf buffer, int index) {
+        return hasFlag(buffer, index, HAS_EVENT_TIME)
+                ? buffer.getLong(getKeyIndex(index) + getKeyLength(buffer, index))
+                : NO_EVENT_TIME;
+    }
+
+    public static int getHeadersIndex(ByteBuf buffer, int index) {
+        return getKeyIndex(index)
+                + getKeyLength(buffer, index)
+                + (hasFlag(buffer, index, HAS_EVENT_TIME) ? Long.BYTES : 0)
+                + (hasFlag(buffer, index, HAS_HEADERS) ? Integer.BYTES : 0);
+    }
+
+    /** Returns the length of the encoded headers, which is 0 when there are none. */
+    public static int getHeadersLength(ByteBuf buffer, int index) {
+        return hasFlag(buffer, index, HAS_HEADERS) ? buffer.getInt(getHeadersIndex(buffer, index) - Integer.BYTES) : 0;
+    }
+
+    public static int getValueIndex(ByteBuf buffer, int index) {
+        return getHeadersIndex(buffer, index) + getHeadersLength(buffer, index);
+    }
+
+    public static int getValueLength(ByteBuf buffer, int index) {
+        return index + getLength(buffer, index) - getValueIndex(buffer, index);
+    }
+
+    /** Decodes the {@code length} bytes of encoded headers at {@code headersIndex}. */
+    public static List<Header> decodeHeaders(ByteBuf buffer, int headersIndex, int length) {
+        if (length == 0) {
+            return List.of();
+        }
+        List<Header> headers = new ArrayList<>();
+        ByteBuf input = buffer.slice(headersIndex, length);
+        while (input.isReadable()) {
+            String name = input.readString(input.readUnsignedShort(), StandardCharsets.UTF_8);
+            int valueLength = input.readInt();
+            headers.add(new Header(name, valueLength < 0 ? null : ByteBufUtil.getBytes(input.readSlice(valueLength))));
+        }
+        return headers;
+    }
+
+    private static byte[] encodeHeaders(List<Header> headers) {
+        ByteBuf output = Unpooled.buffer();
+        for (Header header : headers) {
+            byte[] name = header.name().getBytes(StandardCharsets.UTF_8);
+            checkLimit("header name length", name.length, MAX_HEADER_NAME_BYTES);
+            byte[] value = header.value();
+            output.writeShort(name.length).writeBytes(name).writeInt(value == null ? -1 : value.length);
+            output.writeBytes(value == null ? EMPTY : value);
+        }
+        return ByteBufUtil.getBytes(output);
+    }
+
+    private static void validateHeaders(ByteBuf buffer, int headersIndex, int length) {
+        int endIndex = headersIndex + length;
+        int index = headersIndex;
+        while (index < endIndex) {
+            checkStructure(endIndex - index >= Short.BYTES, "header name", index);
+            index += Short.BYTES + buffer.getUnsignedShort(index) + Integer.BYTES;
+            checkStructure(index <= endIndex, "header name", index);
+            int valueLength = buffer.getInt(index - Integer.BYTES);
+            checkStructure(valueLength >= -1 && valueLength <= endIndex - index, "header value", index);
+            index += Math.max(valueLength, 0);
+        }
+    }
+
+    private static boolean hasFlag(ByteBuf buffer, int index, int flag) {
+        return (buffer.getByte(index) & flag) != 0;
+    }
+
+    private static void checkSizes(int keyLength, long eventLength) {
+        checkLimit("key length", keyLength, Limits.MAX_KEY_BYTES);
+        checkLimit("event length", eventLength, Limits.MAX_EVENT_BYTES);
+    }
+
+    private static void checkLimit(String name, long length, int limit) {
+        if (length > limit) {
+            throw new TierstreamException(
+                    ErrorCode.EVENT_TOO_LARGE, "%s=%d exceeds the limit of %d bytes".formatted(name, length, limit));
+        }
+    }
+
+    private static void checkStructure(boolean valid, String field, int index) {
+        if (!valid) {
+            throw new TierstreamException(
+                    ErrorCode.INVALID_ARGUMENT, "event record has an invalid %s at index=%d".formatted(field, index));
+        }
+    }
+}

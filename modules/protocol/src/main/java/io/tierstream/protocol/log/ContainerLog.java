@@ -1,0 +1,77 @@
+package io.tierstream.protocol.log;
+
+import io.netty.buffer.ByteBuf;
+import io.tierstream.protocol.model.ClusterView;
+import io.tierstream.protocol.model.Limits;
+import io.tierstream.protocol.runtime.EventLoop;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * One owner's handle on a container's replicated log of opaque entries, confined to the container's event loop.
+ *
+ * <p>Indexes start at 0 and are dense. An entry commits when a majority of its replicas has synced it and every earlier
+ * entry has committed. Every later owner recovers all committed entries, and possibly some that follow them. The log
+ * retries every failure itself, so an operation either succeeds or waits, until the owner is fenced. No callback runs
+ * inside a call to this interface, or after {@link #close}.
+ */
+public interface ContainerLog {
+    int MAX_ENTRY_BYTES = Limits.MAX_APPEND_REQUEST_BYTES + (3 << 20);
+
+    /**
+     * Appends the readable bytes of {@code entry} and takes ownership of one reference to it. Valid after
+     * {@link Listener#onRecovered}. The log queues without limit; the caller bounds its uncommitted bytes.
+     *
+     * @return the index of the entry
+     */
+    long append(ByteBuf entry);
+
+    /**
+     * Reads committed, untruncated entries from {@code firstIndex}: at least one, then more while they are below
+     * {@code endIndex} and within about {@code maxBytes}. The consumer owns the buffers. It receives an empty list if
+     * {@code firstIndex} is truncated before the read completes.
+     */
+    void read(long firstIndex, long endIndex, int maxBytes, Consumer<List<ByteBuf>> consumer);
+
+    /** Allows the entries below {@code index}, which are all committed, to be discarded. The last entry is never one. */
+    void truncate(long index);
+
+    /** Returns the latest known space of the fullest replica that this log writes to. */
+    Space getSpace();
+
+    /** Returns what blocks recovery or commits and how an operator resolves it, or an empty string. */
+    String getAwaitedCondition();
+
+    void onViewChanged(ClusterView view);
+
+    /** Releases connections, timers and buffers. The outcome of uncommitted entries is unknown. */
+    void close();
+
+    /**
+     * The disk space of a replica, which all containers share.
+     *
+     * @param freeBytes what appends can still use, without the space that the replica reserves for recovery
+     */
+    record Space(long capacityBytes, long freeBytes) {}
+
+    /** Receives the progress of the log. */
+    interface Listener {
+        /** Earlier owners are fenced, and the entries below {@code endIndex} are committed. Called once. */
+        void onRecovered(long endIndex);
+
+        /** The entries below {@code endIndex} are committed, which also proves that no later owner had recovered. */
+        void onCommitted(long endIndex);
+
+        /** A replica is short of space, and asks the owner to truncate at or beyond {@code index} soon. */
+        void onTruncationRequested(long index);
+
+        /** A later owner exists. The log has closed itself. */
+        void onFenced();
+    }
+
+    /** Opens logs. Thread-safe. */
+    interface Factory {
+        /** Starts recovery under {@code ownerEpoch}. Called on {@code loop}, once for each epoch. */
+        ContainerLog openLog(EventLoop loop, int containerId, long ownerEpoch, ClusterView view, Listener listener);
+    }
+}

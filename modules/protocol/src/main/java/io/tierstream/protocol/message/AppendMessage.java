@@ -1,0 +1,53 @@
+package io.tierstream.protocol.message;
+
+import io.netty.buffer.ByteBuf;
+import io.tierstream.protocol.codec.TypeId;
+import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.model.WriterSession;
+import java.util.List;
+
+/**
+ * The append protocol between a client and a container. Its messages are not wrapped in a request. Many writers can share
+ * a connection. A container that is still recovering queues its input; one that loses ownership closes the connection.
+ */
+public sealed interface AppendMessage extends Message {
+    /** Binds {@code writerHandle} to a session on this connection. It has no response. */
+    @TypeId(10)
+    record OpenWriter(int writerHandle, WriterSession session) implements AppendMessage {}
+
+    /** Frees {@code writerHandle} on this connection. It has no response. */
+    @TypeId(11)
+    record CloseWriter(int writerHandle) implements AppendMessage {}
+
+    /** A sequence of {@code AppendBatch}. The batches of a connection are numbered from 0 in the order sent. */
+    @TypeId(12)
+    record Append(ByteBuf batches) implements AppendMessage {
+        @Override
+        public void release() {
+            batches.release();
+        }
+    }
+
+    /**
+     * A cumulative result. Of the batches below {@code batchCount} that no earlier result covered, those in
+     * {@code refusals} were not stored, and every other one is durable. Both lists are in batch order.
+     */
+    @TypeId(13)
+    record AppendResult(long batchCount, List<Refusal> refusals, List<Duplicates> duplicates)
+            implements AppendMessage {}
+
+    /** Tells a connection that was refused with {@code SEGMENT_NOT_READY} that the segment is now active. */
+    @TypeId(14)
+    record SegmentReady(long segmentId) implements AppendMessage {}
+
+    /**
+     * A batch of which nothing was stored. Later batches of the same attempt are refused too.
+     *
+     * @param successors for {@code SEGMENT_SEALED}, all segments created by the scaling operation, which together cover
+     *     exactly the ranges of all its parents. Otherwise empty.
+     */
+    record Refusal(long batchNumber, Failure failure, List<SegmentInfo> successors) {}
+
+    /** The number of events in a durable batch that an earlier session of the writer had already stored. */
+    record Duplicates(long batchNumber, int eventCount) {}
+}

@@ -1,0 +1,144 @@
+package io.tierstream.protocol.message;
+
+import io.tierstream.protocol.codec.TypeId;
+import io.tierstream.protocol.model.Address;
+import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.ClusterView;
+import io.tierstream.protocol.model.ContainerStatus;
+import io.tierstream.protocol.model.Extent;
+import io.tierstream.protocol.model.NodeInfo;
+import io.tierstream.protocol.model.Priority;
+import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.model.StreamConfig;
+import io.tierstream.protocol.model.StreamInfo;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Requests to the controller, and their results. Every request is safe to repeat. A node that cannot answer a request
+ * because it is not the leader answers {@link Redirect}.
+ */
+public sealed interface ControllerMessage extends Message {
+    /**
+     * Names the nodes to ask instead.
+     *
+     * @param leaderIndex the presumed leader's index in {@code voters}, or -1
+     */
+    @TypeId(100)
+    record Redirect(List<Address> voters, int leaderIndex) implements ControllerMessage {}
+
+    /** Sent by every node to every voter, outside a request. A voter with a newer view replies with {@link View}. */
+    @TypeId(101)
+    record Heartbeat(NodeInfo node, long viewVersion, List<ContainerStatus> containers) implements ControllerMessage {}
+
+    /** Asks any node for its possibly stale view. The result is {@link View}. */
+    @TypeId(102)
+    record GetView() implements ControllerMessage {}
+
+    @TypeId(103)
+    record View(ClusterView view) implements ControllerMessage {}
+
+    /** Asks the leader for the state of the cluster. The result is {@link ClusterStatus}. */
+    @TypeId(104)
+    record GetClusterStatus() implements ControllerMessage {}
+
+    /**
+     * The state of the cluster.
+     *
+     * @param containers the latest report of each current owner
+     * @param underReplicatedExtentCount sealed extents with fewer live replicas than their replication factor
+     */
+    @TypeId(105)
+    record ClusterStatus(
+            ClusterView view, int leaderNodeId, List<ContainerStatus> containers, int underReplicatedExtentCount)
+            implements ControllerMessage {}
+
+    /**
+     * Creates a stream and waits until its segments accept appends. The result is {@link Layout}.
+     *
+     * @param requestToken a random value that tells a repeated request from a second creation of the same name
+     * @param boundaries routing bytes at which the first segments start
+     */
+    @TypeId(110)
+    record CreateStream(long requestToken, String name, StreamConfig config, List<Bytes> boundaries)
+            implements ControllerMessage {}
+
+    /** Changes the settings that are not null. The result is {@link Layout}. */
+    @TypeId(111)
+    record ConfigureStream(
+            String name,
+            @Nullable Long segmentTargetBytesPerSecond,
+            @Nullable Long retentionMillis,
+            @Nullable Priority priority)
+            implements ControllerMessage {}
+
+    /** Lists streams in name order, from the first name after {@code afterName}. The result is {@link Streams}. */
+    @TypeId(112)
+    record ListStreams(String afterName) implements ControllerMessage {}
+
+    /** One page of streams; empty at the end. */
+    @TypeId(113)
+    record Streams(List<StreamInfo> streams) implements ControllerMessage {}
+
+    /**
+     * Asks for the segments of a stream. The result is {@link Layout}. A voter that knows no leader answers from its own
+     * state if it has the stream: a stale layout is safe, since sealed segments name their successors.
+     *
+     * @param initial true for the segments with which the stream was created, false for the latest ones
+     */
+    @TypeId(114)
+    record GetLayout(String name, boolean initial) implements ControllerMessage {}
+
+    /**
+     * Segments that cover the key space, in key order. Some of the latest ones may still be pending.
+     *
+     * @param containerIds every container that has ever held a segment of the stream
+     */
+    @TypeId(115)
+    record Layout(StreamInfo stream, long epoch, List<SegmentInfo> segments, List<Integer> containerIds)
+            implements ControllerMessage {}
+
+    /**
+     * Adds and removes segment boundaries, given as routing bytes, and waits until the epoch is complete. The result is
+     * {@link Layout}. Adding a boundary that exists has no effect. Removing one that does not exist is an error, unless
+     * the request is a repeat.
+     *
+     * @param requestToken a random value that identifies repeats of this request
+     */
+    @TypeId(116)
+    record ScaleStream(long requestToken, String name, List<Bytes> splitBoundaries, List<Bytes> mergeBoundaries)
+            implements ControllerMessage {}
+
+    /** Asks for a writer session epoch greater than every one granted before. The result is {@link SessionEpoch}. */
+    @TypeId(117)
+    record AllocateSessionEpoch() implements ControllerMessage {}
+
+    @TypeId(118)
+    record SessionEpoch(long epoch) implements ControllerMessage {}
+
+    /**
+     * Asks for a container's extents. The result is {@link Extents}, or {@code FENCED} when a later owner epoch exists.
+     * Any voter that has applied {@code ownerEpoch} holds every update of earlier owners.
+     */
+    @TypeId(130)
+    record GetExtents(int containerId, long ownerEpoch) implements ControllerMessage {}
+
+    /**
+     * The extents of a container, in log order. A new container has version 0 and none.
+     *
+     * @param startIndex the truncation index
+     */
+    @TypeId(131)
+    record Extents(long version, long startIndex, List<Extent> extents) implements ControllerMessage {}
+
+    /**
+     * Replaces a container's extents if {@code ownerEpoch} is current and the version is greater than the stored one. The
+     * result is {@code Success} (also for a version that is not greater) or {@code FENCED}.
+     */
+    @TypeId(132)
+    record UpdateExtents(int containerId, long ownerEpoch, Extents extents) implements ControllerMessage {}
+
+    /** Declares that the data of a node that is down will never return. The result is {@code Success}. */
+    @TypeId(140)
+    record DeclareNodeLost(int nodeId) implements ControllerMessage {}
+}

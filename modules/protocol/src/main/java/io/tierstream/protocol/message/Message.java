@@ -1,0 +1,57 @@
+package io.tierstream.protocol.message;
+
+import io.tierstream.protocol.codec.TypeId;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.TierstreamException;
+
+/**
+ * A wire message, encoded by {@code RecordCodec}. Type ids: 1-9 here, 10-19 append, 20-39 read, 40-69 journal, 70-99
+ * segment administration, 100-159 controller.
+ */
+public sealed interface Message
+        permits Message.Request,
+                Message.Response,
+                Message.Success,
+                Message.Failure,
+                AppendMessage,
+                ReadMessage,
+                JournalMessage,
+                SegmentMessage,
+                ControllerMessage {
+    /** Releases the payload, if the message has one. */
+    default void release() {}
+
+    /** Asks for exactly one {@link Response} with the same {@code requestId}. Responses may be reordered. */
+    @TypeId(1)
+    record Request(long requestId, Message body) implements Message {
+        @Override
+        public void release() {
+            body.release();
+        }
+    }
+
+    /** Answers a {@link Request} with its documented result, or with a {@link Failure}. */
+    @TypeId(2)
+    record Response(long requestId, Message body) implements Message {
+        @Override
+        public void release() {
+            body.release();
+        }
+    }
+
+    /** The result of a request that returns no value. */
+    @TypeId(3)
+    record Success() implements Message {}
+
+    /** The result of a failed request. Outside a {@link Response}, the reason for closing the connection. */
+    @TypeId(4)
+    record Failure(ErrorCode code, String message) implements Message {
+        public static Failure of(TierstreamException exception) {
+            return new Failure(exception.getCode(), String.valueOf(exception.getMessage()));
+        }
+
+        public TierstreamException toException() {
+            return new TierstreamException(code, message);
+        }
+    }
+}

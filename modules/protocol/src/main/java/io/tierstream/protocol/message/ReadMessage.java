@@ -1,0 +1,75 @@
+package io.tierstream.protocol.message;
+
+import io.netty.buffer.ByteBuf;
+import io.tierstream.protocol.codec.TypeId;
+import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.model.Slice;
+import java.util.List;
+
+/**
+ * The read protocol. A reader has its own connection to each container, on which it subscribes to segments; only
+ * {@link FetchSlice} is wrapped in a request. Everything that a container sends is committed.
+ *
+ * <p>A subscription ends with {@link Unsubscribe}, {@link TieredSlices}, {@link SegmentEnd} or the connection. A
+ * subscription to a segment that does not exist yet, or is pending, waits for it.
+ */
+public sealed interface ReadMessage extends Message {
+    /**
+     * Subscribes to a segment, replacing an earlier subscription to it on this connection.
+     *
+     * @param minAppendTimeMicros the container skips whole blocks and slices that are older. These are the only gaps.
+     */
+    @TypeId(20)
+    record Subscribe(long segmentId, long offset, long minAppendTimeMicros) implements ReadMessage {}
+
+    /** Ends a subscription. Messages that were already sent for it may still arrive. */
+    @TypeId(21)
+    record Unsubscribe(long segmentId) implements ReadMessage {}
+
+    /**
+     * Adds to the connection's credit, which starts at 0. The container sends {@link Events} while the credit is positive,
+     * and subtracts their payload length, so the last one may overdraw it.
+     */
+    @TypeId(22)
+    record GrantCredit(long byteCount) implements ReadMessage {}
+
+    /**
+     * A sequence of {@code EventBlock} of subscribed segments, in offset order within each segment. The first block of a
+     * subscription may start before the requested offset.
+     */
+    @TypeId(23)
+    record Events(ByteBuf blocks) implements ReadMessage {
+        @Override
+        public void release() {
+            blocks.release();
+        }
+    }
+
+    /**
+     * The next events of the segment are in object storage. The reader fetches these consecutive slices, of which the
+     * first may start before its position, and then subscribes again at the end of the last one.
+     */
+    @TypeId(24)
+    record TieredSlices(long segmentId, List<Slice> slices) implements ReadMessage {}
+
+    /**
+     * The segment is sealed at {@code endOffset}, and the subscription has received or skipped everything.
+     *
+     * @param successors all segments created by the scaling operation, including any that do not overlap this one
+     */
+    @TypeId(25)
+    record SegmentEnd(long segmentId, long endOffset, List<SegmentInfo> successors) implements ReadMessage {}
+
+    /** Asks the history service of any store node for a slice. The result is {@link SliceData}. */
+    @TypeId(26)
+    record FetchSlice(Slice slice) implements ReadMessage {}
+
+    /** The bytes of a slice as stored, verified against its checksum. */
+    @TypeId(27)
+    record SliceData(ByteBuf bytes) implements ReadMessage {
+        @Override
+        public void release() {
+            bytes.release();
+        }
+    }
+}

@@ -1,0 +1,104 @@
+package io.tierstream.protocol.message;
+
+import io.tierstream.protocol.codec.TypeId;
+import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.Handoff;
+import io.tierstream.protocol.model.KeyRange;
+import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.model.StreamInfo;
+import java.util.List;
+
+/**
+ * Requests to a container about its segments, and their results. Every request is idempotent, may be delayed or repeated,
+ * and, except {@link GetLoad}, is answered only after a journal commit that follows its arrival.
+ */
+public sealed interface SegmentMessage extends Message {
+    /**
+     * Creates segments that do not exist yet. The result is {@code Success}.
+     *
+     * @param active true for the first segments of a stream; successors are pending until {@link ActivateSegment}
+     */
+    @TypeId(70)
+    record CreateSegments(StreamInfo stream, List<SegmentInfo> segments, boolean active) implements SegmentMessage {}
+
+    /**
+     * Seals an active segment. The result is {@link SegmentSealed}, with the same handoff every time until
+     * {@link ReleaseHandoff}.
+     *
+     * @param successors all segments created by the scaling operation
+     */
+    @TypeId(71)
+    record SealSegment(long segmentId, List<SegmentInfo> successors) implements SegmentMessage {}
+
+    @TypeId(72)
+    record SegmentSealed(Handoff handoff) implements SegmentMessage {}
+
+    /**
+     * Activates a pending segment; has no effect on an active or sealed one. The result is {@code Success}.
+     *
+     * @param handoffs from every parent that overlaps the segment
+     */
+    @TypeId(73)
+    record ActivateSegment(long segmentId, List<Handoff> handoffs) implements SegmentMessage {}
+
+    /**
+     * Lets a sealed segment drop its writer entries. Sent only after all its successors have confirmed activation, so that
+     * the empty handoff of a later {@link SealSegment} has no effect. The result is {@code Success}.
+     */
+    @TypeId(74)
+    record ReleaseHandoff(long segmentId) implements SegmentMessage {}
+
+    /** Replaces the settings of a stream if {@code configVersion} is greater. The result is {@code Success}. */
+    @TypeId(75)
+    record UpdateStream(StreamInfo stream) implements SegmentMessage {}
+
+    /**
+     * Asks for the load since the previous {@code GetLoad}. Only the controller leader sends it, about once a second. The
+     * result is {@link LoadReport}.
+     */
+    @TypeId(76)
+    record GetLoad() implements SegmentMessage {}
+
+    /** The active segments that received events during {@code intervalNanos}. Other segments had no load. */
+    @TypeId(77)
+    record LoadReport(long intervalNanos, List<SegmentLoad> segments) implements SegmentMessage {}
+
+    /** The load of a segment, with a sample of routing bytes in which each element stands for an equal share of it. */
+    record SegmentLoad(long streamId, long segmentId, long eventCount, long byteCount, List<Bytes> keySample) {}
+
+    /**
+     * Asks for the current ends of segments, as of a time after the request arrived. It waits for pending segments to
+     * become active. The result is {@link SegmentTails}.
+     */
+    @TypeId(78)
+    record GetSegmentTails(List<Long> segmentIds) implements SegmentMessage {}
+
+    @TypeId(79)
+    record SegmentTails(List<SegmentTail> tails) implements SegmentMessage {}
+
+    /** The end of a segment. {@code successors} is empty unless the segment is sealed. */
+    record SegmentTail(long segmentId, long endOffset, List<SegmentInfo> successors) {}
+
+    /** Asks for this container's share of a stream's totals. The result is {@link StreamTotals}. */
+    @TypeId(80)
+    record GetStreamTotals(long streamId) implements SegmentMessage {}
+
+    /** Totals over active and sealed segments. {@code appendedBytes} counts encoded event records. */
+    @TypeId(81)
+    record StreamTotals(long eventCount, long appendedBytes, long untieredBytes, long storedBytes)
+            implements SegmentMessage {}
+
+    /** Tiers every event of the stream that this container has accepted so far. The result is {@code Success}. */
+    @TypeId(82)
+    record FlushStream(long streamId) implements SegmentMessage {}
+
+    /**
+     * Lists the committed chunks with a slice of the stream whose segment overlaps {@code range} and whose append times
+     * overlap [{@code fromMicros}, {@code toMicros}). The result is {@link ChunkUrls}.
+     */
+    @TypeId(83)
+    record ListChunks(long streamId, KeyRange range, long fromMicros, long toMicros) implements SegmentMessage {}
+
+    @TypeId(84)
+    record ChunkUrls(List<String> urls) implements SegmentMessage {}
+}

@@ -1,0 +1,54 @@
+package io.tierstream.protocol.model;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Committed membership and container ownership. A view may be stale; no safety rule depends on its being current.
+ *
+ * @param version increases with each change; a holder replaces its view only with a greater version
+ * @param voters the addresses of the controller voters
+ * @param containers indexed by container id
+ */
+public record ClusterView(
+        String clusterId, long version, List<Address> voters, List<Member> members, List<Ownership> containers) {
+    public static final int NO_NODE = -1;
+
+    /** Encoded by ordinal: add constants only at the end. */
+    public enum NodeState {
+        UP,
+        /** Up, but handing over its containers and extents; it receives no new ones. */
+        DRAINING,
+        /** Suspected to have failed. It may return with its data. */
+        DOWN,
+        /** An operator has declared that its data will never return. */
+        LOST
+    }
+
+    /** A node in its latest registered incarnation. */
+    public record Member(NodeInfo node, NodeState state) {}
+
+    /**
+     * The owner of a container. Each {@code epoch} is granted to exactly one node incarnation.
+     *
+     * @param nodeId the owner, or {@link #NO_NODE}
+     */
+    public record Ownership(int containerId, long epoch, int nodeId, long incarnation) {}
+
+    public @Nullable Member findMember(int nodeId) {
+        for (Member member : members) {
+            if (member.node().nodeId() == nodeId) {
+                return member;
+            }
+        }
+        return null;
+    }
+
+    /** Returns the address of a container's owner, or null when this view has none. */
+    public @Nullable Address findOwnerAddress(int containerId) {
+        Member owner = containerId < containers.size()
+                ? findMember(containers.get(containerId).nodeId())
+                : null;
+        return owner == null ? null : owner.node().address();
+    }
+}

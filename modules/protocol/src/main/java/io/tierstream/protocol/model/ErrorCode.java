@@ -1,0 +1,44 @@
+package io.tierstream.protocol.model;
+
+/** The cause of a failure. Encoded by ordinal: add constants only at the end. */
+public enum ErrorCode {
+    INVALID_ARGUMENT(false),
+    INTERNAL(false),
+    /** The object was closed by its own user. */
+    CLOSED(false),
+    /** No answer arrived in time. The outcome is unknown. */
+    TIMEOUT(true),
+    /** A connection, an owner or a quorum is missing. The outcome is unknown. */
+    UNAVAILABLE(true),
+    /** The controller that was asked is not the leader. */
+    NOT_LEADER(true),
+    /** The sender's owner epoch has been superseded. */
+    FENCED(false),
+    STREAM_NOT_FOUND(false),
+    STREAM_EXISTS(false),
+    /** The segment has not been created yet, or is waiting for the handoff from its parents. */
+    SEGMENT_NOT_READY(true),
+    SEGMENT_SEALED(true),
+    /** The batch is not the next one of its attempt. */
+    OUT_OF_ORDER(true),
+    /** The journal, or the client's buffer, is full. */
+    THROTTLED(true),
+    /** A newer session of the same writer id exists. */
+    SESSION_SUPERSEDED(false),
+    /** The batch was first sent before the deduplication window began. */
+    BATCH_EXPIRED(false),
+    EVENT_TOO_LARGE(false),
+    OBJECT_NOT_FOUND(false),
+    /** Stored bytes failed their checksum or could not be decoded. */
+    DATA_CORRUPT(false);
+
+    private final boolean retryable;
+
+    ErrorCode(boolean retryable) {
+        this.retryable = retryable;
+    }
+
+    public boolean isRetryable() {
+        return retryable;
+    }
+}

@@ -1,0 +1,25 @@
+package io.tierstream.protocol.model;
+
+import java.time.Duration;
+
+/** Size and time limits that clients and servers both enforce. */
+public final class Limits {
+    public static final int MAX_KEY_BYTES = 1024;
+
+    /** The limit on the value and the encoded headers of one event together. */
+    public static final int MAX_EVENT_BYTES = 8 << 20;
+
+    /** The limit on one encoded message. It exceeds the largest journal entry and the largest slice. */
+    public static final int MAX_FRAME_BYTES = 48 << 20;
+
+    /** The limit on the payload of one append request. It holds at least one event of the maximum size. */
+    public static final int MAX_APPEND_REQUEST_BYTES = MAX_EVENT_BYTES + (1 << 20);
+
+    public static final int MAX_STREAM_NAME_LENGTH = 249;
+    public static final int MAX_WRITER_ID_LENGTH = 249;
+
+    /** How long a segment remembers a writer's last sequence. */
+    public static final Duration DEDUPLICATION_WINDOW = Duration.ofDays(7);
+
+    private Limits() {}
+}

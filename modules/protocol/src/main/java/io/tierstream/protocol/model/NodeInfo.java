@@ -1,0 +1,20 @@
+package io.tierstream.protocol.model;
+
+import java.util.List;
+
+/**
+ * What a node process says about itself.
+ *
+ * @param incarnation a random value, unique to one start of the process
+ * @param zone the failure domain; the replicas of an extent are in distinct zones
+ * @param containerCapacity the number of event loops that host containers
+ */
+public record NodeInfo(
+        int nodeId, long incarnation, Address address, String zone, List<Role> roles, int containerCapacity) {
+    /** Encoded by ordinal: add constants only at the end. */
+    public enum Role {
+        CONTROLLER,
+        JOURNAL,
+        STORE
+    }
+}

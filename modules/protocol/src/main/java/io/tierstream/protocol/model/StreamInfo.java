@@ -1,0 +1,9 @@
+package io.tierstream.protocol.model;
+
+/**
+ * The identity and settings of a stream.
+ *
+ * @param streamId never reused
+ * @param configVersion increases with each update, so that a delayed message cannot restore older settings
+ */
+public record StreamInfo(long streamId, String name, StreamConfig config, long configVersion) {}

@@ -1,0 +1,7 @@
+package io.tierstream.protocol.model;
+
+/**
+ * States that every event of {@code session} with routing bytes in {@code range} and a sequence up to
+ * {@code lastSequence} is stored.
+ */
+public record WriterEntry(WriterSession session, KeyRange range, long lastSequence, long lastAppendTimeMicros) {}

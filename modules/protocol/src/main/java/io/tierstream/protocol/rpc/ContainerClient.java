@@ -1,0 +1,108 @@
+package io.tierstream.protocol.rpc;
+
+import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.message.Message.Failure;
+import io.tierstream.protocol.model.Address;
+import io.tierstream.protocol.model.ClusterView;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.protocol.runtime.Service;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * Sends idempotent requests to the current owners of containers, and repeats them across failures and ownership changes.
+ * Its user supplies new cluster views while requests are pending. Confined to its event loop.
+ */
+public final class ContainerClient {
+    private static final long MAX_ATTEMPT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+    private static final long INITIAL_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+    private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    private final EventLoop loop;
+    private final Map<Integer, RequestChannel> channels = new TreeMap<>();
+    private ClusterView view;
+    private boolean closed;
+
+    public ContainerClient(EventLoop loop, ClusterView view) {
+        this.loop = loop;
+        this.view = view;
+    }
+
+    /** Redirects the requests of every container whose owner has changed. */
+    public void onViewChanged(ClusterView newView) {
+        view = newView;
+        for (int containerId : List.copyOf(channels.keySet())) {
+            RequestChannel channel = channels.get(containerId);
+            if (channel != null && !channel.getAddress().equals(newView.findOwnerAddress(containerId))) {
+                channels.remove(containerId);
+                channel.failRequests();
+            }
+        }
+    }
+
+    /**
+     * Sends {@code request}, which has no payload. Unless the client is closed first, {@code callback} runs once: with the
+     * result, a failure that is not retryable, or a {@code TIMEOUT} after {@code timeoutNanos}.
+     */
+    public void sendRequest(int containerId, Message request, long timeoutNanos, Consumer<Message> callback) {
+        new Call(containerId, request, timeoutNanos, callback).sendAttempt();
+    }
+
+    public void close() {
+        closed = true;
+        channels.values().forEach(RequestChannel::close);
+    }
+
+    private final class Call {
+        private final int containerId;
+        private final Message request;
+        private final long timeoutNanos;
+        private final Consumer<Message> callback;
+        private final long startNanos = loop.getNanos();
+        private final Backoff backoff = new Backoff(loop, INITIAL_RETRY_DELAY_NANOS, MAX_RETRY_DELAY_NANOS);
+
+        Call(int containerId, Message request, long timeoutNanos, Consumer<Message> callback) {
+            this.containerId = containerId;
+            this.request = request;
+            this.timeoutNanos = timeoutNanos;
+            this.callback = callback;
+        }
+
+        void sendAttempt() {
+            if (closed) {
+                return;
+            }
+            Address owner = view.findOwnerAddress(containerId);
+            if (owner == null) {
+                backoff.scheduleRetry(() -> handleResult(new Failure(ErrorCode.UNAVAILABLE, "it has no owner")));
+                return;
+            }
+            channels.computeIfAbsent(containerId, id -> new RequestChannel(loop, owner, Service.ofContainer(id)))
+                    .sendRequest(request, Math.min(timeoutNanos, MAX_ATTEMPT_TIMEOUT_NANOS), this::handleResult);
+        }
+
+        private void handleResult(Message result) {
+            if (closed) {
+                return;
+            }
+            if (!(result instanceof Failure failure && failure.code().isRetryable())) {
+                callback.accept(result);
+            } else if (loop.getNanos() - startNanos < timeoutNanos) {
+                backoff.scheduleRetry(this::sendAttempt);
+            } else {
+                callback.accept(new Failure(
+                        ErrorCode.TIMEOUT,
+                        "%s to containerId=%d did not complete within %d ms: %s"
+                                .formatted(
+                                        request.getClass().getSimpleName(),
+                                        containerId,
+                                        timeoutNanos / 1_000_000,
+                                        failure.message())));
+            }
+        }
+    }
+}

@@ -1,0 +1,116 @@
+package io.tierstream.protocol.rpc;
+
+import io.tierstream.protocol.message.ControllerMessage.Redirect;
+import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.message.Message.Failure;
+import io.tierstream.protocol.model.Address;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.protocol.runtime.Service;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * Sends requests to the controller: follows redirects, and repeats a request on another node after a retryable failure
+ * or a short silence. Confined to its event loop.
+ */
+public final class ControllerClient {
+    /** A timeout for callers that wait until they are closed. */
+    public static final long NO_TIMEOUT = Long.MAX_VALUE;
+
+    private static final long INITIAL_ATTEMPT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final long MAX_ATTEMPT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
+    private static final long INITIAL_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+    private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    private final EventLoop loop;
+    private final List<Address> candidates = new ArrayList<>();
+    private final Map<Address, RequestChannel> channels = new LinkedHashMap<>();
+    private Address target;
+    private boolean closed;
+
+    /** Creates a client that starts from {@code endpoints}, which may be any nodes of the cluster. */
+    public ControllerClient(EventLoop loop, List<Address> endpoints) {
+        this.loop = loop;
+        this.target = endpoints.get(0);
+        addEndpoints(endpoints);
+    }
+
+    /** Adds nodes to try, such as the voters of a newer cluster view. */
+    public void addEndpoints(List<Address> endpoints) {
+        endpoints.stream().filter(address -> !candidates.contains(address)).forEach(candidates::add);
+    }
+
+    /**
+     * Sends {@code request}, which has no payload. Unless the client is closed first, {@code callback} runs once: with the
+     * result, a failure that is not retryable, or a {@code TIMEOUT} after {@code timeoutNanos}.
+     */
+    public void sendRequest(Message request, long timeoutNanos, Consumer<Message> callback) {
+        new Call(request, timeoutNanos, callback).sendAttempt();
+    }
+
+    public void close() {
+        closed = true;
+        channels.values().forEach(RequestChannel::close);
+    }
+
+    private final class Call {
+        private final Message request;
+        private final long timeoutNanos;
+        private final Consumer<Message> callback;
+        private final long startNanos = loop.getNanos();
+        private final Backoff backoff = new Backoff(loop, INITIAL_RETRY_DELAY_NANOS, MAX_RETRY_DELAY_NANOS);
+
+        Call(Message request, long timeoutNanos, Consumer<Message> callback) {
+            this.request = request;
+            this.timeoutNanos = timeoutNanos;
+            this.callback = callback;
+        }
+
+        void sendAttempt() {
+            if (closed) {
+                return;
+            }
+            // A silent leader is left quickly, and a slow request gets longer attempts as it ages.
+            long attemptTimeoutNanos = Math.min(
+                    Math.max(INITIAL_ATTEMPT_TIMEOUT_NANOS, (loop.getNanos() - startNanos) / 4),
+                    MAX_ATTEMPT_TIMEOUT_NANOS);
+            Address address = target;
+            channels.computeIfAbsent(address, key -> new RequestChannel(loop, key, Service.CONTROLLER))
+                    .sendRequest(request, attemptTimeoutNanos, result -> handleResult(address, result));
+        }
+
+        private void handleResult(Address address, Message result) {
+            if (result instanceof Redirect redirect) {
+                addEndpoints(redirect.voters());
+                if (redirect.leaderIndex() >= 0) {
+                    target = redirect.voters().get(redirect.leaderIndex());
+                }
+                retry(address, "the controller has no leader");
+            } else if (result instanceof Failure failure && failure.code().isRetryable()) {
+                retry(address, failure.message());
+            } else {
+                callback.accept(result);
+            }
+        }
+
+        private void retry(Address failedAddress, String cause) {
+            if (target.equals(failedAddress)) {
+                target = candidates.get((candidates.indexOf(target) + 1) % candidates.size());
+            }
+            if (loop.getNanos() - startNanos < timeoutNanos) {
+                backoff.scheduleRetry(this::sendAttempt);
+                return;
+            }
+            callback.accept(new Failure(
+                    ErrorCode.TIMEOUT,
+                    "%s to endpoints=%s did not complete within %d ms: %s"
+                            .formatted(
+                                    request.getClass().getSimpleName(), candidates, timeoutNanos / 1_000_000, cause)));
+        }
+    }
+}

@@ -1,0 +1,26 @@
+package io.tierstream.protocol.runtime;
+
+import io.tierstream.protocol.message.Message;
+
+/**
+ * An ordered, bidirectional message channel. Each end is confined to one {@link EventLoop}.
+ *
+ * <p>The peer receives a prefix of the messages that were sent. A paused or partitioned peer does not close the
+ * connection, so every protocol needs its own timeouts.
+ */
+public interface Connection {
+    /**
+     * Queues {@code message}; the transport flushes at the end of the loop iteration. Takes ownership of the message's
+     * payload, and releases it when the connection is closed.
+     */
+    void send(Message message);
+
+    /** Returns the bytes that were sent but not yet accepted by the network, or by an in-process peer. */
+    long getQueuedBytes();
+
+    /** Stops or resumes reading, which applies backpressure to the peer. Messages already read may still arrive. */
+    void setReadPaused(boolean paused);
+
+    /** Closes the connection after a best-effort flush. The local handler receives no further callback. */
+    void close();
+}

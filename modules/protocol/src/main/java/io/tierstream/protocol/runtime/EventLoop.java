@@ -1,0 +1,40 @@
+package io.tierstream.protocol.runtime;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.tierstream.protocol.model.Address;
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+
+/**
+ * One thread of execution, and a state machine's only source of time, randomness, buffers and connections.
+ *
+ * <p>{@link #execute}, the clocks and the allocator may be used from any thread. Everything else must be called on the
+ * loop. Callbacks run on the loop, and never inside the call that registered them.
+ */
+public interface EventLoop extends Executor {
+    /** Returns monotonic time. Only differences between values of one process are meaningful. */
+    long getNanos();
+
+    /** Returns microseconds since the Unix epoch. This clock can jump in either direction. */
+    long getWallTimeMicros();
+
+    /**
+     * Runs {@code task} on the loop, in submission order. A task submitted from the loop runs after the input that is
+     * already readable has been handled, which is how state machines batch their output.
+     */
+    @Override
+    void execute(Runnable task);
+
+    /** Runs {@code task} once, no sooner than {@code delayNanos} from now. */
+    Timer schedule(long delayNanos, Runnable task);
+
+    RandomGenerator getRandom();
+
+    ByteBufAllocator getAllocator();
+
+    /**
+     * Opens a connection. Messages may be sent at once and are queued until it is established. An unreachable address
+     * or an unregistered service is reported through {@link ConnectionHandler#onClosed}.
+     */
+    Connection connect(Address address, Service service, ConnectionHandler handler);
+}

@@ -1,0 +1,29 @@
+package io.tierstream.protocol.runtime;
+
+/**
+ * The state machine at the far end of a connection. A node has one port; the transport binds each accepted connection
+ * to the event loop of the service that it names, so no request crosses threads.
+ *
+ * @param id the container id for {@link Kind#CONTAINER}, otherwise 0
+ */
+public record Service(Kind kind, int id) {
+    /** Served by every node. A node that is not a voter answers only with its cluster view. */
+    public static final Service CONTROLLER = new Service(Kind.CONTROLLER, 0);
+
+    public static final Service JOURNAL = new Service(Kind.JOURNAL, 0);
+
+    /** Serves tiered slices. Served by every store node, independently of container ownership. */
+    public static final Service HISTORY = new Service(Kind.HISTORY, 0);
+
+    /** Encoded by ordinal: add constants only at the end. */
+    public enum Kind {
+        CONTROLLER,
+        JOURNAL,
+        HISTORY,
+        CONTAINER
+    }
+
+    public static Service ofContainer(int containerId) {
+        return new Service(Kind.CONTAINER, containerId);
+    }
+}
