@@ -30,7 +30,9 @@ public enum ErrorCode {
     EVENT_TOO_LARGE(false),
     OBJECT_NOT_FOUND(false),
     /** Stored bytes failed their checksum or could not be decoded. */
-    DATA_CORRUPT(false);
+    DATA_CORRUPT(false),
+    /** The calling thread was interrupted while it waited. Raised only by the client. */
+    INTERRUPTED(false);
 
     private final boolean retryable;
 

@@ -1,0 +1,56 @@
+package io.tierstream.client;
+
+import io.tierstream.protocol.message.ControllerMessage.ClusterStatus;
+import io.tierstream.protocol.message.ControllerMessage.Layout;
+import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.StreamConfig;
+import io.tierstream.protocol.model.StreamInfo;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Manages streams and the cluster. Thread-safe. Each method blocks, and retries through failovers until
+ * {@link ClientOptions#requestTimeout}; after a {@code TIMEOUT} its outcome is unknown. Keys are event keys, which the
+ * client maps through the stream's routing.
+ */
+public interface Admin {
+    /** Creates a stream with one segment and default settings. */
+    default Layout createStream(String name) {
+        return createStream(name, StreamConfig.DEFAULT, List.of());
+    }
+
+    /** Creates a stream with a segment boundary at each of {@code splitKeys}, and returns when it accepts appends. */
+    Layout createStream(String name, StreamConfig config, List<Bytes> splitKeys);
+
+    Layout updateStream(String name, StreamUpdate update);
+
+    /** Returns all streams in name order. */
+    List<StreamInfo> listStreams();
+
+    /** Returns the latest segments. Unlike {@link #describeStream}, it does not wait for the stream's containers. */
+    Layout getLayout(String name);
+
+    StreamDescription describeStream(String name);
+
+    /** Adds boundaries at {@code splitKeys}, removes those at {@code mergeKeys}, and returns when the epoch is complete. */
+    Layout scaleStream(String name, List<Bytes> splitKeys, List<Bytes> mergeKeys);
+
+    /** Returns when every event acknowledged before this call is in object storage. */
+    void flushStream(String name);
+
+    /**
+     * Returns the sorted {@code s3://} URLs of the committed chunks that may hold matching events. A chunk can hold other
+     * events too.
+     *
+     * @param keyPrefix {@link Bytes#EMPTY} for all keys
+     * @param fromTime the inclusive lower bound of append times, or null
+     * @param toTime the exclusive upper bound of append times, or null
+     */
+    List<String> listChunkUrls(String name, Bytes keyPrefix, @Nullable Instant fromTime, @Nullable Instant toTime);
+
+    ClusterStatus getClusterStatus();
+
+    /** Declares that the data of a node that is down will never return, so that recovery stops waiting for it. */
+    void declareNodeLost(int nodeId);
+}

@@ -1,0 +1,21 @@
+package io.tierstream.client;
+
+import io.tierstream.protocol.event.Header;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A stored event. Its arrays belong to the caller, and {@code equals} compares them by identity. Times are microseconds
+ * since the Unix epoch. The position ({@code segmentId}, {@code offset}) never changes.
+ *
+ * @param eventTimeMicros the writer's value, or {@link EventWriter#NO_EVENT_TIME}
+ * @param appendTimeMicros assigned by the store; it never decreases for one key
+ */
+public record Event(
+        byte @Nullable [] key,
+        byte @Nullable [] value,
+        List<Header> headers,
+        long eventTimeMicros,
+        long appendTimeMicros,
+        long segmentId,
+        long offset) {}

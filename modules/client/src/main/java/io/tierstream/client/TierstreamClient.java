@@ -1,0 +1,43 @@
+package io.tierstream.client;
+
+import io.tierstream.protocol.model.TierstreamException;
+
+/**
+ * The entry point of the Java API. Thread-safe. All its writers and readers share a few daemon threads.
+ *
+ * <p>Every expected failure in this package is a {@link TierstreamException}, whose code says whether the operation may be
+ * retried. A method that blocks must not be called from an append callback. When a blocked thread is interrupted, the
+ * method fails with {@code INTERRUPTED} and keeps the interrupt status.
+ */
+public interface TierstreamClient extends AutoCloseable {
+    /** Connects with {@link ClientOptions#DEFAULT}. */
+    static TierstreamClient connect(String endpoints) {
+        return connect(endpoints, ClientOptions.DEFAULT);
+    }
+
+    /**
+     * Connects to a cluster, and blocks until one of its nodes has answered.
+     *
+     * @param endpoints {@code host:port,host:port,...} of any nodes of the cluster
+     */
+    static TierstreamClient connect(String endpoints, ClientOptions options) {
+        throw new UnsupportedOperationException("the client needs the network transport");
+    }
+
+    /** Opens an anonymous writer with {@link WriterOptions#DEFAULT}. */
+    default EventWriter createWriter(String streamName) {
+        return createWriter(streamName, WriterOptions.DEFAULT);
+    }
+
+    /** Opens a writer, and blocks until the stream's layout is known. */
+    EventWriter createWriter(String streamName, WriterOptions options);
+
+    /** Opens a reader, and blocks until its start and end are resolved. */
+    EventReader createReader(String streamName, ReaderOptions options);
+
+    Admin getAdmin();
+
+    /** Stops the threads without flushing: pending appends and reads fail with {@code CLOSED}. Idempotent. */
+    @Override
+    void close();
+}
