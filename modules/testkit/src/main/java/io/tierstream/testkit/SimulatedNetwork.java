@@ -1,0 +1,173 @@
+package io.tierstream.testkit;
+
+import io.tierstream.protocol.model.Address;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The links between the machines of a {@link SimulatedWorld}, with the failure modes of TCP. A partition holds messages
+ * until it heals, and only a reset or a terminated process loses them. Within one connection nothing is reordered or
+ * duplicated; a message of a reset connection can arrive after those of its replacement.
+ */
+public final class SimulatedNetwork {
+    /** The time after which an attempt to connect to an unreachable machine fails. */
+    public static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
+
+    /** The time after which the peers of a machine that lost power see their connections close. */
+    public static final Duration KEEPALIVE_TIMEOUT = Duration.ofSeconds(60);
+
+    private record Link(Address source, Address destination) {}
+
+    private final SimulatedWorld world;
+    private final RandomGenerator random;
+    private final Map<Address, SimulatedProcess> latestProcesses = new HashMap<>();
+    private final Set<Link> blockedLinks = new HashSet<>();
+    private final Set<SimulatedConnection> openConnections = new LinkedHashSet<>();
+    private final List<Runnable> heldTransmissions = new ArrayList<>();
+    private Latency latency = new Latency(50_000, 500_000, 0.002, 10_000_000);
+    private int socketBufferBytes = 256 << 10;
+
+    SimulatedNetwork(SimulatedWorld world, RandomGenerator random) {
+        this.world = world;
+        this.random = random;
+    }
+
+    /** Sets the one-way delay. The default is 50 to 500 microseconds, and up to 10 ms more for 0.2% of messages. */
+    public void setLatency(Latency latency) {
+        this.latency = latency;
+    }
+
+    /** Sets how many unread bytes a connection holds before they count as queued. The default is 256 KiB. */
+    public void setSocketBufferBytes(int byteCount) {
+        socketBufferBytes = byteCount;
+    }
+
+    /** Holds the messages from {@code source} to {@code destination}; the opposite direction is unaffected. */
+    public void blockLink(Address source, Address destination) {
+        if (!source.equals(destination) && blockedLinks.add(new Link(source, destination))) {
+            world.trace(() -> "block %s -> %s".formatted(source, destination));
+        }
+    }
+
+    public void unblockLink(Address source, Address destination) {
+        if (blockedLinks.remove(new Link(source, destination))) {
+            world.trace(() -> "unblock %s -> %s".formatted(source, destination));
+            retryHeldTransmissions();
+        }
+    }
+
+    /** Blocks both directions between the two groups, in addition to the links that are already blocked. */
+    public void partition(Collection<Address> firstGroup, Collection<Address> secondGroup) {
+        for (Address first : firstGroup) {
+            for (Address second : secondGroup) {
+                blockLink(first, second);
+                blockLink(second, first);
+            }
+        }
+    }
+
+    /** Unblocks every link. */
+    public void heal() {
+        world.trace(() -> "heal all links");
+        blockedLinks.clear();
+        retryHeldTransmissions();
+    }
+
+    /** Returns whether the link is unblocked and the machine at {@code destination} has power. */
+    public boolean isReachable(Address source, Address destination) {
+        SimulatedProcess process = latestProcesses.get(destination);
+        return (process == null || !process.isPoweredOff())
+                && (blockedLinks.isEmpty() || !blockedLinks.contains(new Link(source, destination)));
+    }
+
+    /** Resets every connection of the machine at {@code address}, as {@link #resetRandomConnection} describes. */
+    public void resetConnections(Address address) {
+        for (SimulatedConnection connection : List.copyOf(openConnections)) {
+            if (connection.getProcess().getAddress().equals(address)) {
+                connection.reset();
+            }
+        }
+    }
+
+    /**
+     * Resets one open connection, if there is one. Each direction loses a seeded suffix of its messages in flight, and
+     * each end learns of the reset at its own time.
+     */
+    public void resetRandomConnection() {
+        if (!openConnections.isEmpty()) {
+            List.copyOf(openConnections)
+                    .get(random.nextInt(openConnections.size()))
+                    .reset();
+        }
+    }
+
+    /** Returns the number of connection ends that {@code process} has open. */
+    public int getOpenConnectionCount(SimulatedProcess process) {
+        return (int) openConnections.stream()
+                .filter(connection -> connection.getProcess() == process)
+                .count();
+    }
+
+    /** Returns a seeded one-way delay, for simulated protocols that do not use connections. */
+    public long sampleLatencyNanos() {
+        return latency.sampleNanos(random);
+    }
+
+    RandomGenerator getRandom() {
+        return random;
+    }
+
+    int getSocketBufferBytes() {
+        return socketBufferBytes;
+    }
+
+    @Nullable
+    SimulatedProcess findProcess(Address address) {
+        return latestProcesses.get(address);
+    }
+
+    void attachProcess(SimulatedProcess process) {
+        SimulatedProcess previous = latestProcesses.get(process.getAddress());
+        if (previous != null && previous.isAlive()) {
+            throw new IllegalStateException("address=%s is in use by a live process".formatted(process.getAddress()));
+        }
+        world.trace(() -> "start " + process);
+        latestProcesses.put(process.getAddress(), process);
+        retryHeldTransmissions();
+    }
+
+    void detachProcess(SimulatedProcess process) {
+        for (SimulatedConnection connection : List.copyOf(openConnections)) {
+            if (connection.getProcess() == process) {
+                connection.onProcessTerminated();
+            }
+        }
+    }
+
+    void addConnection(SimulatedConnection connection) {
+        openConnections.add(connection);
+    }
+
+    void removeConnection(SimulatedConnection connection) {
+        openConnections.remove(connection);
+    }
+
+    /** Runs {@code transmission} again after the next change that may have made its destination reachable. */
+    void holdTransmission(Runnable transmission) {
+        heldTransmissions.add(transmission);
+    }
+
+    private void retryHeldTransmissions() {
+        heldTransmissions.forEach(transmission -> world.schedule(sampleLatencyNanos(), transmission));
+        heldTransmissions.clear();
+    }
+}

@@ -1,0 +1,222 @@
+package io.tierstream.testkit;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.runtime.ObjectStore;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A bucket that outlives processes, with injected latency and failures. A request that has been sent takes effect even if
+ * its process terminates. Replacing an object with different bytes is reported as a defect, since objects are immutable.
+ */
+public final class SimulatedObjectStore {
+    private static final int PAGE_SIZE = 7;
+    private static final long MAX_LATE_DELAY_NANOS = Duration.ofSeconds(3).toNanos();
+
+    private final SimulatedWorld world;
+    private final RandomGenerator random;
+    private final NavigableMap<String, byte[]> objects = new TreeMap<>();
+    private Latency latency = Latency.between(Duration.ofMillis(1), Duration.ofMillis(20));
+    private double errorProbability;
+    private double lostReplyProbability;
+    private double lateWriteProbability;
+    private boolean outage;
+    private long putCount;
+    private long getCount;
+    private long failureCount;
+
+    public SimulatedObjectStore(SimulatedWorld world) {
+        this.world = world;
+        this.random = world.createRandom();
+    }
+
+    /** Returns a client whose futures complete on a background thread of {@code process}, with its buffers. */
+    public ObjectStore createClient(SimulatedProcess process) {
+        return new Client(process);
+    }
+
+    /** Sets the duration of a request. The default is 1 to 20 ms. */
+    public void setLatency(Latency latency) {
+        this.latency = latency;
+    }
+
+    /** Sets the share of requests that fail without effect. */
+    public void setErrorProbability(double probability) {
+        errorProbability = probability;
+    }
+
+    /** Sets the share of requests that take effect and then report a failure. */
+    public void setLostReplyProbability(double probability) {
+        lostReplyProbability = probability;
+    }
+
+    /** Sets the share of requests that report a failure and take effect up to 3 s afterwards. */
+    public void setLateWriteProbability(double probability) {
+        lateWriteProbability = probability;
+    }
+
+    /** While {@code outage} is true, every new request fails without effect. */
+    public void setOutage(boolean outage) {
+        world.trace(() -> "object store outage=" + outage);
+        this.outage = outage;
+    }
+
+    /** Returns the keys of all objects, in order. */
+    public List<String> getKeys() {
+        return List.copyOf(objects.keySet());
+    }
+
+    /** Returns the stored bytes themselves, which a test may corrupt, or null. */
+    public byte @Nullable [] findObject(String key) {
+        return objects.get(key);
+    }
+
+    /** Returns the number of uploads that took effect. */
+    public long getPutCount() {
+        return putCount;
+    }
+
+    /** Returns the number of range reads that found their object. */
+    public long getGetCount() {
+        return getCount;
+    }
+
+    /** Returns the number of injected failures. */
+    public long getFailureCount() {
+        return failureCount;
+    }
+
+    private void storeObject(String key, byte[] content) {
+        byte[] previous = objects.put(key, content);
+        if (previous != null && !Arrays.equals(previous, content)) {
+            throw new IllegalStateException("the object with key=%s was replaced by different bytes".formatted(key));
+        }
+        putCount++;
+    }
+
+    private byte[] readRange(String key, long offset, int length) {
+        byte[] object = objects.get(key);
+        if (object == null) {
+            throw new TierstreamException(ErrorCode.OBJECT_NOT_FOUND, "no object has key=" + key);
+        }
+        if (offset < 0 || length < 0 || offset + length > object.length) {
+            throw new TierstreamException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "offset=%d and length=%d exceed the %d bytes of key=%s"
+                            .formatted(offset, length, object.length, key));
+        }
+        getCount++;
+        return Arrays.copyOfRange(object, (int) offset, (int) offset + length);
+    }
+
+    private final class Client implements ObjectStore {
+        private final SimulatedProcess process;
+
+        Client(SimulatedProcess process) {
+            this.process = process;
+        }
+
+        @Override
+        public CompletableFuture<Void> putObject(String key, ByteBuf content) {
+            byte[] bytes = ByteBufUtil.getBytes(content);
+            return sendRequest("PUT", key, () -> {
+                        storeObject(key, bytes);
+                        return key;
+                    })
+                    .whenComplete((result, failure) -> content.release())
+                    .thenAccept(result -> {});
+        }
+
+        @Override
+        public CompletableFuture<ByteBuf> getRange(String key, long offset, int length) {
+            var result = new CompletableFuture<ByteBuf>();
+            sendRequest("GET", key, () -> readRange(key, offset, length)).whenComplete((bytes, failure) -> {
+                if (failure != null) {
+                    result.completeExceptionally(failure);
+                } else {
+                    result.complete(process.getAllocator().buffer(length).writeBytes(bytes));
+                }
+            });
+            return result;
+        }
+
+        @Override
+        public CompletableFuture<Void> deleteObject(String key) {
+            return sendRequest("DELETE", key, () -> Objects.nonNull(objects.remove(key)))
+                    .thenAccept(result -> {});
+        }
+
+        @Override
+        public CompletableFuture<List<String>> listKeys(String prefix, String startAfter) {
+            return sendRequest(
+                    "LIST",
+                    prefix,
+                    () -> objects.tailMap(startAfter, false).keySet().stream()
+                            .filter(key -> key.startsWith(prefix))
+                            .limit(PAGE_SIZE)
+                            .toList());
+        }
+
+        @Override
+        public String getUrl(String key) {
+            return "s3://simulated/" + key;
+        }
+
+        private <T> CompletableFuture<T> sendRequest(String method, String key, Supplier<T> operation) {
+            var reply = new CompletableFuture<T>();
+            long durationNanos = latency.sampleNanos(random);
+            long requestNanos = random.nextLong(durationNanos + 1);
+            if (outage || random.nextDouble() < errorProbability) {
+                failRequest(method, key, durationNanos, reply);
+            } else if (random.nextDouble() < lostReplyProbability) {
+                applyRequest(method, key, requestNanos, operation, 0, new CompletableFuture<>());
+                failRequest(method, key, durationNanos, reply);
+            } else if (random.nextDouble() < lateWriteProbability) {
+                long lateNanos = durationNanos + 1 + random.nextLong(MAX_LATE_DELAY_NANOS);
+                applyRequest(method, key, lateNanos, operation, 0, new CompletableFuture<>());
+                failRequest(method, key, durationNanos, reply);
+            } else {
+                applyRequest(method, key, requestNanos, operation, durationNanos - requestNanos, reply);
+            }
+            return reply;
+        }
+
+        private <T> void applyRequest(
+                String method,
+                String key,
+                long requestNanos,
+                Supplier<T> operation,
+                long replyNanos,
+                CompletableFuture<T> reply) {
+            world.schedule(requestNanos, () -> {
+                world.trace(() -> "object store applies %s %s from %s".formatted(method, key, process));
+                try {
+                    T result = operation.get();
+                    process.schedule(replyNanos, () -> reply.complete(result));
+                } catch (TierstreamException exception) {
+                    process.schedule(replyNanos, () -> reply.completeExceptionally(exception));
+                }
+            });
+        }
+
+        private void failRequest(String method, String key, long durationNanos, CompletableFuture<?> reply) {
+            failureCount++;
+            process.schedule(durationNanos, () -> {
+                String message = "injected failure of " + method + " key=" + key;
+                world.trace(() -> message);
+                reply.completeExceptionally(new TierstreamException(ErrorCode.UNAVAILABLE, message));
+            });
+        }
+    }
+}
