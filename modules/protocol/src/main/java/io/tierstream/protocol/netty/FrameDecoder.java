@@ -1,0 +1,110 @@
+package io.tierstream.protocol.netty;
+
+import io.netty.buffer.ByteBuf;
+import io.tierstream.protocol.codec.RecordCodec;
+import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.Limits;
+import io.tierstream.protocol.model.TierstreamException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Assembles one connection's incoming frames (see {@link FrameEncoder}). Confined to the connection's loop.
+ *
+ * <p>Each frame gets a buffer of its own length, so a retained payload pins nothing else. Small frames are read many at a
+ * time into the loop's read buffer and copied out. The socket writes the rest of a large frame straight into its buffer.
+ * A declared length is allocated in advance only within the loop's budget; beyond it, the buffer grows as bytes arrive.
+ */
+final class FrameDecoder {
+    private static final int LARGE_FRAME_BYTES = 16 << 10;
+
+    private final LoopBuffers buffers;
+    private int lengthByteCount;
+    private int frameBytes;
+    private @Nullable ByteBuf frame;
+    private int reservedBytes;
+    private boolean largeFrameExpected;
+
+    FrameDecoder(LoopBuffers buffers) {
+        this.buffers = buffers;
+    }
+
+    /** Returns a new reference to the buffer into which the socket reads next. */
+    ByteBuf retainReadBuffer() {
+        if (frame == null || frameBytes - frame.writerIndex() < LARGE_FRAME_BYTES) {
+            return buffers.retainReadBuffer(frame == null && largeFrameExpected);
+        }
+        ensureWritable(frame, 1);
+        return frame.retain();
+    }
+
+    /**
+     * Consumes {@code input} up to the end of the next frame.
+     *
+     * @return a message that the caller owns, or null when more input is needed
+     * @throws TierstreamException when the frame is malformed or too large
+     */
+    @SuppressWarnings("ReferenceEquality") // ByteBuf.equals compares content.
+    @Nullable
+    Message readMessage(ByteBuf input) {
+        if (frame == null) {
+            if (!readLength(input)) {
+                return null;
+            }
+            frame = allocateFrame();
+        }
+        if (input != frame) {
+            int byteCount = Math.min(input.readableBytes(), frameBytes - frame.writerIndex());
+            ensureWritable(frame, byteCount);
+            frame.writeBytes(input, byteCount);
+        }
+        if (frame.writerIndex() < frameBytes) {
+            return null;
+        }
+        largeFrameExpected = frameBytes >= 2 * LARGE_FRAME_BYTES;
+        try {
+            return RecordCodec.decode(Message.class, frame);
+        } finally {
+            releaseFrame();
+        }
+    }
+
+    /** Discards the current frame, if there is one. */
+    void releaseFrame() {
+        if (frame != null) {
+            frame.release();
+            frame = null;
+        }
+        buffers.cancelReservation(reservedBytes);
+        reservedBytes = 0;
+        lengthByteCount = 0;
+    }
+
+    private boolean readLength(ByteBuf input) {
+        for (; lengthByteCount < FrameEncoder.LENGTH_BYTES; lengthByteCount++) {
+            if (!input.isReadable()) {
+                return false;
+            }
+            frameBytes = frameBytes << Byte.SIZE | input.readUnsignedByte();
+        }
+        if (frameBytes < 1 || frameBytes > Limits.MAX_FRAME_BYTES) {
+            throw new TierstreamException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "frame length=%d is outside the range [1, %d]"
+                            .formatted(Integer.toUnsignedLong(frameBytes), Limits.MAX_FRAME_BYTES));
+        }
+        return true;
+    }
+
+    private ByteBuf allocateFrame() {
+        reservedBytes = frameBytes > LARGE_FRAME_BYTES && buffers.tryReserve(frameBytes) ? frameBytes : 0;
+        int capacity = Math.max(reservedBytes, Math.min(frameBytes, LARGE_FRAME_BYTES));
+        return buffers.getAllocator().directBuffer(capacity, frameBytes);
+    }
+
+    private void ensureWritable(ByteBuf buffer, int byteCount) {
+        if (buffer.writableBytes() < byteCount) {
+            buffer.capacity(Math.min(frameBytes, 2 * (buffer.writerIndex() + byteCount)));
+        }
+    }
+}

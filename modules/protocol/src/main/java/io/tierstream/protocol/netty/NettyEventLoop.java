@@ -1,0 +1,104 @@
+package io.tierstream.protocol.netty;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.util.concurrent.Future;
+import io.tierstream.protocol.model.Address;
+import io.tierstream.protocol.runtime.Connection;
+import io.tierstream.protocol.runtime.ConnectionHandler;
+import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.protocol.runtime.Service;
+import io.tierstream.protocol.runtime.Timer;
+import java.security.SecureRandom;
+import java.time.Instant;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+
+/** An {@link EventLoop} on a thread of its own. Timers are entries of Netty's indexed heap, removed on cancellation. */
+final class NettyEventLoop implements EventLoop {
+    private static final long TERMINATION_TIMEOUT_SECONDS = 5;
+    private static final SecureRandom SEED_SOURCE = new SecureRandom();
+
+    private final NettyRuntime runtime;
+    private final LoopExecutor executor;
+    private final RandomGenerator random = new SplittableRandom(SEED_SOURCE.nextLong());
+    private final LoopBuffers buffers = new LoopBuffers(NettyRuntime.getAllocator());
+
+    NettyEventLoop(NettyRuntime runtime, String threadName) {
+        this.runtime = runtime;
+        this.executor = new LoopExecutor(
+                threadName, runtime.getSocketProvider().createIoHandlerFactory(), runtime::reportFatalError);
+        executor.terminationFuture().addListener(future -> buffers.release());
+        executor.start();
+    }
+
+    @Override
+    public long getNanos() {
+        return System.nanoTime();
+    }
+
+    @Override
+    public long getWallTimeMicros() {
+        Instant now = Instant.now();
+        return TimeUnit.SECONDS.toMicros(now.getEpochSecond()) + TimeUnit.NANOSECONDS.toMicros(now.getNano());
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        executor.submitTask(task);
+    }
+
+    @Override
+    public Timer schedule(long delayNanos, Runnable task) {
+        checkThread();
+        Future<?> future = executor.schedule(() -> executor.runTaskGuarded(task), delayNanos, TimeUnit.NANOSECONDS);
+        return () -> future.cancel(false);
+    }
+
+    @Override
+    public RandomGenerator getRandom() {
+        return random;
+    }
+
+    @Override
+    public ByteBufAllocator getAllocator() {
+        return NettyRuntime.getAllocator();
+    }
+
+    @Override
+    public Connection connect(Address address, Service service, ConnectionHandler handler) {
+        checkThread();
+        NettyServer localServer = runtime.findLocalServer(address);
+        return localServer == null
+                ? SocketConnection.connect(this, address, service, handler)
+                : LocalConnection.connect(this, localServer.findBinding(service), handler);
+    }
+
+    /** Turns a call from another thread, which would be a data race, into an immediate failure. */
+    void checkThread() {
+        if (!executor.inEventLoop()) {
+            throw new IllegalStateException("thread=%s called a method that is confined to another event loop"
+                    .formatted(Thread.currentThread().getName()));
+        }
+    }
+
+    NettyRuntime getRuntime() {
+        return runtime;
+    }
+
+    LoopExecutor getExecutor() {
+        return executor;
+    }
+
+    LoopBuffers getBuffers() {
+        return buffers;
+    }
+
+    void stop() {
+        executor.stop();
+    }
+
+    void awaitTermination() {
+        executor.terminationFuture().awaitUninterruptibly(TERMINATION_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    }
+}

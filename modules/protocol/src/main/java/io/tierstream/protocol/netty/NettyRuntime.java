@@ -1,0 +1,119 @@
+package io.tierstream.protocol.netty;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.tierstream.protocol.model.Address;
+import io.tierstream.protocol.runtime.EventLoop;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The real event loops, connections and listening socket of one node or client. Thread-safe.
+ *
+ * <p>Its threads are daemon threads. An exception that escapes a task, timer, acceptor or connection handler is passed
+ * to the fatal error handler on the loop that ran it; the loop continues if that handler returns.
+ */
+public final class NettyRuntime implements AutoCloseable {
+    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
+
+    private final Consumer<Throwable> fatalErrorHandler;
+    private final SocketProvider socketProvider;
+    private final HostResolver hostResolver;
+    private final Duration connectTimeout;
+    private final List<NettyEventLoop> loops = new CopyOnWriteArrayList<>();
+    private volatile @Nullable NettyServer server;
+
+    public NettyRuntime(Consumer<Throwable> fatalErrorHandler) {
+        this(fatalErrorHandler, SocketProvider.getDefault(), InetAddress::getByName, CONNECT_TIMEOUT);
+    }
+
+    NettyRuntime(
+            Consumer<Throwable> fatalErrorHandler,
+            SocketProvider socketProvider,
+            HostResolver.Lookup hostLookup,
+            Duration connectTimeout) {
+        this.fatalErrorHandler = fatalErrorHandler;
+        this.socketProvider = socketProvider;
+        this.hostResolver = new HostResolver(hostLookup);
+        this.connectTimeout = connectTimeout;
+    }
+
+    /** Returns the allocator of all loops, which all runtimes of a JVM share. */
+    public static ByteBufAllocator getAllocator() {
+        return PooledByteBufAllocator.DEFAULT;
+    }
+
+    /** Starts a loop on a new thread, which runs until {@link #close}. */
+    public EventLoop createLoop(String threadName) {
+        return startLoop(threadName);
+    }
+
+    /**
+     * Binds this runtime's only listening socket. From then on, its loops connect to {@link NettyServer#getAddress} in
+     * process.
+     *
+     * @param port the port to bind, or 0 for any free one
+     * @param advertisedHost the host under which other processes reach this one
+     * @throws IOException when the host is unknown or the port cannot be bound
+     */
+    public synchronized NettyServer listen(String listenHost, int port, String advertisedHost) throws IOException {
+        if (server != null) {
+            throw new IllegalStateException("the runtime already listens on address=" + server.getAddress());
+        }
+        var newServer = new NettyServer(startLoop("accept"), listenHost, port, advertisedHost);
+        server = newServer;
+        return newServer;
+    }
+
+    /** Returns whether the calling thread is one of this runtime's loops, on which a blocking call would deadlock. */
+    public boolean isLoopThread() {
+        return loops.stream().anyMatch(loop -> loop.getExecutor().inEventLoop());
+    }
+
+    /**
+     * Runs the tasks that were already submitted, flushes once, and closes all sockets without further callbacks. Later
+     * tasks are discarded. Waits for the threads to end, unless called on one of them.
+     */
+    @Override
+    public void close() {
+        loops.forEach(NettyEventLoop::stop);
+        hostResolver.close();
+        if (!isLoopThread()) {
+            loops.forEach(NettyEventLoop::awaitTermination);
+        }
+    }
+
+    private NettyEventLoop startLoop(String threadName) {
+        var loop = new NettyEventLoop(this, threadName);
+        loops.add(loop);
+        return loop;
+    }
+
+    void reportFatalError(Throwable error) {
+        fatalErrorHandler.accept(error);
+    }
+
+    SocketProvider getSocketProvider() {
+        return socketProvider;
+    }
+
+    HostResolver getHostResolver() {
+        return hostResolver;
+    }
+
+    Duration getConnectTimeout() {
+        return connectTimeout;
+    }
+
+    /** Returns this runtime's server if it has {@code address}. */
+    @Nullable
+    NettyServer findLocalServer(Address address) {
+        NettyServer localServer = server;
+        return localServer != null && localServer.getAddress().equals(address) ? localServer : null;
+    }
+}

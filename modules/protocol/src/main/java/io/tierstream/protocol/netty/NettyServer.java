@@ -1,0 +1,70 @@
+package io.tierstream.protocol.netty;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ServerChannel;
+import io.tierstream.protocol.model.Address;
+import io.tierstream.protocol.runtime.Connection;
+import io.tierstream.protocol.runtime.ConnectionHandler;
+import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.protocol.runtime.Service;
+import io.tierstream.protocol.runtime.ServiceRegistry;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The listening socket of a node and its registered services. It closes with its {@link NettyRuntime}. Thread-safe. */
+public final class NettyServer implements ServiceRegistry {
+    private final Map<Service, ServiceBinding> bindings = new ConcurrentHashMap<>();
+    private final Address address;
+
+    NettyServer(NettyEventLoop acceptLoop, String listenHost, int port, String advertisedHost) throws IOException {
+        ChannelFactory<ServerChannel> channelFactory = acceptLoop.getRuntime().getSocketProvider()::createServerChannel;
+        ChannelFuture binding = new ServerBootstrap()
+                .group(acceptLoop.getExecutor())
+                .channelFactory(channelFactory)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        ChannelInput.install(channel, new Handshake(acceptLoop, channel, bindings::get));
+                    }
+                })
+                .bind(InetAddress.getByName(listenHost), port)
+                .awaitUninterruptibly();
+        if (!binding.isSuccess()) {
+            throw new IOException(
+                    "cannot listen on address=%s:%d: %s"
+                            .formatted(listenHost, port, binding.cause().getMessage()),
+                    binding.cause());
+        }
+        this.address = new Address(
+                advertisedHost, ((InetSocketAddress) binding.channel().localAddress()).getPort());
+    }
+
+    /** Returns the advertised host and the bound port. */
+    public Address getAddress() {
+        return address;
+    }
+
+    /** {@inheritDoc} {@code loop} is one that {@link NettyRuntime#createLoop} returned. */
+    @Override
+    public Registration register(Service service, EventLoop loop, Function<Connection, ConnectionHandler> acceptor) {
+        var binding = new ServiceBinding((NettyEventLoop) loop, acceptor);
+        bindings.put(service, binding);
+        return () -> bindings.remove(service, binding);
+    }
+
+    @Nullable
+    ServiceBinding findBinding(Service service) {
+        return bindings.get(service);
+    }
+}
