@@ -1,0 +1,172 @@
+package io.tierstream.server.config;
+
+import io.tierstream.protocol.model.Address;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.NodeInfo.Role;
+import io.tierstream.protocol.model.TierstreamException;
+import java.io.IOException;
+import java.io.StringReader;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Properties;
+import java.util.TreeMap;
+
+/**
+ * The validated values of all {@link Settings} for one node. Immutable.
+ *
+ * <p>Names ignore letter case, values ignore surrounding spaces, and an empty value selects the default. Every refusal is
+ * a {@link TierstreamException} of code {@code INVALID_ARGUMENT} that names the setting.
+ */
+public final class NodeConfig {
+    private static final String BYTE_ORDER_MARK = "\uFEFF";
+
+    private final Map<String, Object> valuesByName = new HashMap<>();
+
+    private NodeConfig(Map<String, String> textsByName) {
+        List<String> names = Settings.getAll().stream().map(Setting::name).toList();
+        for (String name : textsByName.keySet()) {
+            if (!names.contains(name)) {
+                throw createRefusal("setting '%s' is unknown; the settings are %s", name, String.join(", ", names));
+            }
+        }
+        for (Setting<?> setting : Settings.getAll()) {
+            valuesByName.put(setting.name(), resolveValue(setting, textsByName.getOrDefault(setting.name(), "")));
+        }
+        validateVoter();
+        validateAdvertisedHost();
+        validateObjectStore();
+    }
+
+    /** Validates {@code settings}, which maps names to texts. */
+    public static NodeConfig of(Map<String, String> settings) {
+        return new NodeConfig(normalizeSettings(settings));
+    }
+
+    /** Validates the settings of {@code file}, of which {@code overrides} (each {@code KEY=VALUE}) replace some. */
+    public static NodeConfig load(Path file, List<String> overrides) {
+        Map<String, String> settings = readSettings(file);
+        settings.putAll(parseOverrides(overrides));
+        return of(settings);
+    }
+
+    /** Reads a UTF-8 properties file into a new map, without validating its settings. */
+    public static Map<String, String> readSettings(Path file) {
+        var properties = new Properties();
+        try {
+            String text = Files.readString(file);
+            properties.load(new StringReader(text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text));
+        } catch (NoSuchFileException exception) {
+            throw createRefusal("configuration file=%s does not exist", file);
+        } catch (CharacterCodingException exception) {
+            throw createRefusal("configuration file=%s is not UTF-8 text", file);
+        } catch (IOException | IllegalArgumentException exception) {
+            throw createRefusal("configuration file=%s cannot be read: %s", file, exception);
+        }
+        Map<String, String> settings = new TreeMap<>();
+        properties.forEach((name, text) -> settings.put((String) name, (String) text));
+        return normalizeSettings(settings);
+    }
+
+    /** Splits each {@code KEY=VALUE} into a new map, without validating the settings. The last value of a key applies. */
+    public static Map<String, String> parseOverrides(List<String> overrides) {
+        Map<String, String> settings = new TreeMap<>();
+        for (String override : overrides) {
+            String[] parts = override.split("=", 2);
+            if (parts.length < 2) {
+                throw createRefusal("override '%s' does not have the form KEY=VALUE", override);
+            }
+            settings.put(normalizeName(parts[0]), parts[1].strip());
+        }
+        return settings;
+    }
+
+    @SuppressWarnings("unchecked") // The constructor stores what the setting's own parser or default returned.
+    public <T> T getValue(Setting<T> setting) {
+        return (T) Objects.requireNonNull(valuesByName.get(setting.name()), setting.name());
+    }
+
+    public boolean hasRole(Role role) {
+        return getValue(Settings.ROLES).contains(role);
+    }
+
+    public Address getAdvertisedAddress() {
+        return new Address(getValue(Settings.ADVERTISED_HOST), getValue(Settings.LISTEN_PORT));
+    }
+
+    /** Returns this node's entry in {@code controller.voters}. */
+    public Optional<Voter> findVoter() {
+        int nodeId = getValue(Settings.NODE_ID);
+        return getValue(Settings.VOTERS).stream()
+                .filter(voter -> voter.nodeId() == nodeId)
+                .findFirst();
+    }
+
+    private Object resolveValue(Setting<?> setting, String text) {
+        try {
+            return text.isEmpty()
+                    ? setting.defaultFunction().apply(this)
+                    : setting.type().parser().apply(text);
+        } catch (IllegalArgumentException exception) {
+            throw createRefusal("setting %s: %s", setting.name(), String.valueOf(exception.getMessage()));
+        }
+    }
+
+    private void validateVoter() {
+        Optional<Voter> voter = findVoter();
+        if (voter.isPresent() != hasRole(Role.CONTROLLER)) {
+            throw createRefusal(
+                    "setting node.roles must include controller exactly when node.id=%d is in controller.voters=%s",
+                    getValue(Settings.NODE_ID), getValue(Settings.VOTERS));
+        }
+        if (voter.isPresent() && !voter.get().address().equals(getAdvertisedAddress())) {
+            throw createRefusal(
+                    "settings advertised.host and listen.port give address=%s, but controller.voters lists %s",
+                    getAdvertisedAddress(), voter.get());
+        }
+    }
+
+    private void validateAdvertisedHost() {
+        String host = getValue(Settings.ADVERTISED_HOST);
+        if (List.of("0.0.0.0", "::", "[::]").contains(host)) {
+            throw createRefusal("setting advertised.host: '%s' is not an address that other processes can reach", host);
+        }
+    }
+
+    private void validateObjectStore() {
+        for (Setting<Optional<String>> setting : List.of(
+                Settings.OBJECT_STORE_BUCKET,
+                Settings.OBJECT_STORE_ACCESS_KEY_ID,
+                Settings.OBJECT_STORE_SECRET_ACCESS_KEY)) {
+            if (hasRole(Role.STORE) && getValue(setting).isEmpty()) {
+                throw createRefusal("setting %s: a value is required on a node with the store role", setting.name());
+            }
+        }
+    }
+
+    private static Map<String, String> normalizeSettings(Map<String, String> settings) {
+        Map<String, String> normalized = new TreeMap<>();
+        settings.forEach((name, text) -> {
+            if (normalized.put(normalizeName(name), text.strip()) != null) {
+                throw createRefusal("setting %s is given twice, in different letter cases", normalizeName(name));
+            }
+        });
+        return normalized;
+    }
+
+    private static String normalizeName(String name) {
+        return name.strip().toLowerCase(Locale.ROOT);
+    }
+
+    @SuppressWarnings("AnnotateFormatMethod") // The annotation is not a dependency of this project.
+    private static TierstreamException createRefusal(String format, Object... arguments) {
+        return new TierstreamException(ErrorCode.INVALID_ARGUMENT, format.formatted(arguments));
+    }
+}

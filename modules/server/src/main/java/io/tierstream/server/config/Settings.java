@@ -1,0 +1,172 @@
+package io.tierstream.server.config;
+
+import io.tierstream.protocol.model.NodeInfo.Role;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+
+/** Every setting of a node. A test keeps {@code docs/configuration.md} equal to this table. */
+public final class Settings {
+    private static final List<Setting<?>> TABLE = new ArrayList<>();
+    private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
+    private static final int DEFAULT_PORT = 7400;
+
+    public static final Setting<Integer> NODE_ID = defineRequired(
+            "node.id",
+            SettingType.ofInteger(0, 999_999),
+            "Identifies the node in the cluster. Its data directory records it.");
+
+    public static final Setting<List<Voter>> VOTERS = defineRequired(
+            "controller.voters",
+            SettingType.VOTERS,
+            "The nodes that form the controller quorum, normally 3 or 5. The same on every node.");
+
+    public static final Setting<List<Role>> ROLES = defineDerived(
+            "node.roles",
+            SettingType.ROLES,
+            "`journal,store`, and `controller` on a voter",
+            config -> config.findVoter().isPresent() ? List.of(Role.values()) : List.of(Role.JOURNAL, Role.STORE),
+            "What the node runs. Exactly the voters have the `controller` role.");
+
+    public static final Setting<String> ZONE = defineDerived(
+            "node.zone",
+            SettingType.TEXT,
+            "`node-<node.id>`",
+            config -> "node-" + config.getValue(NODE_ID),
+            "The failure domain. The copies of a journal entry are in distinct zones.");
+
+    public static final Setting<String> LISTEN_HOST = define(
+            "listen.host",
+            SettingType.TEXT,
+            "127.0.0.1",
+            "The local address that the node's port and its Raft port bind. `0.0.0.0` binds all interfaces.");
+
+    public static final Setting<Integer> LISTEN_PORT = defineDerived(
+            "listen.port",
+            SettingType.ofInteger(1, 65_535),
+            "a voter's port in `controller.voters`, otherwise `" + DEFAULT_PORT + "`",
+            config -> config.findVoter().map(voter -> voter.address().port()).orElse(DEFAULT_PORT),
+            "The port for clients and other nodes.");
+
+    public static final Setting<String> ADVERTISED_HOST = defineDerived(
+            "advertised.host",
+            SettingType.TEXT,
+            "a voter's host in `controller.voters`, otherwise `listen.host`",
+            config -> config.findVoter().map(voter -> voter.address().host()).orElse(config.getValue(LISTEN_HOST)),
+            "The host name or address under which clients and other nodes reach this node.");
+
+    public static final Setting<Path> DATA_DIRECTORY = defineRequired(
+            "data.directory",
+            SettingType.PATH,
+            "Holds the journal and the Raft log. Created if absent. A relative path starts at the working directory.");
+
+    public static final Setting<Long> MEMORY_BUDGET = define(
+            "memory.budget",
+            SettingType.ofSize("256MiB", "1TiB"),
+            "4GiB",
+            "The memory for event data: the tail cache, appends in progress, tiering and history reads.");
+
+    public static final Setting<Long> JOURNAL_CAPACITY = define(
+            "journal.capacity",
+            SettingType.ofSize("128MiB", "64TiB"),
+            "4GiB",
+            "The disk space of this node's journal. It bounds the data that can wait for object storage.");
+
+    public static final Setting<Integer> REPLICATION_FACTOR = define(
+            "journal.replication-factor",
+            SettingType.ofChoice(List.of(1, 3, 5)),
+            "3",
+            "The copies of each journal entry. An append is acknowledged when a majority has synced it.");
+
+    public static final Setting<Boolean> DIRECT_IO = define(
+            "journal.direct-io",
+            SettingType.BOOLEAN,
+            "true",
+            "Bypasses the page cache where the file system supports it. Writes are synced in both modes.");
+
+    public static final Setting<Integer> CONTAINER_LOOP_COUNT = defineDerived(
+            "store.loop-count",
+            SettingType.ofInteger(1, 256),
+            "the square root of half the core count, rounded",
+            config -> (int) Math.round(Math.sqrt(CORE_COUNT / 2.0)),
+            "The threads that host containers. Fewer threads form larger journal entries.");
+
+    public static final Setting<Long> TIERING_WINDOW_SIZE = define(
+            "tiering.window-size",
+            SettingType.ofSize("64KiB", "256MiB"),
+            "64MiB",
+            "A container uploads its untiered events when they reach this size.");
+
+    public static final Setting<Duration> TIERING_WINDOW_AGE = define(
+            "tiering.window-age",
+            SettingType.ofDuration("10ms", "1d"),
+            "10s",
+            "A container uploads its untiered events when the oldest reaches this age.");
+
+    public static final Setting<Integer> TIERING_WORKER_COUNT = defineDerived(
+            "tiering.worker-count",
+            SettingType.ofInteger(1, 256),
+            "`store.loop-count`",
+            config -> config.getValue(CONTAINER_LOOP_COUNT),
+            "The threads that sort and compress chunks.");
+
+    public static final Setting<Optional<URI>> OBJECT_STORE_ENDPOINT = defineOptional(
+            "object-store.endpoint",
+            SettingType.URL,
+            "The URL of an S3-compatible service. Without it, the node uses Amazon S3 in `object-store.region`.");
+
+    public static final Setting<String> OBJECT_STORE_REGION =
+            define("object-store.region", SettingType.TEXT, "us-east-1", "The region for which requests are signed.");
+
+    public static final Setting<Optional<String>> OBJECT_STORE_BUCKET = defineOptional(
+            "object-store.bucket", SettingType.TEXT, "The existing bucket for chunks. Required on a store node.");
+
+    public static final Setting<Optional<String>> OBJECT_STORE_ACCESS_KEY_ID = defineOptional(
+            "object-store.access-key-id", SettingType.TEXT, "The static credential's id. Required on a store node.");
+
+    public static final Setting<Optional<String>> OBJECT_STORE_SECRET_ACCESS_KEY = defineOptional(
+            "object-store.secret-access-key",
+            SettingType.TEXT,
+            "The static credential's secret. Required on a store node.");
+
+    private Settings() {}
+
+    /** Returns the settings in declaration order. */
+    public static List<Setting<?>> getAll() {
+        return Collections.unmodifiableList(TABLE);
+    }
+
+    private static <T> Setting<T> define(String name, SettingType<T> type, String defaultText, String description) {
+        T defaultValue = type.parser().apply(defaultText);
+        return defineDerived(name, type, "`" + defaultText + "`", config -> defaultValue, description);
+    }
+
+    private static <T> Setting<T> defineRequired(String name, SettingType<T> type, String description) {
+        Function<NodeConfig, T> refusal = config -> {
+            throw new IllegalArgumentException("a value is required (%s)".formatted(type.description()));
+        };
+        return defineDerived(name, type, "required", refusal, description);
+    }
+
+    private static <T> Setting<Optional<T>> defineOptional(String name, SettingType<T> type, String description) {
+        var optionalType =
+                new SettingType<Optional<T>>(type.description(), type.parser().andThen(Optional::of));
+        return defineDerived(name, optionalType, "none", config -> Optional.empty(), description);
+    }
+
+    private static <T> Setting<T> defineDerived(
+            String name,
+            SettingType<T> type,
+            String defaultDescription,
+            Function<NodeConfig, T> defaultFunction,
+            String description) {
+        var setting = new Setting<>(name, type, defaultDescription, defaultFunction, description);
+        TABLE.add(setting);
+        return setting;
+    }
+}
