@@ -1,0 +1,43 @@
+package io.tierstream.bench.payload;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Generates the JSON telemetry of a fleet of trucks: one line of about 1 KB per event.
+ *
+ * <p>Each event has the fields {@code truck} (its key), {@code sequence} (from 0 for each truck) and {@code time_ms}. A
+ * truck's events depend only on the seed, its key and their times, so a second generator reproduces them in any
+ * interleaving of trucks. Not thread-safe.
+ */
+public final class TelemetryGenerator {
+    private final long seed;
+    private final List<String> truckKeys;
+    private final @Nullable Truck[] trucks;
+    private final StringBuilder text = new StringBuilder();
+
+    /** Creates a generator. The state of a truck, about 0.5 KB, is allocated with its first event. */
+    public TelemetryGenerator(long seed, List<String> truckKeys) {
+        this.seed = seed;
+        this.truckKeys = List.copyOf(truckKeys);
+        this.trucks = new Truck[truckKeys.size()];
+    }
+
+    /** Advances the truck at {@code truckIndex} of the keys by one sample, and returns the sample as UTF-8. */
+    public byte[] generateEvent(int truckIndex, long timeMillis) {
+        Truck truck = trucks[truckIndex];
+        if (truck == null) {
+            String key = truckKeys.get(truckIndex);
+            long truckSeed = new SplittableRandom(seed).nextLong() + key.hashCode();
+            truck = new Truck(key, new SplittableRandom(truckSeed));
+            trucks[truckIndex] = truck;
+        }
+        truck.advanceState();
+        text.setLength(0);
+        truck.appendJson(text, timeMillis);
+        return text.toString().getBytes(UTF_8);
+    }
+}
