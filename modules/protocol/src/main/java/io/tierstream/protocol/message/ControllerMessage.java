@@ -27,9 +27,21 @@ public sealed interface ControllerMessage extends Message {
     @TypeId(100)
     record Redirect(List<Address> voters, int leaderIndex) implements ControllerMessage {}
 
-    /** Sent by every node to every voter, outside a request. A voter with a newer view replies with {@link View}. */
+    /**
+     * Sent by every node to every voter, outside a request. A voter with a newer view replies with {@link View}. The leader
+     * refuses a node with a {@code Failure}.
+     *
+     * @param clusterId the cluster that the node's data belongs to, or empty when it has none
+     * @param containers null when unchanged since the previous heartbeat on this connection
+     */
     @TypeId(101)
-    record Heartbeat(NodeInfo node, long viewVersion, List<ContainerStatus> containers) implements ControllerMessage {}
+    record Heartbeat(
+            NodeInfo node,
+            String clusterId,
+            long viewVersion,
+            boolean draining,
+            @Nullable List<ContainerStatus> containers)
+            implements ControllerMessage {}
 
     /** Asks any node for its possibly stale view. The result is {@link View}. */
     @TypeId(102)
@@ -43,14 +55,20 @@ public sealed interface ControllerMessage extends Message {
     record GetClusterStatus() implements ControllerMessage {}
 
     /**
-     * The state of the cluster.
+     * The state of the cluster. When the controller has had no leader for some seconds, any voter answers from its own
+     * state, with {@code leaderNodeId} -1 and a non-empty {@code awaited}.
      *
      * @param containers the latest report of each current owner
      * @param underReplicatedExtentCount sealed extents with fewer live replicas than their replication factor
+     * @param awaited what keeps the controller from electing a leader, and the command that resolves it; usually empty
      */
     @TypeId(105)
     record ClusterStatus(
-            ClusterView view, int leaderNodeId, List<ContainerStatus> containers, int underReplicatedExtentCount)
+            ClusterView view,
+            int leaderNodeId,
+            List<ContainerStatus> containers,
+            int underReplicatedExtentCount,
+            String awaited)
             implements ControllerMessage {}
 
     /**

@@ -1,0 +1,215 @@
+package io.tierstream.controller;
+
+import io.tierstream.protocol.message.ControllerMessage.GetView;
+import io.tierstream.protocol.message.ControllerMessage.Heartbeat;
+import io.tierstream.protocol.message.ControllerMessage.Redirect;
+import io.tierstream.protocol.message.ControllerMessage.View;
+import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.message.Message.Failure;
+import io.tierstream.protocol.model.Address;
+import io.tierstream.protocol.model.ClusterView;
+import io.tierstream.protocol.model.ClusterView.Member;
+import io.tierstream.protocol.model.ClusterView.NodeState;
+import io.tierstream.protocol.model.ContainerStatus;
+import io.tierstream.protocol.model.NodeInfo;
+import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.runtime.Connection;
+import io.tierstream.protocol.runtime.ConnectionHandler;
+import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.protocol.runtime.Service;
+import io.tierstream.protocol.runtime.ServiceRegistry;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Represents a node to the controller: sends heartbeats to every voter and receives cluster views. On a node that is not
+ * a voter, it also serves {@link Service#CONTROLLER}. Confined to its event loop, construction included.
+ */
+public final class NodeAgent {
+    /** A voter that accepts no bytes is reconnected to, because its connection may be dead without having been reset. */
+    private static final long MAX_QUEUED_BYTES = 64 << 10;
+
+    private final EventLoop loop;
+    private final ControllerConfig config;
+    private final Listener listener;
+    private final List<VoterLink> links = new ArrayList<>();
+    private final @Nullable RequestServer server;
+    private NodeInfo self;
+    private String clusterId;
+    private @Nullable ClusterView view;
+    private boolean draining;
+    private @Nullable Runnable drainCallback;
+    private boolean closed;
+
+    /** The rest of the node. Called on the agent's loop, and never inside a call to the agent. */
+    public interface Listener {
+        /**
+         * Delivers a view with a greater version. It may predate this incarnation's registration. The node saves
+         * {@code clusterId} from the first one, and passes it to the agent after a restart.
+         */
+        void onViewChanged(ClusterView view);
+
+        /** Polled for each heartbeat. */
+        List<ContainerStatus> getContainerStatuses();
+
+        /** The node belongs to another cluster, or its id is in use. The agent has closed itself. */
+        void onRefused(TierstreamException cause);
+    }
+
+    /**
+     * Starts the agent.
+     *
+     * @param clusterId the cluster that the node's data belongs to, or empty when it has joined none
+     */
+    public NodeAgent(
+            EventLoop loop,
+            NodeInfo self,
+            String clusterId,
+            ControllerConfig config,
+            ServiceRegistry registry,
+            Listener listener) {
+        this.loop = loop;
+        this.self = self;
+        this.clusterId = clusterId;
+        this.config = config;
+        this.listener = listener;
+        config.getVoterAddresses().forEach(address -> links.add(new VoterLink(address)));
+        this.server = config.getVoterIds().contains(self.nodeId())
+                ? null
+                : new RequestServer(loop, registry, (request, reply) -> reply.accept(answerRequest(request)));
+        loop.execute(this::runHeartbeatTimer);
+    }
+
+    public int getNodeId() {
+        return self.nodeId();
+    }
+
+    /** Returns the latest view, or null before the first. */
+    public @Nullable ClusterView getView() {
+        return view;
+    }
+
+    /** Changes the roles of this incarnation, such as after a disk failure. */
+    public void setRoles(List<NodeInfo.Role> roles) {
+        self = new NodeInfo(
+                self.nodeId(),
+                self.incarnation(),
+                self.address(),
+                self.zone(),
+                List.copyOf(roles),
+                self.containerCapacity());
+        loop.execute(this::sendHeartbeats);
+    }
+
+    /**
+     * Asks the controller to move this node's containers away. {@code callback} runs once they have other owners, or no
+     * other store is up. It never runs while the controller has no quorum, so the caller needs a timeout.
+     */
+    public void startDrain(Runnable callback) {
+        draining = true;
+        drainCallback = callback;
+        loop.execute(this::sendHeartbeats);
+    }
+
+    /** Closes the connections, which makes the controller fail this node over at once. */
+    public void close() {
+        closed = true;
+        links.forEach(VoterLink::disconnect);
+        if (server != null) {
+            server.close();
+        }
+    }
+
+    private Message answerRequest(Message request) {
+        return request instanceof GetView && view != null
+                ? new View(view)
+                : new Redirect(config.getVoterAddresses(), -1);
+    }
+
+    private void runHeartbeatTimer() {
+        if (!closed) {
+            sendHeartbeats();
+            loop.schedule(config.heartbeatInterval().toNanos(), this::runHeartbeatTimer);
+        }
+    }
+
+    private void sendHeartbeats() {
+        if (!closed) {
+            List<ContainerStatus> statuses = List.copyOf(listener.getContainerStatuses());
+            links.forEach(link -> link.sendHeartbeat(statuses));
+        }
+    }
+
+    private void acceptView(ClusterView newView) {
+        boolean foreign = !clusterId.isEmpty() && !clusterId.equals(newView.clusterId());
+        if (foreign || (view != null && newView.version() <= view.version())) {
+            return;
+        }
+        clusterId = newView.clusterId();
+        view = newView;
+        listener.onViewChanged(newView);
+        Runnable callback = drainCallback;
+        if (callback != null && isDrained(newView)) {
+            drainCallback = null;
+            callback.run();
+        }
+    }
+
+    /** The controller moves the containers in the same update that marks the node as draining. */
+    private boolean isDrained(ClusterView newView) {
+        Member member = newView.findMember(self.nodeId());
+        return member != null
+                && member.node().incarnation() == self.incarnation()
+                && member.state() == NodeState.DRAINING;
+    }
+
+    /** The connection to one voter, reopened by the next heartbeat after it closes. */
+    private final class VoterLink implements ConnectionHandler {
+        private final Address address;
+        private @Nullable Connection connection;
+        private @Nullable List<ContainerStatus> sentStatuses;
+
+        VoterLink(Address address) {
+            this.address = address;
+        }
+
+        void sendHeartbeat(List<ContainerStatus> statuses) {
+            if (connection != null && connection.getQueuedBytes() > MAX_QUEUED_BYTES) {
+                disconnect();
+            }
+            if (connection == null) {
+                connection = loop.connect(address, Service.CONTROLLER, this);
+                sentStatuses = null;
+            }
+            long viewVersion = view == null ? 0 : view.version();
+            connection.send(new Heartbeat(
+                    self, clusterId, viewVersion, draining, statuses.equals(sentStatuses) ? null : statuses));
+            sentStatuses = statuses;
+        }
+
+        void disconnect() {
+            if (connection != null) {
+                connection.close();
+                connection = null;
+            }
+        }
+
+        @Override
+        public void onMessage(Connection source, Message message) {
+            if (message instanceof View(ClusterView newView)) {
+                acceptView(newView);
+            } else if (message instanceof Failure failure) {
+                close();
+                listener.onRefused(failure.toException());
+            } else {
+                message.release();
+            }
+        }
+
+        @Override
+        public void onClosed(Connection source) {
+            connection = null;
+        }
+    }
+}

@@ -1,0 +1,69 @@
+package io.tierstream.controller;
+
+import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.message.Message.Request;
+import io.tierstream.protocol.message.Message.Response;
+import io.tierstream.protocol.runtime.Connection;
+import io.tierstream.protocol.runtime.ConnectionHandler;
+import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.protocol.runtime.Service;
+import io.tierstream.protocol.runtime.ServiceRegistry;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** Accepts the connections of {@link Service#CONTROLLER} and unwraps their requests. Confined to its event loop. */
+public final class RequestServer {
+    private final Handler handler;
+    private final ServiceRegistry.Registration registration;
+    private final Set<Connection> connections = new LinkedHashSet<>();
+    private boolean closed;
+
+    /** Receives the input of all connections. Payloads have already been released, since no controller message has one. */
+    public interface Handler {
+        /** Handles {@code request}, and calls {@code reply} at most once, on the loop. */
+        void handleRequest(Message request, Consumer<Message> reply);
+
+        /** Handles a message outside a request. */
+        default void onMessage(Connection connection, Message message) {}
+
+        default void onClosed(Connection connection) {}
+    }
+
+    public RequestServer(EventLoop loop, ServiceRegistry registry, Handler handler) {
+        this.handler = handler;
+        this.registration = registry.register(Service.CONTROLLER, loop, this::acceptConnection);
+    }
+
+    public void close() {
+        closed = true;
+        registration.cancel();
+        connections.forEach(Connection::close);
+        connections.clear();
+    }
+
+    private ConnectionHandler acceptConnection(Connection accepted) {
+        if (closed) {
+            accepted.close();
+        } else {
+            connections.add(accepted);
+        }
+        return new ConnectionHandler() {
+            @Override
+            public void onMessage(Connection connection, Message message) {
+                message.release();
+                if (message instanceof Request(long requestId, Message body)) {
+                    handler.handleRequest(body, result -> connection.send(new Response(requestId, result)));
+                } else {
+                    handler.onMessage(connection, message);
+                }
+            }
+
+            @Override
+            public void onClosed(Connection connection) {
+                connections.remove(connection);
+                handler.onClosed(connection);
+            }
+        };
+    }
+}

@@ -1,0 +1,55 @@
+package io.tierstream.protocol.runtime;
+
+import java.util.function.Supplier;
+
+/**
+ * One controller voter's handle on the replicated log of opaque entries. Confined to the controller's event loop.
+ *
+ * <p>Every voter applies the same entries in the same order. After each start it applies them from the beginning, or
+ * from a snapshot. A follower can lag, and a leader can have been replaced without knowing it: only the commit of an
+ * entry that it proposed proves that its state was current. No callback runs inside a call to this interface, or after
+ * {@link #close}. Arrays are never modified after they have been passed on.
+ */
+public interface ConsensusLog {
+    int NO_LEADER = -1;
+    int MAX_ENTRY_BYTES = 4 << 20;
+
+    /**
+     * Appends {@code entry} if this voter leads. Either it is applied once, or {@link Listener#onLeaderChanged} reports the
+     * end of this leadership, and its outcome is unknown. Concurrent proposals may be reordered.
+     */
+    void propose(byte[] entry);
+
+    /** Records the cluster that this log belongs to, so that it never exchanges entries with another cluster's log. */
+    void bindClusterId(String clusterId);
+
+    /** Returns what keeps this restarted voter from voting and how an operator resolves it, or an empty string. */
+    String getAwaitedCondition();
+
+    /** Stops waiting for the data of a voter, on an operator's command. Has no effect while there is a leader. */
+    void declareVoterLost(int nodeId);
+
+    void close();
+
+    /** The replicated state machine. */
+    interface Listener {
+        void applyEntry(byte[] entry);
+
+        /**
+         * Names the presumed leader, or {@link #NO_LEADER}. It names this voter only after every entry of earlier leaders
+         * has been applied, and never twice in succession.
+         */
+        void onLeaderChanged(int leaderNodeId);
+
+        /** Captures the state after the last applied entry. The result encodes it later, on any thread. */
+        Supplier<byte[]> captureSnapshot();
+
+        /** Replaces the state with a later one. Never called on a leader. */
+        void restoreSnapshot(byte[] snapshot);
+    }
+
+    /** Opens the log of one voter. */
+    interface Factory {
+        ConsensusLog openLog(EventLoop loop, Listener listener);
+    }
+}
