@@ -76,8 +76,12 @@ public sealed interface SegmentMessage extends Message {
     @TypeId(79)
     record SegmentTails(List<SegmentTail> tails) implements SegmentMessage {}
 
-    /** The end of a segment. {@code successors} is empty unless the segment is sealed. */
-    record SegmentTail(long segmentId, long endOffset, List<SegmentInfo> successors) {}
+    /**
+     * The end of a segment. {@code successors} is empty unless the segment is sealed.
+     *
+     * @param lastAppendTimeMicros exactly the append time of the event before {@code endOffset}; any value if there is none
+     */
+    record SegmentTail(long segmentId, long endOffset, long lastAppendTimeMicros, List<SegmentInfo> successors) {}
 
     /** Asks for this container's share of a stream's totals. The result is {@link StreamTotals}. */
     @TypeId(80)
