@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One end of a simulated connection. Messages cross it as encoded bytes, and are decoded into a buffer of the receiving
- * process when its event loop reads them.
+ * process when its event loop reads them. As in production, a connection within one process passes the objects themselves.
  */
 final class SimulatedConnection implements Connection {
     private static final long MAX_RESET_DELAY_NANOS = 300_000_000;
@@ -68,7 +68,11 @@ final class SimulatedConnection implements Connection {
                 throw new IllegalArgumentException("a message of %d bytes exceeds the limit of %d"
                         .formatted(bytes.length, Limits.MAX_FRAME_BYTES));
             }
-            output.sendData(bytes);
+            boolean local = remoteAddress.equals(getProcess().getAddress());
+            output.sendData(new Frame(SimulatedPipe.Kind.DATA, bytes, local ? message : null));
+            if (local) {
+                return;
+            }
         }
         message.release();
     }
@@ -143,6 +147,8 @@ final class SimulatedConnection implements Connection {
             acceptAtRemoteProcess();
         } else if (peer != null) {
             peer.receiveFrame(frame);
+        } else {
+            frame.release();
         }
     }
 
@@ -166,7 +172,7 @@ final class SimulatedConnection implements Connection {
     }
 
     private void receiveClose() {
-        receiveFrame(new Frame(SimulatedPipe.Kind.CLOSE, new byte[0], 0));
+        receiveFrame(Frame.CLOSE);
     }
 
     private void receiveFrame(Frame frame) {
@@ -174,6 +180,7 @@ final class SimulatedConnection implements Connection {
             receivedFrames.add(frame);
             scheduleRead();
         } else if (frame.kind() == SimulatedPipe.Kind.DATA) {
+            frame.release();
             output.sendClose(); // The kernel answers data for an unknown socket with a reset.
         }
     }
@@ -197,19 +204,24 @@ final class SimulatedConnection implements Connection {
                 Objects.requireNonNull(handler).onClosed(this);
             } else {
                 Objects.requireNonNull(peer).output.onRead(frame.bytes().length);
-                Objects.requireNonNull(handler).onMessage(this, decodeMessage(frame.bytes()));
+                Objects.requireNonNull(handler).onMessage(this, readMessage(frame));
             }
         }
     }
 
-    private Message decodeMessage(byte[] bytes) {
+    private Message readMessage(Frame frame) {
         var checksum = new CRC32C();
-        checksum.update(bytes);
+        checksum.update(frame.bytes());
         world.addToTraceHash(checksum.getValue());
+        Message message = frame.localMessage() != null ? frame.localMessage() : decodeMessage(frame.bytes());
+        world.trace(() -> "<- %s %s %s".formatted(remoteAddress.host(), formatService(), message));
+        return message;
+    }
+
+    private Message decodeMessage(byte[] bytes) {
         ByteBuf buffer = loop.getAllocator().buffer(bytes.length).writeBytes(bytes);
         Message message = RecordCodec.decode(Message.class, buffer);
         buffer.release();
-        world.trace(() -> "<- %s %s %s".formatted(remoteAddress.host(), formatService(), message));
         return message;
     }
 
@@ -221,6 +233,7 @@ final class SimulatedConnection implements Connection {
 
     private void markClosed() {
         closed = true;
+        receivedFrames.forEach(Frame::release);
         receivedFrames.clear();
         network.removeConnection(this);
     }

@@ -1,9 +1,11 @@
 package io.tierstream.testkit;
 
+import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.model.Address;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One direction of a connection: delivers frames in order, each after its latency, while the link is reachable. */
 final class SimulatedPipe {
@@ -14,17 +16,33 @@ final class SimulatedPipe {
         CLOSE
     }
 
-    /** A unit in flight. {@code arrivalNanos} is the earliest world time of its delivery. */
-    record Frame(Kind kind, byte[] bytes, long arrivalNanos) {}
+    /**
+     * A unit in flight.
+     *
+     * @param localMessage the sent object itself, which the frame owns, if both ends are in one process
+     */
+    record Frame(Kind kind, byte[] bytes, @Nullable Message localMessage) {
+        static final Frame OPEN = new Frame(Kind.OPEN, new byte[0], null);
+        static final Frame CLOSE = new Frame(Kind.CLOSE, new byte[0], null);
 
-    private static final byte[] NO_BYTES = new byte[0];
+        void release() {
+            if (localMessage != null) {
+                localMessage.release();
+            }
+        }
+    }
+
+    /** A frame and the earliest world time of its delivery. */
+    private record Transmission(Frame frame, long arrivalNanos) {}
+
+    private static final int LOCAL_SPEEDUP = 8;
 
     private final SimulatedWorld world;
     private final SimulatedNetwork network;
     private final Address source;
     private final Address destination;
     private final Consumer<Frame> receiver;
-    private final Deque<Frame> frames = new ArrayDeque<>();
+    private final Deque<Transmission> frames = new ArrayDeque<>();
     private long unreadBytes;
     private long stalledUntilNanos;
     private boolean transmissionPending;
@@ -39,21 +57,23 @@ final class SimulatedPipe {
     }
 
     void sendOpen() {
-        enqueue(Kind.OPEN, NO_BYTES);
+        enqueue(Frame.OPEN);
     }
 
-    /** Sends {@code bytes}, or drops them if the pipe was closed or has lost earlier data. */
-    void sendData(byte[] bytes) {
-        if (!shutDown) {
-            unreadBytes += bytes.length;
-            enqueue(Kind.DATA, bytes);
+    /** Sends {@code frame}, or drops it if the pipe was closed or has lost earlier data. */
+    void sendData(Frame frame) {
+        if (shutDown) {
+            frame.release();
+        } else {
+            unreadBytes += frame.bytes.length;
+            enqueue(frame);
         }
     }
 
     void sendClose() {
         shutDown = true;
-        if (frames.isEmpty() || frames.getLast().kind != Kind.CLOSE) {
-            enqueue(Kind.CLOSE, NO_BYTES);
+        if (frames.isEmpty() || frames.getLast().frame.kind != Kind.CLOSE) {
+            enqueue(Frame.CLOSE);
         }
     }
 
@@ -61,14 +81,15 @@ final class SimulatedPipe {
     void dropSuffix() {
         shutDown = true;
         for (int count = network.getRandom().nextInt(frames.size() + 1); count > 0; count--) {
-            if (frames.getLast().kind != Kind.OPEN) {
-                frames.removeLast();
+            if (frames.getLast().frame.kind != Kind.OPEN) {
+                frames.removeLast().frame.release();
             }
         }
     }
 
     void dropAll() {
         shutDown = true;
+        frames.forEach(transmission -> transmission.frame.release());
         frames.clear();
     }
 
@@ -86,9 +107,9 @@ final class SimulatedPipe {
         return Math.max(0, unreadBytes - network.getSocketBufferBytes());
     }
 
-    private void enqueue(Kind kind, byte[] bytes) {
-        long latencyNanos = network.sampleLatencyNanos();
-        frames.add(new Frame(kind, bytes, world.getNanos() + latencyNanos));
+    private void enqueue(Frame frame) {
+        long latencyNanos = network.sampleLatencyNanos() / (source.equals(destination) ? LOCAL_SPEEDUP : 1);
+        frames.add(new Transmission(frame, world.getNanos() + latencyNanos));
         if (!transmissionPending) {
             transmissionPending = true;
             world.schedule(latencyNanos, this::transmit);
@@ -106,7 +127,7 @@ final class SimulatedPipe {
                 network.holdTransmission(this::transmit);
                 return;
             }
-            receiver.accept(frames.removeFirst());
+            receiver.accept(frames.removeFirst().frame);
         }
         transmissionPending = false;
     }
