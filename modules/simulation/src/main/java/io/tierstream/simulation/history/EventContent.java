@@ -1,0 +1,56 @@
+package io.tierstream.simulation.history;
+
+import io.tierstream.client.Event;
+import io.tierstream.client.EventWriter;
+import io.tierstream.protocol.event.Header;
+import io.tierstream.protocol.model.Bytes;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** What a writer supplies for one event. The value starts with the event id, which makes each event unique. */
+public record EventContent(byte @Nullable [] key, byte[] value, long eventTimeMicros, List<Header> headers) {
+    /** Creates content with {@code paddingBytes} of random bytes after the id, and sometimes a header or an event time. */
+    public static EventContent create(int eventId, byte @Nullable [] key, int paddingBytes, RandomGenerator random) {
+        byte[] value = new byte[Integer.BYTES + paddingBytes];
+        random.nextBytes(value);
+        ByteBuffer.wrap(value).putInt(eventId);
+        return new EventContent(
+                key,
+                value,
+                random.nextInt(4) == 0 ? random.nextLong(1L << 52) : EventWriter.NO_EVENT_TIME,
+                random.nextInt(8) == 0 ? List.of(new Header("id", Arrays.copyOf(value, Integer.BYTES))) : List.of());
+    }
+
+    /** Returns the id at the start of the event's value, or -1 if the value is too short. */
+    public static int parseEventId(Event event) {
+        byte[] value = event.value();
+        return value == null || value.length < Integer.BYTES
+                ? -1
+                : ByteBuffer.wrap(value).getInt();
+    }
+
+    /** Returns the key under which the event is ordered and filtered: a null key counts as the empty key. */
+    public Bytes getOrderingKey() {
+        return key == null ? Bytes.EMPTY : Bytes.wrap(key);
+    }
+
+    boolean matchesEvent(Event event) {
+        if (event.headers().size() != headers.size()) {
+            return false;
+        }
+        for (int index = 0; index < headers.size(); index++) {
+            Header actual = event.headers().get(index);
+            Header expected = headers.get(index);
+            if (!Objects.equals(actual.name(), expected.name()) || !Arrays.equals(actual.value(), expected.value())) {
+                return false;
+            }
+        }
+        return Arrays.equals(event.key(), key)
+                && Arrays.equals(event.value(), value)
+                && event.eventTimeMicros() == eventTimeMicros;
+    }
+}

@@ -1,0 +1,59 @@
+package io.tierstream.simulation.history;
+
+import io.tierstream.client.ReaderOptions;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Everything that the clients of one stream sent and received. Calls and results are stamped with ticks of one logical
+ * clock, so a smaller tick happened earlier in real time.
+ */
+public final class History {
+    /** The tick of something that has not happened. */
+    static final long NEVER = Long.MAX_VALUE;
+
+    private final List<AppendOperation> appends = new ArrayList<>();
+    private final List<ReadOperation> reads = new ArrayList<>();
+    private long tick;
+
+    /**
+     * Records that an event is about to be passed to a writer for the first time.
+     *
+     * @param eventId the value of {@link #getNextEventId}, from which {@code content} was made
+     * @param writerName identifies events whose stored order, for one key, must be the order of these calls
+     * @param sessionIndex identifies those events of the writer of which, for one key, a prefix must be stored
+     */
+    public AppendOperation startAppend(int eventId, EventContent content, String writerName, int sessionIndex) {
+        if (eventId != appends.size()) {
+            throw new IllegalArgumentException("eventId=%d, expected %d".formatted(eventId, appends.size()));
+        }
+        var append = new AppendOperation(this, eventId, content, writerName, sessionIndex);
+        appends.add(append);
+        return append;
+    }
+
+    /** Records that a reader is about to be opened. */
+    public ReadOperation startRead(String readerName, ReaderOptions options) {
+        var read = new ReadOperation(this, readerName, options);
+        reads.add(read);
+        return read;
+    }
+
+    public int getNextEventId() {
+        return appends.size();
+    }
+
+    /** Returns the appends, indexed by event id. */
+    public List<AppendOperation> getAppends() {
+        return appends;
+    }
+
+    /** Returns the reads in the order of their start. */
+    public List<ReadOperation> getReads() {
+        return reads;
+    }
+
+    long advanceTick() {
+        return ++tick;
+    }
+}
