@@ -80,10 +80,11 @@ final class Handshake implements ChannelInput.Receiver {
     private void startConnection(ServiceBinding binding, boolean channelOpen) {
         var connection = new SocketConnection(binding.getLoop());
         binding.acceptConnection(connection);
-        connection.onRead(input);
         if (channelOpen) {
             connection.adoptChannel(channel);
-        } else {
+        }
+        connection.onRead(input); // The socket is not read before this task ends.
+        if (!channelOpen) {
             connection.onChannelClosed();
         }
     }

@@ -1,7 +1,7 @@
 package io.tierstream.protocol.netty;
 
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.util.internal.PlatformDependent;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.runtime.EventLoop;
 import java.io.IOException;
@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class NettyRuntime implements AutoCloseable {
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
+    private static final long MAX_IDLE_BUFFER_BYTES = Math.min(512 << 20, PlatformDependent.maxDirectMemory() / 8);
+    private static final ByteBufAllocator ALLOCATOR = new BufferAllocator(new LargeBufferPool(MAX_IDLE_BUFFER_BYTES));
 
     private final Consumer<Throwable> fatalErrorHandler;
     private final SocketProvider socketProvider;
@@ -45,7 +47,7 @@ public final class NettyRuntime implements AutoCloseable {
 
     /** Returns the allocator of all loops, which all runtimes of a JVM share. */
     public static ByteBufAllocator getAllocator() {
-        return PooledByteBufAllocator.DEFAULT;
+        return ALLOCATOR;
     }
 
     /** Starts a loop on a new thread, which runs until {@link #close}. */

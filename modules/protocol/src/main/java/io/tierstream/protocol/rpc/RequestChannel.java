@@ -67,6 +67,10 @@ public final class RequestChannel implements ConnectionHandler {
 
     @Override
     public void onMessage(Connection source, Message message) {
+        if (message instanceof Failure refusal) {
+            failRequests("address=%s refused the connection: %s".formatted(address, refusal.message()));
+            return;
+        }
         PendingRequest request =
                 message instanceof Response response ? pendingRequests.remove(response.requestId()) : null;
         if (request == null) {
@@ -84,11 +88,15 @@ public final class RequestChannel implements ConnectionHandler {
 
     /** Drops the connection and fails the pending requests with {@code UNAVAILABLE}, before returning. */
     public void failRequests() {
+        failRequests("no connection to address=" + address);
+    }
+
+    private void failRequests(String cause) {
         if (connection != null) {
             connection.close();
             connection = null;
         }
-        var failure = new Failure(ErrorCode.UNAVAILABLE, "no connection to address=" + address);
+        var failure = new Failure(ErrorCode.UNAVAILABLE, cause);
         for (long requestId : List.copyOf(pendingRequests.keySet())) {
             PendingRequest request = pendingRequests.remove(requestId); // Absent if a callback closed the channel.
             if (request != null) {

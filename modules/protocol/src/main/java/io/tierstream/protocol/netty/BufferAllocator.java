@@ -1,0 +1,50 @@
+package io.tierstream.protocol.netty;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.buffer.UnpooledDirectByteBuf;
+import io.netty.buffer.UnpooledUnsafeDirectByteBuf;
+import io.netty.util.internal.CleanableDirectBuffer;
+import io.netty.util.internal.PlatformDependent;
+
+/**
+ * Netty's pooled allocator, extended to direct buffers of several MiB, which Netty's allocators map and unmap on every
+ * use (see {@code journal/transport.md}). Thread-safe.
+ */
+final class BufferAllocator extends PooledByteBufAllocator {
+    /** The largest buffer that is cut from Netty's chunks of 4 MiB. */
+    static final int MAX_ARENA_BUFFER_BYTES = 1 << 20;
+
+    private final LargeBufferPool largeBufferPool;
+
+    BufferAllocator(LargeBufferPool largeBufferPool) {
+        super(true);
+        this.largeBufferPool = largeBufferPool;
+    }
+
+    @Override
+    protected ByteBuf newDirectBuffer(int initialCapacity, int maxCapacity) {
+        if (initialCapacity <= MAX_ARENA_BUFFER_BYTES) {
+            return super.newDirectBuffer(initialCapacity, maxCapacity);
+        }
+        // Netty calls allocateDirectBuffer when the capacity changes, but not from a constructor.
+        return toLeakAwareBuffer(createEmptyBuffer(maxCapacity).capacity(initialCapacity));
+    }
+
+    private ByteBuf createEmptyBuffer(int maxCapacity) {
+        if (PlatformDependent.hasUnsafe()) {
+            return new UnpooledUnsafeDirectByteBuf(this, 0, maxCapacity) {
+                @Override
+                protected CleanableDirectBuffer allocateDirectBuffer(int capacity) {
+                    return largeBufferPool.leaseMemory(capacity);
+                }
+            };
+        }
+        return new UnpooledDirectByteBuf(this, 0, maxCapacity) {
+            @Override
+            protected CleanableDirectBuffer allocateDirectBuffer(int capacity) {
+                return largeBufferPool.leaseMemory(capacity);
+            }
+        };
+    }
+}

@@ -1,0 +1,95 @@
+package io.tierstream.protocol.netty;
+
+import io.netty.util.internal.CleanableDirectBuffer;
+import io.netty.util.internal.PlatformDependent;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Iterator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reuses large blocks of direct memory, whose first use costs one page fault per 4 KiB. Thread-safe.
+ *
+ * <p>Block sizes are rounded up to one of four steps per power of two. Idle blocks total at most {@code maxIdleBytes};
+ * the least recently used one is freed first.
+ */
+final class LargeBufferPool {
+    private final long maxIdleBytes;
+    private final Deque<CleanableDirectBuffer> idleBlocks = new ArrayDeque<>();
+    private long idleBytes;
+
+    LargeBufferPool(long maxIdleBytes) {
+        this.maxIdleBytes = maxIdleBytes;
+    }
+
+    /** Returns exactly {@code capacity} bytes with undefined content. Cleaning the result returns them to this pool. */
+    CleanableDirectBuffer leaseMemory(int capacity) {
+        int blockBytes = computeBlockBytes(capacity);
+        CleanableDirectBuffer idleBlock = takeIdleBlock(blockBytes);
+        CleanableDirectBuffer block = idleBlock != null ? idleBlock : PlatformDependent.allocateDirect(blockBytes);
+        ByteBuffer buffer = block.buffer().slice(0, capacity);
+        return new CleanableDirectBuffer() {
+            @Override
+            public ByteBuffer buffer() {
+                return buffer;
+            }
+
+            @Override
+            public void clean() {
+                returnBlock(block);
+            }
+
+            @Override
+            public boolean hasMemoryAddress() {
+                return block.hasMemoryAddress();
+            }
+
+            @Override
+            public long memoryAddress() {
+                return block.memoryAddress();
+            }
+        };
+    }
+
+    synchronized long getIdleBytes() {
+        return idleBytes;
+    }
+
+    private static int computeBlockBytes(int capacity) {
+        long stepBytes = Math.max(1, Integer.highestOneBit(capacity) / 4);
+        return (int) Math.min((capacity + stepBytes - 1) / stepBytes * stepBytes, Integer.MAX_VALUE);
+    }
+
+    private synchronized @Nullable CleanableDirectBuffer takeIdleBlock(int blockBytes) {
+        for (Iterator<CleanableDirectBuffer> blocks = idleBlocks.iterator(); blocks.hasNext(); ) {
+            CleanableDirectBuffer block = blocks.next();
+            if (block.buffer().capacity() == blockBytes) {
+                blocks.remove();
+                idleBytes -= blockBytes;
+                return block;
+            }
+        }
+        return null;
+    }
+
+    private void returnBlock(CleanableDirectBuffer block) {
+        synchronized (this) {
+            idleBlocks.addFirst(block);
+            idleBytes += block.buffer().capacity();
+        }
+        // Unmapping a block takes milliseconds, so it is done outside the lock.
+        for (CleanableDirectBuffer excess = takeExcessBlock(); excess != null; excess = takeExcessBlock()) {
+            excess.clean();
+        }
+    }
+
+    private synchronized @Nullable CleanableDirectBuffer takeExcessBlock() {
+        if (idleBytes <= maxIdleBytes) {
+            return null;
+        }
+        CleanableDirectBuffer block = idleBlocks.removeLast();
+        idleBytes -= block.buffer().capacity();
+        return block;
+    }
+}
