@@ -92,9 +92,17 @@ public sealed interface SegmentMessage extends Message {
     record StreamTotals(long eventCount, long appendedBytes, long untieredBytes, long storedBytes)
             implements SegmentMessage {}
 
-    /** Tiers every event of the stream that this container has accepted so far. The result is {@code Success}. */
+    /** Starts to tier every event of the stream that this container has accepted. The result is {@link FlushStarted}. */
     @TypeId(82)
     record FlushStream(long streamId) implements SegmentMessage {}
+
+    /** The flush is complete when the log is tiered below {@code endIndex}, under this or any later owner. */
+    @TypeId(85)
+    record FlushStarted(long endIndex) implements SegmentMessage {}
+
+    /** Waits until no event below {@code endIndex} is untiered. The result is {@code Success}. */
+    @TypeId(86)
+    record AwaitTiered(long endIndex) implements SegmentMessage {}
 
     /**
      * Lists the committed chunks with a slice of the stream whose segment overlaps {@code range} and whose append times
