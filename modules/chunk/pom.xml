@@ -31,8 +31,12 @@
             <artifactId>zstd-jni</artifactId>
         </dependency>
         <dependency>
-            <groupId>io.tierstream</groupId>
-            <artifactId>tierstream-testkit</artifactId>
+            <groupId>it.unimi.dsi</groupId>
+            <artifactId>fastutil-core</artifactId>
+        </dependency>
+        <dependency>
+            <groupId>org.duckdb</groupId>
+            <artifactId>duckdb_jdbc</artifactId>
             <scope>test</scope>
         </dependency>
     </dependencies>

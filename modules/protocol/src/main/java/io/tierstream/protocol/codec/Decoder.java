@@ -16,15 +16,7 @@ final class Decoder {
     }
 
     long readLong() {
-        long value = 0;
-        for (int shift = 0; shift < Long.SIZE; shift += 7) {
-            byte next = input.readByte();
-            value |= (long) (next & 0x7f) << shift;
-            if (next >= 0) {
-                return (value >>> 1) ^ -(value & 1);
-            }
-        }
-        throw new IllegalArgumentException("a varint is longer than 10 bytes");
+        return Varints.readSigned(input);
     }
 
     int readInt() {

@@ -13,12 +13,7 @@ final class Encoder {
     }
 
     void writeLong(long value) {
-        long remaining = (value << 1) ^ (value >> 63);
-        while ((remaining & ~0x7fL) != 0) {
-            output.writeByte((int) remaining | 0x80);
-            remaining >>>= 7;
-        }
-        output.writeByte((int) remaining);
+        Varints.writeSigned(value, output);
     }
 
     void writeBoolean(boolean value) {

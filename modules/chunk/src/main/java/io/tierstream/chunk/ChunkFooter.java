@@ -1,0 +1,115 @@
+package io.tierstream.chunk;
+
+import static org.apache.parquet.format.FieldRepetitionType.OPTIONAL;
+import static org.apache.parquet.format.FieldRepetitionType.REPEATED;
+import static org.apache.parquet.format.FieldRepetitionType.REQUIRED;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufOutputStream;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.ColumnOrder;
+import org.apache.parquet.format.ConvertedType;
+import org.apache.parquet.format.FieldRepetitionType;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.KeyValue;
+import org.apache.parquet.format.ListType;
+import org.apache.parquet.format.LogicalType;
+import org.apache.parquet.format.MicroSeconds;
+import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.SortingColumn;
+import org.apache.parquet.format.StringType;
+import org.apache.parquet.format.TimeUnit;
+import org.apache.parquet.format.TimestampType;
+import org.apache.parquet.format.TypeDefinedOrder;
+import org.apache.parquet.format.Util;
+
+/** Collects the row groups of one chunk and writes the Parquet footer, which declares the schema. Not thread-safe. */
+final class ChunkFooter {
+    /** The footer version that the Parquet specification asks every writer to state. */
+    private static final int PARQUET_VERSION = 1;
+
+    private static final List<SchemaElement> SCHEMA = List.of(
+            new SchemaElement("event").setNum_children(8),
+            annotateString(createLeaf(Column.STREAM, REQUIRED)),
+            createLeaf(Column.SEGMENT_ID, REQUIRED),
+            createLeaf(Column.EVENT_OFFSET, REQUIRED),
+            createLeaf(Column.KEY, OPTIONAL),
+            annotateTimestamp(createLeaf(Column.APPEND_TIME, REQUIRED)),
+            annotateTimestamp(createLeaf(Column.EVENT_TIME, OPTIONAL)),
+            createGroup("headers", OPTIONAL, 1)
+                    .setConverted_type(ConvertedType.LIST)
+                    .setLogicalType(LogicalType.LIST(new ListType())),
+            createGroup("list", REPEATED, 1),
+            createGroup("element", REQUIRED, 2),
+            annotateString(createLeaf(Column.HEADER_NAME, REQUIRED)),
+            createLeaf(Column.HEADER_VALUE, OPTIONAL),
+            createLeaf(Column.VALUE, OPTIONAL));
+
+    /** Ascending, with null keys first. */
+    private static final List<SortingColumn> SORTING_COLUMNS = List.of(
+            new SortingColumn(Column.KEY.ordinal(), false, true),
+            new SortingColumn(Column.EVENT_OFFSET.ordinal(), false, true));
+
+    private final List<RowGroup> rowGroups = new ArrayList<>();
+    private long rowCount;
+
+    /** Adds a row group whose first page is at {@code fileOffset}. */
+    void addRowGroup(long fileOffset, int groupRowCount, List<ColumnMetaData> columns) {
+        List<ColumnChunk> columnChunks = new ArrayList<>(columns.size());
+        long uncompressedBytes = 0;
+        long compressedBytes = 0;
+        for (ColumnMetaData column : columns) {
+            columnChunks.add(new ColumnChunk(0).setMeta_data(column));
+            uncompressedBytes += column.getTotal_uncompressed_size();
+            compressedBytes += column.getTotal_compressed_size();
+        }
+        rowGroups.add(new RowGroup(columnChunks, uncompressedBytes, groupRowCount)
+                .setFile_offset(fileOffset)
+                .setTotal_compressed_size(compressedBytes)
+                .setSorting_columns(SORTING_COLUMNS));
+        rowCount += groupRowCount;
+    }
+
+    /** Writes everything that follows the last row group. */
+    void writeTo(ChunkOutput output) {
+        FileMetaData metadata = new FileMetaData(PARQUET_VERSION, SCHEMA, rowCount, rowGroups)
+                .setCreated_by("tierstream version %d.0.0".formatted(ChunkFormat.VERSION))
+                .setKey_value_metadata(List.of(
+                        new KeyValue("tierstream.format.version").setValue(Integer.toString(ChunkFormat.VERSION))))
+                .setColumn_orders(
+                        Collections.nCopies(Column.values().length, ColumnOrder.TYPE_ORDER(new TypeDefinedOrder())));
+        ByteBuf encoded = Unpooled.buffer(512 + 768 * rowGroups.size());
+        try {
+            Util.writeFileMetaData(metadata, new ByteBufOutputStream(encoded));
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+        encoded.writeIntLE(encoded.readableBytes()).writeInt(ChunkFormat.PARQUET_MAGIC);
+        output.reserveBytes(encoded.readableBytes()).writeBytes(encoded);
+    }
+
+    private static SchemaElement createLeaf(Column column, FieldRepetitionType repetition) {
+        return new SchemaElement(column.getLeafName()).setType(column.getType()).setRepetition_type(repetition);
+    }
+
+    private static SchemaElement createGroup(String name, FieldRepetitionType repetition, int childCount) {
+        return new SchemaElement(name).setRepetition_type(repetition).setNum_children(childCount);
+    }
+
+    private static SchemaElement annotateString(SchemaElement element) {
+        return element.setConverted_type(ConvertedType.UTF8).setLogicalType(LogicalType.STRING(new StringType()));
+    }
+
+    private static SchemaElement annotateTimestamp(SchemaElement element) {
+        return element.setConverted_type(ConvertedType.TIMESTAMP_MICROS)
+                .setLogicalType(LogicalType.TIMESTAMP(new TimestampType(true, TimeUnit.MICROS(new MicroSeconds()))));
+    }
+}

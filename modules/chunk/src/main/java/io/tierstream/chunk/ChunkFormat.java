@@ -1,0 +1,19 @@
+package io.tierstream.chunk;
+
+/**
+ * Constants that the writer and the reader share. Integers are big-endian here, and as Parquet specifies elsewhere.
+ *
+ * <pre>
+ * chunk: "PAR1", slices, Parquet footer, footer length, "PAR1"
+ * slice: "TSS", u8 version, the pages of each {@link Column}
+ * </pre>
+ *
+ * Parquet readers locate pages through the footer, so they never see the four bytes that start a slice.
+ */
+final class ChunkFormat {
+    static final int VERSION = 1;
+    static final int PARQUET_MAGIC = 0x50415231;
+    static final int SLICE_MAGIC = 0x545353;
+
+    private ChunkFormat() {}
+}

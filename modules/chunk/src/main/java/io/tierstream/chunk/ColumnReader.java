@@ -1,0 +1,112 @@
+package io.tierstream.chunk;
+
+import io.netty.buffer.ByteBuf;
+import io.tierstream.chunk.PageReader.Page;
+import io.tierstream.protocol.event.EventRecord;
+import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.Limits;
+import java.io.IOException;
+import java.util.Arrays;
+import org.apache.parquet.format.DataPageHeaderV2;
+import org.jspecify.annotations.Nullable;
+
+/** Decodes what {@link ColumnWriter} wrote. Columns are read in stored order, and returned in row order. */
+final class ColumnReader {
+    private final PageReader pages;
+    private final int rowCount;
+
+    ColumnReader(PageReader pages, int rowCount) {
+        this.pages = pages;
+        this.rowCount = rowCount;
+    }
+
+    /** Skips a column that has the same value in every row: a dictionary page and a data page. */
+    void skipConstant() throws IOException {
+        pages.skipPage();
+        DataPageHeaderV2 header = pages.skipPage().getData_page_header_v2();
+        SliceChecks.checkEqual("row count", header == null ? 0 : header.getNum_rows(), rowCount);
+    }
+
+    /** Returns null entries as {@link EventRecord#NO_EVENT_TIME}. */
+    long[] readLongs(Column column) throws IOException {
+        long[] values = new long[rowCount];
+        for (int rowIndex = 0; rowIndex < rowCount; ) {
+            Page page = pages.readDataPage(column, rowCount - rowIndex);
+            long[] pageValues = page.readIntegers();
+            int valueIndex = 0;
+            for (byte level : page.definitionLevels()) {
+                values[rowIndex++] =
+                        level == column.getMaxDefinitionLevel() ? pageValues[valueIndex++] : EventRecord.NO_EVENT_TIME;
+            }
+            checkConsumed(page);
+        }
+        return values;
+    }
+
+    /** Consecutive rows with equal keys share one object. */
+    @Nullable
+    Bytes[] readKeys() throws IOException {
+        @Nullable Bytes[] keys = new Bytes[rowCount];
+        for (int rowIndex = 0; rowIndex < rowCount; ) {
+            Page page = pages.readDataPage(Column.KEY, rowCount - rowIndex);
+            long[] prefixLengths = page.readIntegers();
+            long[] suffixLengths = page.readIntegers();
+            Bytes key = Bytes.EMPTY;
+            int valueIndex = 0;
+            for (byte level : page.definitionLevels()) {
+                if (level == Column.KEY.getMaxDefinitionLevel()) {
+                    key = readKey(key, prefixLengths[valueIndex], suffixLengths[valueIndex], page.body());
+                    keys[rowIndex] = key;
+                    valueIndex++;
+                }
+                rowIndex++;
+            }
+            checkConsumed(page);
+        }
+        return keys;
+    }
+
+    /** The result refers to the slice's bytes wherever a page is not compressed. */
+    BinaryColumn readBinaries(Column column) throws IOException {
+        var entries = new BinaryColumn(column, rowCount);
+        for (int rowIndex = 0; rowIndex < rowCount; ) {
+            Page page = pages.readDataPage(column, rowCount - rowIndex);
+            long[] lengths = page.readIntegers();
+            ByteBuf body = page.body();
+            int byteIndex = body.readerIndex();
+            int valueIndex = 0;
+            for (int entryIndex = 0; entryIndex < page.definitionLevels().length; entryIndex++) {
+                byte repetitionLevel = page.repetitionLevels()[entryIndex];
+                byte definitionLevel = page.definitionLevels()[entryIndex];
+                if (definitionLevel == column.getMaxDefinitionLevel()) {
+                    int length =
+                            SliceChecks.checkRange("length", lengths[valueIndex++], 0, body.writerIndex() - byteIndex);
+                    entries.addValue(repetitionLevel, body, byteIndex, length);
+                    byteIndex += length;
+                } else {
+                    entries.addNull(repetitionLevel, definitionLevel);
+                }
+            }
+            body.readerIndex(byteIndex);
+            checkConsumed(page);
+            rowIndex += page.rowCount();
+        }
+        return entries;
+    }
+
+    private static Bytes readKey(Bytes previousKey, long prefixLength, long suffixLength, ByteBuf suffixes) {
+        if (suffixLength == 0 && prefixLength == previousKey.getLength()) {
+            return previousKey;
+        }
+        int prefixBytes = SliceChecks.checkRange("key prefix length", prefixLength, 0, previousKey.getLength());
+        int suffixBytes =
+                SliceChecks.checkRange("key suffix length", suffixLength, 0, Limits.MAX_KEY_BYTES - prefixBytes);
+        byte[] key = Arrays.copyOf(previousKey.getArray(), prefixBytes + suffixBytes);
+        suffixes.readBytes(key, prefixBytes, suffixBytes);
+        return Bytes.wrap(key);
+    }
+
+    private static void checkConsumed(Page page) {
+        SliceChecks.checkEqual("unread page bytes", page.body().readableBytes(), 0);
+    }
+}

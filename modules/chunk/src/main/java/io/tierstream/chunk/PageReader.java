@@ -1,0 +1,110 @@
+package io.tierstream.chunk;
+
+import com.github.luben.zstd.ZstdDecompressCtx;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufInputStream;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.tierstream.protocol.model.Limits;
+import java.io.IOException;
+import org.apache.parquet.format.DataPageHeaderV2;
+import org.apache.parquet.format.Encoding;
+import org.apache.parquet.format.PageHeader;
+import org.apache.parquet.format.Util;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the consecutive pages of one slice. It skips page CRCs, because the slice checksum covers the same bytes. It owns
+ * native memory until it is closed. Not thread-safe.
+ */
+final class PageReader implements AutoCloseable {
+    /** Every row and every header occupies at least this much of a {@link SliceInput}. */
+    private static final int MIN_ENTRY_BYTES = Short.BYTES + Integer.BYTES;
+
+    static final int MAX_ENTRY_COUNT = SliceInput.MAX_RECORD_BYTES / MIN_ENTRY_BYTES;
+
+    /**
+     * A data page.
+     *
+     * @param valueCount the number of entries that are not null
+     * @param body the encoded values: a view of the input, or a garbage-collected buffer if the page was compressed
+     */
+    record Page(byte[] repetitionLevels, byte[] definitionLevels, int rowCount, int valueCount, ByteBuf body) {
+        /** Reads one delta-encoded integer for each value. */
+        long[] readIntegers() {
+            return valueCount == 0 ? new long[0] : DeltaEncoding.readValues(body, valueCount);
+        }
+    }
+
+    private final ByteBuf input;
+    private @Nullable ZstdDecompressCtx context;
+
+    // What the rest of the slice may expand to.
+    private int remainingBodyBytes = Limits.MAX_FRAME_BYTES;
+    private int remainingEntryCount = MAX_ENTRY_COUNT * Column.values().length;
+
+    /** Advances the reader index of {@code input}. */
+    PageReader(ByteBuf input) {
+        this.input = input;
+    }
+
+    /** Skips a page and returns its header. */
+    PageHeader skipPage() throws IOException {
+        PageHeader header = readHeader();
+        input.skipBytes(header.getCompressed_page_size());
+        return header;
+    }
+
+    /** Reads the next page of {@code column}, which has {@code remainingRowCount} rows left. */
+    Page readDataPage(Column column, int remainingRowCount) throws IOException {
+        PageHeader header = readHeader();
+        DataPageHeaderV2 dataHeader = header.getData_page_header_v2();
+        if (dataHeader == null) {
+            throw new IllegalArgumentException(
+                    "page of column=%s has type=%s and no data page header".formatted(column, header.getType()));
+        }
+        ByteBuf stored = input.readSlice(header.getCompressed_page_size());
+        int entryCount = SliceChecks.checkRange("num_values", dataHeader.getNum_values(), 1, remainingEntryCount);
+        remainingEntryCount -= entryCount;
+        byte[] repetitionLevels = LevelEncoding.readLevels(stored, entryCount, column.getMaxRepetitionLevel());
+        byte[] definitionLevels = LevelEncoding.readLevels(stored, entryCount, column.getMaxDefinitionLevel());
+        SliceChecks.checkEqual("first repetition level", repetitionLevels[0], 0);
+        int rowCount = LevelEncoding.countLevel(repetitionLevels, 0, entryCount, 0);
+        SliceChecks.checkRange("page row count", rowCount, 1, remainingRowCount);
+        int valueCount = LevelEncoding.countLevel(definitionLevels, 0, entryCount, column.getMaxDefinitionLevel());
+        SliceChecks.checkEqual("num_nulls", dataHeader.getNum_nulls(), (long) entryCount - valueCount);
+        Encoding expectedEncoding = valueCount == 0 ? Encoding.PLAIN : column.getEncoding();
+        if (dataHeader.getEncoding() != expectedEncoding) {
+            throw new IllegalArgumentException("page of column=%s has encoding=%s, expected %s"
+                    .formatted(column, dataHeader.getEncoding(), expectedEncoding));
+        }
+        int bodyLength = SliceChecks.checkRange(
+                "page body length",
+                (long) header.getUncompressed_page_size() - stored.readerIndex(),
+                0,
+                remainingBodyBytes);
+        remainingBodyBytes -= bodyLength;
+        ByteBuf body = dataHeader.isIs_compressed() ? decompressBody(stored, bodyLength) : stored;
+        SliceChecks.checkEqual("page body length", body.readableBytes(), bodyLength);
+        return new Page(repetitionLevels, definitionLevels, rowCount, valueCount, body);
+    }
+
+    @Override
+    public void close() {
+        if (context != null) {
+            context.close();
+        }
+    }
+
+    private PageHeader readHeader() throws IOException {
+        return Util.readPageHeader(new ByteBufInputStream(input));
+    }
+
+    private ByteBuf decompressBody(ByteBuf stored, int bodyLength) {
+        if (context == null) {
+            context = new ZstdDecompressCtx();
+        }
+        byte[] body = new byte[bodyLength];
+        return Unpooled.wrappedBuffer(body, 0, context.decompress(body, ByteBufUtil.getBytes(stored)));
+    }
+}

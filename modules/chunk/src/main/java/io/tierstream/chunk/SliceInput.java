@@ -1,0 +1,100 @@
+package io.tierstream.chunk;
+
+import io.netty.buffer.ByteBuf;
+import io.tierstream.protocol.event.EventBlock;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * References to consecutive {@link EventBlock}s of one segment, which become one slice. It neither copies nor retains
+ * them: the caller keeps the buffers alive and unmodified until {@link ChunkWriter#writeChunk} returns. Only absolute
+ * reads are used, so other threads may read the same buffers. Not thread-safe.
+ */
+public final class SliceInput {
+    /** The limit on {@link #getRecordBytes}, which keeps an encoded slice within one message. */
+    public static final int MAX_RECORD_BYTES = 32 << 20;
+
+    private final String streamName;
+    private final long segmentId;
+    private final List<ByteBuf> buffers = new ArrayList<>();
+    private final IntArrayList blockIndexes = new IntArrayList();
+    private long firstOffset;
+    private int eventCount;
+    private int recordBytes;
+
+    public SliceInput(String streamName, long segmentId) {
+        this.streamName = streamName;
+        this.segmentId = segmentId;
+    }
+
+    /**
+     * Adds the block at {@code blockIndex}, whose records have been validated. A block without events is ignored.
+     *
+     * @throws IllegalArgumentException when the block belongs to another segment, does not start at the end of the
+     *     previous block, or makes the slice exceed {@link #MAX_RECORD_BYTES}; the input is then unchanged
+     */
+    public void addBlock(ByteBuf buffer, int blockIndex) {
+        int blockEventCount = EventBlock.getEventCount(buffer, blockIndex);
+        if (blockEventCount == 0) {
+            return;
+        }
+        long blockSegmentId = EventBlock.getSegmentId(buffer, blockIndex);
+        if (blockSegmentId != segmentId) {
+            throw new IllegalArgumentException(
+                    "block has segmentId=%d, expected %d".formatted(blockSegmentId, segmentId));
+        }
+        long blockOffset = EventBlock.getFirstOffset(buffer, blockIndex);
+        if (eventCount > 0 && blockOffset != firstOffset + eventCount) {
+            throw new IllegalArgumentException("block of segmentId=%d has firstOffset=%d, expected %d"
+                    .formatted(segmentId, blockOffset, firstOffset + eventCount));
+        }
+        long newRecordBytes = (long) recordBytes + EventBlock.getLength(buffer, blockIndex) - EventBlock.HEADER_BYTES;
+        if (newRecordBytes > MAX_RECORD_BYTES) {
+            throw new IllegalArgumentException("recordBytes=%d of a slice of segmentId=%d exceeds the limit of %d"
+                    .formatted(newRecordBytes, segmentId, MAX_RECORD_BYTES));
+        }
+        buffers.add(buffer);
+        blockIndexes.add(blockIndex);
+        firstOffset = blockOffset - eventCount;
+        eventCount += blockEventCount;
+        recordBytes = (int) newRecordBytes;
+    }
+
+    public String getStreamName() {
+        return streamName;
+    }
+
+    public long getSegmentId() {
+        return segmentId;
+    }
+
+    public int getEventCount() {
+        return eventCount;
+    }
+
+    /** Returns the total length of the event records, without block headers. */
+    public int getRecordBytes() {
+        return recordBytes;
+    }
+
+    long getFirstOffset() {
+        return firstOffset;
+    }
+
+    int getBlockCount() {
+        return buffers.size();
+    }
+
+    ByteBuf getBuffer(int blockNumber) {
+        return buffers.get(blockNumber);
+    }
+
+    int getBlockIndex(int blockNumber) {
+        return blockIndexes.getInt(blockNumber);
+    }
+
+    long getAppendTimeMicros(int blockNumber) {
+        return EventBlock.getAppendTimeMicros(getBuffer(blockNumber), getBlockIndex(blockNumber));
+    }
+}

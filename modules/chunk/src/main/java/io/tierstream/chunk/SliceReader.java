@@ -1,0 +1,106 @@
+package io.tierstream.chunk;
+
+import com.github.luben.zstd.ZstdException;
+import io.netty.buffer.ByteBuf;
+import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.Slice;
+import io.tierstream.protocol.model.TierstreamException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Verifies and decodes a slice from its own byte range, without the chunk's footer. The {@code bytes} arguments hold that
+ * range as their readable bytes; their indexes and reference counts are left unchanged. Thread-safe.
+ */
+public final class SliceReader {
+    private SliceReader() {}
+
+    /**
+     * Checks that {@code bytes} has the length and the checksum that {@code slice} states.
+     *
+     * @throws TierstreamException with {@link ErrorCode#DATA_CORRUPT} otherwise
+     */
+    public static void verifyChecksum(Slice slice, ByteBuf bytes) {
+        if (bytes.readableBytes() != slice.byteLength()) {
+            throw createCorruptionError(
+                    slice, "length=%d, expected %d".formatted(bytes.readableBytes(), slice.byteLength()), null);
+        }
+        var checksum = new CRC32C();
+        for (ByteBuffer component : bytes.nioBuffers()) {
+            checksum.update(component);
+        }
+        if ((int) checksum.getValue() != slice.checksum()) {
+            throw createCorruptionError(
+                    slice, "checksum=%08x, expected %08x".formatted(checksum.getValue(), slice.checksum()), null);
+        }
+    }
+
+    /**
+     * Verifies and decodes a slice. The result borrows {@code bytes}: the caller keeps that buffer alive and unmodified
+     * while it uses the result, and then releases it.
+     *
+     * @throws TierstreamException with {@link ErrorCode#DATA_CORRUPT} when the bytes fail their checksum, are malformed,
+     *     have an unknown format version or do not hold the events that {@code slice} states
+     */
+    public static DecodedSlice decodeSlice(Slice slice, ByteBuf bytes) {
+        verifyChecksum(slice, bytes);
+        ByteBuf input = bytes.slice();
+        try (var pages = new PageReader(input)) {
+            SliceChecks.checkEqual("slice magic", input.readMedium(), ChunkFormat.SLICE_MAGIC);
+            SliceChecks.checkEqual("format version", input.readUnsignedByte(), ChunkFormat.VERSION);
+            SliceChecks.checkRange("eventCount", slice.eventCount(), 1, PageReader.MAX_ENTRY_COUNT);
+            DecodedSlice decoded = readColumns(slice, new ColumnReader(pages, slice.eventCount()));
+            SliceChecks.checkEqual("unread slice bytes", input.readableBytes(), 0);
+            return decoded;
+        } catch (IOException | IllegalArgumentException | IndexOutOfBoundsException | ZstdException exception) {
+            throw createCorruptionError(slice, String.valueOf(exception.getMessage()), exception);
+        }
+    }
+
+    private static DecodedSlice readColumns(Slice slice, ColumnReader columns) throws IOException {
+        columns.skipConstant();
+        columns.skipConstant();
+        int[] rowIndexes = invertOffsets(columns.readLongs(Column.EVENT_OFFSET), slice.firstOffset());
+        @Nullable Bytes[] keys = columns.readKeys();
+        long[] appendTimes = columns.readLongs(Column.APPEND_TIME);
+        SliceChecks.checkEqual("first append time", appendTimes[rowIndexes[0]], slice.firstAppendTimeMicros());
+        SliceChecks.checkEqual(
+                "last append time", appendTimes[rowIndexes[rowIndexes.length - 1]], slice.lastAppendTimeMicros());
+        long[] eventTimes = columns.readLongs(Column.EVENT_TIME);
+        var headers =
+                new HeaderColumns(columns.readBinaries(Column.HEADER_NAME), columns.readBinaries(Column.HEADER_VALUE));
+        SliceChecks.checkEqual(
+                "header value count",
+                headers.values().getEntryCount(),
+                headers.names().getEntryCount());
+        BinaryColumn values = columns.readBinaries(Column.VALUE);
+        return new DecodedSlice(slice.firstOffset(), rowIndexes, keys, appendTimes, eventTimes, headers, values);
+    }
+
+    /** Returns the row index of each event, after checking that every offset of the slice occurs exactly once. */
+    private static int[] invertOffsets(long[] offsets, long firstOffset) {
+        int[] rowIndexes = new int[offsets.length];
+        Arrays.fill(rowIndexes, -1);
+        for (int rowIndex = 0; rowIndex < offsets.length; rowIndex++) {
+            int eventIndex = SliceChecks.checkRange(
+                    "event_offset - firstOffset", offsets[rowIndex] - firstOffset, 0, offsets.length - 1);
+            if (rowIndexes[eventIndex] >= 0) {
+                throw new IllegalArgumentException("event_offset=%d occurs twice".formatted(offsets[rowIndex]));
+            }
+            rowIndexes[eventIndex] = rowIndex;
+        }
+        return rowIndexes;
+    }
+
+    private static TierstreamException createCorruptionError(Slice slice, String detail, @Nullable Throwable cause) {
+        return new TierstreamException(
+                ErrorCode.DATA_CORRUPT,
+                "slice at byteOffset=%d of objectKey=%s is corrupt: %s"
+                        .formatted(slice.byteOffset(), slice.objectKey(), detail),
+                cause);
+    }
+}

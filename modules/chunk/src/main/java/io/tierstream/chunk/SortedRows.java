@@ -1,0 +1,149 @@
+package io.tierstream.chunk;
+
+import io.netty.buffer.ByteBuf;
+import io.tierstream.protocol.event.EventBlock;
+import io.tierstream.protocol.event.EventRecord;
+
+/**
+ * The events of a {@link SliceInput} in (key, offset) order, as columns. One pass in append order reads every record
+ * header; a counting sort by the rank of each distinct key then gives the row order. It borrows the input's buffers.
+ */
+final class SortedRows {
+    private static final int NULL_LENGTH = -1;
+
+    private final SliceInput input;
+    private final KeyDictionary keys = new KeyDictionary();
+
+    // Indexed by event, in append order.
+    private final ByteBuf[] buffers;
+    private final int[] keyIds;
+    private final int[] valueIndexes;
+    private final int[] valueLengths;
+    private final int[] headersLengths;
+    private final long[] appendTimes;
+    private final long[] eventTimes;
+
+    /** The index of each row's event. */
+    private final int[] eventIndexes;
+
+    SortedRows(SliceInput input) {
+        this.input = input;
+        int eventCount = input.getEventCount();
+        buffers = new ByteBuf[eventCount];
+        keyIds = new int[eventCount];
+        valueIndexes = new int[eventCount];
+        valueLengths = new int[eventCount];
+        headersLengths = new int[eventCount];
+        appendTimes = new long[eventCount];
+        eventTimes = new long[eventCount];
+        eventIndexes = new int[eventCount];
+        scanBlocks();
+        sortEvents();
+    }
+
+    KeyDictionary getKeys() {
+        return keys;
+    }
+
+    int[] collectKeyIds() {
+        int[] column = new int[eventIndexes.length];
+        for (int rowIndex = 0; rowIndex < column.length; rowIndex++) {
+            column[rowIndex] = keyIds[eventIndexes[rowIndex]];
+        }
+        return column;
+    }
+
+    long[] collectOffsets() {
+        long[] column = new long[eventIndexes.length];
+        for (int rowIndex = 0; rowIndex < column.length; rowIndex++) {
+            column[rowIndex] = input.getFirstOffset() + eventIndexes[rowIndex];
+        }
+        return column;
+    }
+
+    long[] collectAppendTimes() {
+        return permuteToRowOrder(appendTimes);
+    }
+
+    long[] collectEventTimes() {
+        return permuteToRowOrder(eventTimes);
+    }
+
+    HeaderColumns collectHeaders() {
+        HeaderColumns headers = HeaderColumns.create(eventIndexes.length);
+        for (int eventIndex : eventIndexes) {
+            int length = headersLengths[eventIndex];
+            headers.addRow(buffers[eventIndex], valueIndexes[eventIndex] - length, length);
+        }
+        return headers;
+    }
+
+    BinaryColumn collectValues() {
+        var column = new BinaryColumn(Column.VALUE, eventIndexes.length);
+        for (int eventIndex : eventIndexes) {
+            if (valueLengths[eventIndex] == NULL_LENGTH) {
+                column.addNull(0, 0);
+            } else {
+                column.addValue(0, buffers[eventIndex], valueIndexes[eventIndex], valueLengths[eventIndex]);
+            }
+        }
+        return column;
+    }
+
+    private long[] permuteToRowOrder(long[] values) {
+        long[] column = new long[eventIndexes.length];
+        for (int rowIndex = 0; rowIndex < column.length; rowIndex++) {
+            column[rowIndex] = values[eventIndexes[rowIndex]];
+        }
+        return column;
+    }
+
+    private void scanBlocks() {
+        int eventIndex = 0;
+        for (int blockNumber = 0; blockNumber < input.getBlockCount(); blockNumber++) {
+            ByteBuf buffer = input.getBuffer(blockNumber);
+            int blockIndex = input.getBlockIndex(blockNumber);
+            long appendTimeMicros = input.getAppendTimeMicros(blockNumber);
+            int endEventIndex = eventIndex + EventBlock.getEventCount(buffer, blockIndex);
+            int recordIndex = EventBlock.getRecordsIndex(blockIndex);
+            for (; eventIndex < endEventIndex; eventIndex++) {
+                appendTimes[eventIndex] = appendTimeMicros;
+                recordIndex = scanRecord(eventIndex, buffer, recordIndex);
+            }
+        }
+    }
+
+    /** Returns the index that follows the record. */
+    private int scanRecord(int eventIndex, ByteBuf buffer, int recordIndex) {
+        int endIndex = recordIndex + EventRecord.getLength(buffer, recordIndex);
+        int headersLength = EventRecord.getHeadersLength(buffer, recordIndex);
+        int valueIndex = EventRecord.getHeadersIndex(buffer, recordIndex) + headersLength;
+        buffers[eventIndex] = buffer;
+        keyIds[eventIndex] = EventRecord.isKeyNull(buffer, recordIndex)
+                ? KeyDictionary.NULL_KEY_ID
+                : keys.internKey(
+                        buffer, EventRecord.getKeyIndex(recordIndex), EventRecord.getKeyLength(buffer, recordIndex));
+        valueIndexes[eventIndex] = valueIndex;
+        valueLengths[eventIndex] = EventRecord.isValueNull(buffer, recordIndex) ? NULL_LENGTH : endIndex - valueIndex;
+        headersLengths[eventIndex] = headersLength;
+        eventTimes[eventIndex] = EventRecord.getEventTimeMicros(buffer, recordIndex);
+        return endIndex;
+    }
+
+    private void sortEvents() {
+        int[] sortedKeyIds = keys.sortKeyIds();
+        int[] eventCounts = new int[sortedKeyIds.length];
+        for (int keyId : keyIds) {
+            eventCounts[keyId]++;
+        }
+        int[] nextRowIndexes = new int[sortedKeyIds.length];
+        int rowIndex = 0;
+        for (int keyId : sortedKeyIds) {
+            nextRowIndexes[keyId] = rowIndex;
+            rowIndex += eventCounts[keyId];
+        }
+        for (int eventIndex = 0; eventIndex < keyIds.length; eventIndex++) {
+            eventIndexes[nextRowIndexes[keyIds[eventIndex]]++] = eventIndex;
+        }
+    }
+}
