@@ -15,6 +15,7 @@ import io.tierstream.protocol.runtime.Connection;
 import io.tierstream.protocol.runtime.ConnectionHandler;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.Service;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -24,7 +25,7 @@ import java.util.function.Consumer;
 
 /**
  * Produces the figures of {@code journal/transport.md}. Arguments: {@code stream TRANSPORT PAYLOAD_BYTES IN_FLIGHT_COUNT},
- * {@code allocate ALLOCATOR MIN_BYTES MAX_BYTES} or {@code schedule}.
+ * {@code allocate ALLOCATOR MIN_BYTES MAX_BYTES}, {@code schedule} or {@code idle CONNECTION_COUNT}.
  */
 final class TransportBenchmark {
     private static final long PHASE_MILLIS = 2_000;
@@ -33,6 +34,10 @@ final class TransportBenchmark {
     private final AtomicLong byteCount = new AtomicLong();
 
     public static void main(String[] arguments) throws Exception {
+        if (arguments[0].equals("idle")) {
+            printIdleMemory(Integer.parseInt(arguments[1]));
+            return;
+        }
         var benchmark = new TransportBenchmark();
         switch (arguments[0]) {
             case "stream" ->
@@ -93,6 +98,30 @@ final class TransportBenchmark {
                 }
             }
         });
+    }
+
+    /** Measures both ends of connections that have each carried one large message. */
+    private static void printIdleMemory(int connectionCount) throws IOException {
+        var fixture = new TransportFixture(Transport.DEFAULT_SOCKETS);
+        long startBytes = measureUsedBytes();
+        long startNanos = System.nanoTime();
+        for (int index = 0; index < connectionCount; index++) {
+            fixture.connect(Service.JOURNAL).send(new Append(TransportFixture.createPayload(40_000)));
+            fixture.takeAcceptedEndpoint().takeMessage().release();
+        }
+        System.out.printf(
+                "idle: %d us per connection, %d bytes for its two ends%n",
+                (System.nanoTime() - startNanos) / 1_000 / connectionCount,
+                (measureUsedBytes() - startBytes) / connectionCount);
+    }
+
+    private static long measureUsedBytes() {
+        var memory = ManagementFactory.getMemoryMXBean();
+        memory.gc();
+        return memory.getHeapMemoryUsage().getUsed()
+                + ((PooledByteBufAllocator) NettyRuntime.getAllocator())
+                        .metric()
+                        .usedDirectMemory();
     }
 
     private static void repeatTask(Consumer<EventLoop> task) {
