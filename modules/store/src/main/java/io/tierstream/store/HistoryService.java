@@ -1,0 +1,175 @@
+package io.tierstream.store;
+
+import io.netty.buffer.ByteBuf;
+import io.tierstream.chunk.SliceReader;
+import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.message.Message.Failure;
+import io.tierstream.protocol.message.Message.Request;
+import io.tierstream.protocol.message.Message.Response;
+import io.tierstream.protocol.message.ReadMessage.FetchSlice;
+import io.tierstream.protocol.message.ReadMessage.SliceData;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.Limits;
+import io.tierstream.protocol.model.Slice;
+import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.runtime.Connection;
+import io.tierstream.protocol.runtime.ConnectionHandler;
+import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.protocol.runtime.ObjectStore;
+import io.tierstream.protocol.runtime.Service;
+import io.tierstream.protocol.runtime.ServiceRegistry;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Serves tiered slices from object storage, verified and still compressed. It has its own loop and memory budget, and
+ * needs no container, so history scans neither delay appends nor depend on an owner.
+ */
+public final class HistoryService implements ConnectionHandler {
+    private static final int MAX_QUEUED_FETCHES = 16_384;
+    private static final long MEMORY_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+    /** One connection's unsent and fetching bytes stay below this part of the budget, plus one slice. */
+    private static final int CONNECTION_SHARE_DIVISOR = 4;
+
+    private final EventLoop loop;
+    private final ObjectStore objectStore;
+    private final long memoryBytes;
+    private final ServiceRegistry.Registration registration;
+
+    /** In the order in which they are served: a client moves to the end when one of its fetches starts. */
+    private final Map<Connection, Client> clients = new LinkedHashMap<>();
+
+    private long fetchingBytes;
+    private boolean pollScheduled;
+
+    private record Fetch(long requestId, Slice slice) {}
+
+    private static final class Client {
+        final Connection connection;
+        final Deque<Fetch> fetches = new ArrayDeque<>();
+        long fetchingBytes;
+
+        Client(Connection connection) {
+            this.connection = connection;
+        }
+    }
+
+    public HistoryService(EventLoop loop, ServiceRegistry registry, ObjectStore objectStore, long memoryBytes) {
+        this.loop = loop;
+        this.objectStore = objectStore;
+        this.memoryBytes = memoryBytes;
+        this.registration = registry.register(Service.HISTORY, loop, connection -> {
+            clients.put(connection, new Client(connection));
+            return this;
+        });
+    }
+
+    @Override
+    public void onMessage(Connection connection, Message message) {
+        Client client = Objects.requireNonNull(clients.get(connection));
+        if (!(message instanceof Request(long requestId, FetchSlice(Slice slice)))) {
+            message.release();
+            connection.send(
+                    new Failure(ErrorCode.INVALID_ARGUMENT, "the history service accepts only FetchSlice requests"));
+            connection.close();
+            onClosed(connection);
+        } else if (slice.byteOffset() < 0 || slice.byteLength() <= 0 || slice.byteLength() >= Limits.MAX_FRAME_BYTES) {
+            String reason = "byteOffset=%d must not be negative, and byteLength=%d must be in (0, %d)"
+                    .formatted(slice.byteOffset(), slice.byteLength(), Limits.MAX_FRAME_BYTES);
+            connection.send(new Response(requestId, new Failure(ErrorCode.INVALID_ARGUMENT, reason)));
+        } else if (client.fetches.size() >= MAX_QUEUED_FETCHES) {
+            String reason = "a connection is limited to %d queued fetches".formatted(MAX_QUEUED_FETCHES);
+            connection.send(new Response(requestId, new Failure(ErrorCode.THROTTLED, reason)));
+        } else {
+            client.fetches.addLast(new Fetch(requestId, slice));
+            startFetches();
+        }
+    }
+
+    @Override
+    public void onClosed(Connection connection) {
+        clients.remove(connection);
+    }
+
+    /** Stops serving. Safe to call from any thread. */
+    public void close() {
+        registration.cancel();
+        loop.execute(() -> {
+            clients.keySet().forEach(Connection::close);
+            clients.clear();
+        });
+    }
+
+    /** Starts one fetch for each client in turn, while memory lasts. */
+    private void startFetches() {
+        long usedBytes = fetchingBytes
+                + clients.keySet().stream()
+                        .mapToLong(Connection::getQueuedBytes)
+                        .sum();
+        var waitingClients = new ArrayDeque<>(clients.values().stream()
+                .filter(client -> !client.fetches.isEmpty())
+                .toList());
+        boolean blocked = false;
+        while (!waitingClients.isEmpty()) {
+            Client client = waitingClients.removeFirst();
+            if (usedBytes >= memoryBytes
+                    || client.fetchingBytes + client.connection.getQueuedBytes()
+                            >= memoryBytes / CONNECTION_SHARE_DIVISOR) {
+                blocked = true;
+                continue;
+            }
+            Fetch fetch = client.fetches.removeFirst();
+            usedBytes += fetch.slice.byteLength();
+            startFetch(client, fetch);
+            clients.remove(client.connection);
+            clients.put(client.connection, client);
+            if (!client.fetches.isEmpty()) {
+                waitingClients.addLast(client);
+            }
+        }
+        if (blocked && !pollScheduled) {
+            pollScheduled = true;
+            loop.schedule(MEMORY_POLL_NANOS, () -> {
+                pollScheduled = false;
+                startFetches();
+            });
+        }
+    }
+
+    private void startFetch(Client client, Fetch fetch) {
+        Slice slice = fetch.slice;
+        fetchingBytes += slice.byteLength();
+        client.fetchingBytes += slice.byteLength();
+        var _ = objectStore
+                .getRange(slice.objectKey(), slice.byteOffset(), slice.byteLength())
+                .whenComplete((bytes, failure) -> loop.execute(() -> {
+                    fetchingBytes -= slice.byteLength();
+                    client.fetchingBytes -= slice.byteLength();
+                    Message result = failure == null ? verifySlice(slice, bytes) : describeFailure(slice, failure);
+                    client.connection.send(new Response(fetch.requestId, result));
+                }));
+    }
+
+    private static Message verifySlice(Slice slice, ByteBuf bytes) {
+        try {
+            SliceReader.verifyChecksum(slice, bytes);
+            return new SliceData(bytes);
+        } catch (TierstreamException exception) {
+            bytes.release();
+            return Failure.of(exception);
+        }
+    }
+
+    private static Failure describeFailure(Slice slice, Throwable failure) {
+        Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+        return cause instanceof TierstreamException exception
+                ? Failure.of(exception)
+                : new Failure(ErrorCode.UNAVAILABLE, "cannot read key=%s: %s".formatted(slice.objectKey(), cause));
+    }
+}

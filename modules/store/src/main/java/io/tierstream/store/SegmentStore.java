@@ -1,0 +1,119 @@
+package io.tierstream.store;
+
+import io.tierstream.protocol.log.ContainerLog;
+import io.tierstream.protocol.model.ClusterView;
+import io.tierstream.protocol.model.ClusterView.Ownership;
+import io.tierstream.protocol.model.ContainerStatus;
+import io.tierstream.protocol.model.NodeInfo;
+import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.protocol.runtime.ObjectStore;
+import io.tierstream.protocol.runtime.ServiceRegistry;
+import io.tierstream.store.container.Container;
+import io.tierstream.store.container.StoreEnvironment;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The containers that a node owns. It follows the cluster view: starts each container that is assigned to this
+ * incarnation, on the least busy event loop, and closes those that have a later epoch. Call it from one thread.
+ */
+public final class SegmentStore {
+    private final NodeInfo self;
+    private final List<EventLoop> loops;
+    private final StoreEnvironment environment;
+    private final Map<Integer, OwnedContainer> containers = new TreeMap<>();
+
+    /** The epochs of a container share a loop, so that an earlier one cannot register its service after a later one. */
+    private final Map<Integer, EventLoop> loopsByContainerId = new HashMap<>();
+
+    private boolean closed;
+
+    public SegmentStore(
+            NodeInfo self,
+            StoreConfig config,
+            List<EventLoop> containerLoops,
+            ServiceRegistry registry,
+            ContainerLog.Factory logFactory,
+            ObjectStore objectStore,
+            Executor workers) {
+        this.self = self;
+        this.loops = List.copyOf(containerLoops);
+        this.environment = new StoreEnvironment(config, registry, logFactory, objectStore, workers);
+    }
+
+    /** Applies a view that is newer than every earlier one. */
+    public void onViewChanged(ClusterView view) {
+        if (closed) {
+            return;
+        }
+        for (Ownership ownership : view.containers()) {
+            OwnedContainer current = containers.get(ownership.containerId());
+            if (current != null && current.ownership.equals(ownership)) {
+                current.execute(container -> container.onViewChanged(view));
+                continue;
+            }
+            if (current != null) {
+                containers.remove(ownership.containerId());
+                current.execute(Container::close);
+            }
+            if (ownership.nodeId() == self.nodeId() && ownership.incarnation() == self.incarnation()) {
+                EventLoop loop = loopsByContainerId.computeIfAbsent(ownership.containerId(), _ -> findLeastBusyLoop());
+                var owned = new OwnedContainer(ownership, loop);
+                containers.put(ownership.containerId(), owned);
+                owned.start(view);
+            }
+        }
+    }
+
+    public List<ContainerStatus> getContainerStatuses() {
+        return containers.values().stream().map(owned -> owned.status).toList();
+    }
+
+    /** Closes every container on its loop. */
+    public void close() {
+        closed = true;
+        containers.values().forEach(owned -> owned.execute(Container::close));
+        containers.clear();
+    }
+
+    private EventLoop findLeastBusyLoop() {
+        return Collections.min(
+                loops,
+                Comparator.comparingLong(loop -> containers.values().stream()
+                        .filter(owned -> owned.loop.equals(loop))
+                        .count()));
+    }
+
+    private final class OwnedContainer {
+        final Ownership ownership;
+        final EventLoop loop;
+        volatile ContainerStatus status;
+
+        /** Confined to {@link #loop}. */
+        @Nullable
+        Container container;
+
+        OwnedContainer(Ownership ownership, EventLoop loop) {
+            this.ownership = ownership;
+            this.loop = loop;
+            this.status = new ContainerStatus(ownership.containerId(), ownership.epoch(), false, 0, "");
+        }
+
+        void start(ClusterView view) {
+            loop.execute(() ->
+                    container = new Container(loop, environment, ownership, view, newStatus -> status = newStatus));
+        }
+
+        void execute(Consumer<Container> action) {
+            loop.execute(() -> action.accept(Objects.requireNonNull(container)));
+        }
+    }
+}

@@ -1,0 +1,151 @@
+package io.tierstream.store.append;
+
+import io.netty.buffer.ByteBuf;
+import io.tierstream.protocol.event.AppendBatch;
+import io.tierstream.protocol.message.AppendMessage;
+import io.tierstream.protocol.message.AppendMessage.Append;
+import io.tierstream.protocol.message.AppendMessage.AppendResult;
+import io.tierstream.protocol.message.AppendMessage.CloseWriter;
+import io.tierstream.protocol.message.AppendMessage.Duplicates;
+import io.tierstream.protocol.message.AppendMessage.OpenWriter;
+import io.tierstream.protocol.message.AppendMessage.Refusal;
+import io.tierstream.protocol.message.AppendMessage.SegmentReady;
+import io.tierstream.protocol.message.Message.Failure;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.Limits;
+import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.model.WriterSession;
+import io.tierstream.protocol.runtime.Connection;
+import io.tierstream.store.log.LogWriter;
+import io.tierstream.store.log.LoggedSession;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+
+/**
+ * The append side of one client connection: its writer handles, and the results that wait for a commit. Requests whose
+ * events share a log entry share one result.
+ */
+public final class AppendConnection {
+    private static final int MAX_OPEN_WRITERS = 1 << 16;
+
+    private final AppendService service;
+    private final LogWriter logWriter;
+    private final Connection connection;
+    private final Int2ObjectMap<LoggedSession> sessions = new Int2ObjectOpenHashMap<>(2);
+    private final Deque<PendingResult> pendingResults = new ArrayDeque<>(2);
+    private final Runnable sendTask = this::sendOldestResult;
+    private List<Refusal> refusals = List.of();
+    private List<Duplicates> duplicates = List.of();
+    private long batchCount;
+
+    private record PendingResult(long endIndex, AppendResult result) {}
+
+    AppendConnection(AppendService service, LogWriter logWriter, Connection connection) {
+        this.service = service;
+        this.logWriter = logWriter;
+        this.connection = connection;
+    }
+
+    /**
+     * Handles a message without taking ownership of it.
+     *
+     * @throws TierstreamException when the message is malformed; the caller then closes the connection
+     */
+    public void handleMessage(AppendMessage message) {
+        switch (message) {
+            case OpenWriter(int writerHandle, WriterSession session) -> openWriter(writerHandle, session);
+            case CloseWriter(int writerHandle) -> sessions.remove(writerHandle);
+            case Append(ByteBuf batches) -> {
+                AppendBatch.validateAll(batches);
+                service.appendBatches(this, batches);
+                queueResult();
+            }
+            case AppendResult _, SegmentReady _ ->
+                throw new TierstreamException(ErrorCode.INVALID_ARGUMENT, "a client must not send " + message);
+        }
+    }
+
+    public void close() {
+        service.removeConnection(this);
+    }
+
+    LoggedSession getSession(int writerHandle) {
+        LoggedSession session = sessions.get(writerHandle);
+        if (session == null) {
+            throw new TierstreamException(
+                    ErrorCode.INVALID_ARGUMENT, "writerHandle=%d is not open".formatted(writerHandle));
+        }
+        return session;
+    }
+
+    void acceptBatch(int duplicateCount) {
+        if (duplicateCount > 0) {
+            duplicates = concatenate(duplicates, List.of(new Duplicates(batchCount, duplicateCount)));
+        }
+        batchCount++;
+    }
+
+    void refuseBatch(Failure failure, List<SegmentInfo> successors) {
+        refusals = concatenate(refusals, List.of(new Refusal(batchCount++, failure, successors)));
+    }
+
+    /** Sends the notification behind the queued results, which hold the refusal that it answers. */
+    void sendSegmentReady(long segmentId) {
+        logWriter.runAfterCommit(() -> connection.send(new SegmentReady(segmentId)));
+    }
+
+    void setReadPaused(boolean paused) {
+        connection.setReadPaused(paused);
+    }
+
+    private void openWriter(int writerHandle, WriterSession session) {
+        int idLength = session.writerId().length();
+        if (idLength == 0 || idLength > Limits.MAX_WRITER_ID_LENGTH) {
+            throw new TierstreamException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "writerId length=%d is outside [1, %d]".formatted(idLength, Limits.MAX_WRITER_ID_LENGTH));
+        }
+        if (sessions.size() >= MAX_OPEN_WRITERS) {
+            throw new TierstreamException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "a connection is limited to %d open writers".formatted(MAX_OPEN_WRITERS));
+        }
+        sessions.put(writerHandle, new LoggedSession(session));
+    }
+
+    private void queueResult() {
+        long endIndex = logWriter.getEndIndex();
+        PendingResult last = pendingResults.peekLast();
+        boolean extendsLast = last != null && last.endIndex == endIndex;
+        if (extendsLast) {
+            AppendResult earlier = pendingResults.removeLast().result;
+            refusals = concatenate(earlier.refusals(), refusals);
+            duplicates = concatenate(earlier.duplicates(), duplicates);
+        }
+        pendingResults.addLast(new PendingResult(endIndex, new AppendResult(batchCount, refusals, duplicates)));
+        refusals = List.of();
+        duplicates = List.of();
+        if (!extendsLast) {
+            logWriter.runAfterCommit(sendTask);
+        }
+    }
+
+    private void sendOldestResult() {
+        connection.send(pendingResults.removeFirst().result);
+    }
+
+    /** Extends {@code first} in place unless it is empty, so that the usual result allocates no list. */
+    private static <T> List<T> concatenate(List<T> first, List<T> second) {
+        if (second.isEmpty()) {
+            return first;
+        }
+        List<T> result = first.isEmpty() ? new ArrayList<>() : first;
+        result.addAll(second);
+        return result;
+    }
+}

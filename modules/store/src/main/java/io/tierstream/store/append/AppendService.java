@@ -1,0 +1,237 @@
+package io.tierstream.store.append;
+
+import io.netty.buffer.ByteBuf;
+import io.tierstream.protocol.event.AppendBatch;
+import io.tierstream.protocol.event.EventRecord;
+import io.tierstream.protocol.message.Message.Failure;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.KeyRange;
+import io.tierstream.protocol.model.Limits;
+import io.tierstream.protocol.model.WriterSession;
+import io.tierstream.protocol.runtime.Connection;
+import io.tierstream.store.log.AcceptedEvents;
+import io.tierstream.store.log.ContainerContext;
+import io.tierstream.store.log.LoggedSession;
+import io.tierstream.store.state.KeyScanner;
+import io.tierstream.store.state.Segment;
+import io.tierstream.store.state.SegmentWriter;
+import io.tierstream.store.state.SegmentWriter.StoredBy;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Decides on each batch of a container: refuses it, or appends those of its events that are not duplicates. */
+public final class AppendService {
+    /** Leaves an hour for a batch to travel, so that no accepted batch is older than an expired writer entry. */
+    private static final long MAX_BATCH_AGE_SECONDS =
+            Limits.DEDUPLICATION_WINDOW.minusHours(1).toSeconds();
+
+    /** Paused connections can still deliver what was already read; this multiple of the limit bounds the sum. */
+    private static final int MAX_UNCOMMITTED_OVERSHOOT = 4;
+
+    private static final Failure OUT_OF_ORDER =
+            new Failure(ErrorCode.OUT_OF_ORDER, "the batch does not follow the last accepted batch of its attempt");
+
+    private final ContainerContext context;
+    private final LoadMeter loadMeter;
+    private final AppendClock clock;
+    private final KeyScanner scanner = new KeyScanner();
+    private final Set<AppendConnection> pausedConnections = new LinkedHashSet<>();
+    private final Map<Long, Set<AppendConnection>> connectionsByAwaitedSegment = new TreeMap<>();
+    private long nowNanos;
+    private long appendTimeMicros;
+
+    public AppendService(ContainerContext context, LoadMeter loadMeter) {
+        this.context = context;
+        this.loadMeter = loadMeter;
+        this.clock = new AppendClock(context.loop());
+    }
+
+    public AppendConnection createConnection(Connection connection) {
+        return new AppendConnection(this, context.writer(), connection);
+    }
+
+    /** Resumes the paused connections once the uncommitted bytes are below their limit. */
+    public void onCommitted() {
+        if (!pausedConnections.isEmpty() && !isBacklogFull()) {
+            pausedConnections.forEach(connection -> connection.setReadPaused(false));
+            pausedConnections.clear();
+        }
+    }
+
+    /** Tells the connections that were refused by a pending segment to resend. */
+    public void notifySegmentReady(long segmentId) {
+        Set<AppendConnection> connections = connectionsByAwaitedSegment.remove(segmentId);
+        if (connections != null) {
+            connections.forEach(connection -> connection.sendSegmentReady(segmentId));
+        }
+    }
+
+    void removeConnection(AppendConnection connection) {
+        pausedConnections.remove(connection);
+        connectionsByAwaitedSegment.values().removeIf(waiters -> waiters.remove(connection) && waiters.isEmpty());
+    }
+
+    /** Handles the batches of a request that has been validated. */
+    void appendBatches(AppendConnection connection, ByteBuf batches) {
+        nowNanos = context.loop().getNanos();
+        appendTimeMicros = clock.getTimeMicros(nowNanos);
+        int endIndex = batches.writerIndex();
+        for (int index = batches.readerIndex(); index < endIndex; index = AppendBatch.getEndIndex(batches, index)) {
+            appendBatch(connection, batches, index);
+        }
+        if (isBacklogFull() && pausedConnections.add(connection)) {
+            connection.setReadPaused(true);
+        }
+    }
+
+    private boolean isBacklogFull() {
+        return context.writer().getUncommittedBytes() > context.budget().getMaxUncommittedBytes();
+    }
+
+    private void appendBatch(AppendConnection connection, ByteBuf batches, int index) {
+        LoggedSession session = connection.getSession(AppendBatch.getWriterHandle(batches, index));
+        long segmentId = AppendBatch.getSegmentId(batches, index);
+        Segment segment = context.state().findSegment(segmentId);
+        if (segment == null || segment.getStatus() == Segment.Status.PENDING) {
+            connectionsByAwaitedSegment
+                    .computeIfAbsent(segmentId, _ -> new LinkedHashSet<>())
+                    .add(connection);
+            connection.refuseBatch(
+                    new Failure(ErrorCode.SEGMENT_NOT_READY, "segmentId=" + segmentId + " is not active yet"),
+                    List.of());
+            return;
+        }
+        if (segment.getStatus() == Segment.Status.SEALED) {
+            connection.refuseBatch(
+                    new Failure(ErrorCode.SEGMENT_SEALED, "segmentId=" + segmentId + " is sealed"),
+                    segment.getSuccessors());
+            return;
+        }
+        SegmentWriter writer = segment.getWriter(session.getSession());
+        Failure failure = checkBatch(segment, writer, session.getSession(), batches, index);
+        if (failure != null) {
+            connection.refuseBatch(failure, List.of());
+            return;
+        }
+        int recordsIndex = AppendBatch.getRecordsIndex(batches, index);
+        int endIndex = AppendBatch.getEndIndex(batches, index);
+        KeyRange ownRange = writer.getOwnRange();
+        KeyRange extendedRange = scanner.extendRange(ownRange, segment.getRouting(), batches, recordsIndex, endIndex);
+        if (!extendedRange.equals(ownRange) && !segment.getRange().encloses(extendedRange)) {
+            String message = "the keys %s are outside the range %s of segmentId=%d"
+                    .formatted(extendedRange, segment.getRange(), segmentId);
+            connection.refuseBatch(new Failure(ErrorCode.INVALID_ARGUMENT, message), List.of());
+            return;
+        }
+        writer.recordBatch(AppendBatch.getAttempt(batches, index), AppendBatch.getCounter(batches, index));
+        if (writer.mayHaveStored(AppendBatch.getSequence(batches, index, 0))) {
+            connection.acceptBatch(appendNewEvents(session, segment, writer, batches, index));
+            return;
+        }
+        int eventCount = AppendBatch.getEventCount(batches, index);
+        long lastSequence = AppendBatch.getSequence(batches, index, eventCount - 1);
+        appendEvents(
+                session,
+                new AcceptedEvents(
+                        segment,
+                        writer,
+                        extendedRange,
+                        batches,
+                        recordsIndex,
+                        endIndex - recordsIndex,
+                        eventCount,
+                        lastSequence));
+        connection.acceptBatch(0);
+    }
+
+    private @Nullable Failure checkBatch(
+            Segment segment, SegmentWriter writer, WriterSession session, ByteBuf batches, int index) {
+        if (!writer.selectSession(session)) {
+            return new Failure(
+                    ErrorCode.SESSION_SUPERSEDED,
+                    "writerId=%s was opened again after session epoch=%d"
+                            .formatted(session.writerId(), session.epoch()));
+        }
+        if (!writer.isNextBatch(AppendBatch.getAttempt(batches, index), AppendBatch.getCounter(batches, index))) {
+            return OUT_OF_ORDER;
+        }
+        int ageSeconds = AppendBatch.getAgeSeconds(batches, index);
+        if (ageSeconds > MAX_BATCH_AGE_SECONDS) {
+            return new Failure(
+                    ErrorCode.BATCH_EXPIRED,
+                    "ageSeconds=%d exceeds the deduplication limit of %d; the events may or may not be stored"
+                            .formatted(ageSeconds, MAX_BATCH_AGE_SECONDS));
+        }
+        if (!hasSpaceFor(segment, AppendBatch.getEndIndex(batches, index) - index)) {
+            return new Failure(
+                    ErrorCode.THROTTLED,
+                    "the journal has no space for stream=" + segment.getStream().name());
+        }
+        return null;
+    }
+
+    /** A container with nothing untiered may exceed its share by one batch, so that a large event cannot starve. */
+    private boolean hasSpaceFor(Segment segment, int batchBytes) {
+        long admissibleBytes =
+                context.budget().getAdmissibleBytes(segment.getStream().config().priority());
+        long uncommittedBytes = context.writer().getUncommittedBytes();
+        return uncommittedBytes <= MAX_UNCOMMITTED_OVERSHOOT * context.config().maxUncommittedBytes()
+                && (uncommittedBytes + batchBytes <= admissibleBytes
+                        || (admissibleBytes > 0 && context.state().getWindows().isEmpty()));
+    }
+
+    /** Tests each event of a batch, and returns the number that an earlier session had stored. */
+    private int appendNewEvents(
+            LoggedSession session, Segment segment, SegmentWriter writer, ByteBuf batches, int index) {
+        int eventCount = AppendBatch.getEventCount(batches, index);
+        int earlierSessionCount = 0;
+        int newEventCount = 0; // Consecutive new events that start at newRecordsIndex and are not appended yet.
+        int recordIndex = AppendBatch.getRecordsIndex(batches, index);
+        int newRecordsIndex = recordIndex;
+        for (int eventIndex = 0; eventIndex <= eventCount; eventIndex++) {
+            StoredBy storedBy = StoredBy.THIS_SESSION; // The iteration after the last event appends the remainder.
+            int nextRecordIndex = recordIndex;
+            if (eventIndex < eventCount) {
+                scanner.loadKey(segment.getRouting(), batches, recordIndex);
+                storedBy = writer.findStoringSession(AppendBatch.getSequence(batches, index, eventIndex), scanner);
+                nextRecordIndex += EventRecord.getLength(batches, recordIndex);
+            }
+            if (storedBy == StoredBy.NONE) {
+                newEventCount++;
+            } else {
+                if (newEventCount > 0) {
+                    appendEvents(
+                            session,
+                            new AcceptedEvents(
+                                    segment,
+                                    writer,
+                                    scanner.extendRange(
+                                            writer.getOwnRange(),
+                                            segment.getRouting(),
+                                            batches,
+                                            newRecordsIndex,
+                                            recordIndex),
+                                    batches,
+                                    newRecordsIndex,
+                                    recordIndex - newRecordsIndex,
+                                    newEventCount,
+                                    AppendBatch.getSequence(batches, index, eventIndex - 1)));
+                }
+                earlierSessionCount += storedBy == StoredBy.EARLIER_SESSION ? 1 : 0;
+                newEventCount = 0;
+                newRecordsIndex = nextRecordIndex;
+            }
+            recordIndex = nextRecordIndex;
+        }
+        return earlierSessionCount;
+    }
+
+    private void appendEvents(LoggedSession session, AcceptedEvents events) {
+        context.writer().appendEvents(session, events, appendTimeMicros, nowNanos);
+        loadMeter.recordEvents(events);
+    }
+}

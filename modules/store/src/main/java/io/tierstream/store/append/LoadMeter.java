@@ -1,0 +1,113 @@
+package io.tierstream.store.append;
+
+import io.tierstream.protocol.event.EventRecord;
+import io.tierstream.protocol.message.SegmentMessage.LoadReport;
+import io.tierstream.protocol.message.SegmentMessage.SegmentLoad;
+import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.store.log.AcceptedEvents;
+import io.tierstream.store.state.KeyScanner;
+import io.tierstream.store.state.Segment;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Measures the load of each segment between two reports, and samples its keys in proportion to their load. */
+public final class LoadMeter {
+    /** The bytes whose handling costs about as much as the fixed work for one event. */
+    private static final int EVENT_COST_BYTES = 128;
+
+    private static final int SAMPLES_PER_SECOND_AT_TARGET = 128;
+    private static final int MAX_SAMPLE_SIZE = 1024;
+
+    private final EventLoop loop;
+    private final KeyScanner scanner = new KeyScanner();
+    private final Long2ObjectMap<SegmentMeter> meters = new Long2ObjectLinkedOpenHashMap<>();
+    private long intervalStartNanos;
+
+    public LoadMeter(EventLoop loop) {
+        this.loop = loop;
+        this.intervalStartNanos = loop.getNanos();
+    }
+
+    /** Returns the load since the previous report, and starts a new interval. */
+    public LoadReport createReport() {
+        List<SegmentLoad> loads = new ArrayList<>();
+        for (SegmentMeter meter : meters.values()) {
+            Segment segment = meter.segment;
+            if (segment.getStatus() == Segment.Status.ACTIVE) {
+                loads.add(new SegmentLoad(
+                        segment.getStream().streamId(),
+                        segment.getId(),
+                        meter.eventCount,
+                        meter.byteCount,
+                        meter.sample));
+            }
+        }
+        meters.clear();
+        long intervalNanos = loop.getNanos() - intervalStartNanos;
+        intervalStartNanos += intervalNanos;
+        return new LoadReport(intervalNanos, loads);
+    }
+
+    void recordEvents(AcceptedEvents events) {
+        SegmentMeter meter = meters.get(events.segment().getId());
+        if (meter == null) {
+            meter = new SegmentMeter(events.segment());
+            meters.put(events.segment().getId(), meter);
+        }
+        meter.recordEvents(events);
+    }
+
+    private final class SegmentMeter {
+        final Segment segment;
+        List<Bytes> sample = new ArrayList<>();
+        long eventCount;
+        long byteCount;
+        long meanStride;
+        long costUntilSample;
+
+        SegmentMeter(Segment segment) {
+            this.segment = segment;
+            long targetBytesPerSecond = segment.getStream().config().segmentTargetBytesPerSecond();
+            this.meanStride =
+                    Math.clamp(targetBytesPerSecond / SAMPLES_PER_SECOND_AT_TARGET, EVENT_COST_BYTES, 1 << 30);
+            this.costUntilSample = loop.getRandom().nextLong(meanStride);
+        }
+
+        void recordEvents(AcceptedEvents events) {
+            eventCount += events.eventCount();
+            byteCount += events.recordBytes();
+            long cost = events.recordBytes() + (long) events.eventCount() * EVENT_COST_BYTES;
+            if (cost <= costUntilSample) {
+                costUntilSample -= cost;
+                return;
+            }
+            int recordIndex = events.recordsIndex();
+            for (int eventIndex = 0; eventIndex < events.eventCount(); eventIndex++) {
+                int recordLength = EventRecord.getLength(events.buffer(), recordIndex);
+                costUntilSample -= recordLength + EVENT_COST_BYTES;
+                while (costUntilSample < 0) {
+                    scanner.loadKey(segment.getRouting(), events.buffer(), recordIndex);
+                    addSample(scanner.copyKey());
+                }
+                recordIndex += recordLength;
+            }
+        }
+
+        /** Halves a full sample and doubles the stride. The stride is random, since keys often arrive in a cycle. */
+        private void addSample(Bytes key) {
+            sample.add(key);
+            if (sample.size() == MAX_SAMPLE_SIZE) {
+                List<Bytes> halved = new ArrayList<>(MAX_SAMPLE_SIZE);
+                for (int index = 0; index < MAX_SAMPLE_SIZE; index += 2) {
+                    halved.add(sample.get(index + loop.getRandom().nextInt(2)));
+                }
+                sample = halved;
+                meanStride *= 2;
+            }
+            costUntilSample += meanStride / 2 + loop.getRandom().nextLong(meanStride);
+        }
+    }
+}

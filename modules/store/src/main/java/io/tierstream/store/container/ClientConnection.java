@@ -1,0 +1,100 @@
+package io.tierstream.store.container;
+
+import io.tierstream.protocol.message.AppendMessage;
+import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.message.Message.Failure;
+import io.tierstream.protocol.message.Message.Request;
+import io.tierstream.protocol.message.ReadMessage;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.runtime.Connection;
+import io.tierstream.protocol.runtime.ConnectionHandler;
+import io.tierstream.store.append.AppendConnection;
+import io.tierstream.store.read.ReadCursor;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One connection to a container. It holds its input until the container has recovered, then dispatches it. */
+final class ClientConnection implements ConnectionHandler {
+    private final Connection connection;
+    private final Consumer<ClientConnection> closeCallback;
+    private final Deque<Message> heldMessages = new ArrayDeque<>(0);
+    private @Nullable ContainerServices services;
+    private @Nullable AppendConnection appendConnection;
+    private @Nullable ReadCursor readCursor;
+
+    ClientConnection(Connection connection, Consumer<ClientConnection> closeCallback) {
+        this.connection = connection;
+        this.closeCallback = closeCallback;
+    }
+
+    void start(ContainerServices recoveredServices) {
+        services = recoveredServices;
+        connection.setReadPaused(false);
+        while (!heldMessages.isEmpty()) {
+            onMessage(connection, heldMessages.removeFirst());
+        }
+    }
+
+    @Override
+    public void onMessage(Connection source, Message message) {
+        if (services == null) {
+            heldMessages.addLast(message);
+            connection.setReadPaused(true);
+            return;
+        }
+        try {
+            dispatchMessage(services, message);
+        } catch (TierstreamException exception) {
+            connection.send(Failure.of(exception));
+            close();
+        } finally {
+            message.release();
+        }
+    }
+
+    @Override
+    public void onClosed(Connection source) {
+        close();
+    }
+
+    void close() {
+        connection.close();
+        heldMessages.forEach(Message::release);
+        heldMessages.clear();
+        if (appendConnection != null) {
+            appendConnection.close();
+        }
+        if (services != null) {
+            services.cancelRequests(connection);
+            if (readCursor != null) {
+                services.getReadService().removeCursor(readCursor);
+            }
+        }
+        closeCallback.accept(this);
+    }
+
+    private void dispatchMessage(ContainerServices target, Message message) {
+        switch (message) {
+            case AppendMessage appendMessage -> {
+                if (appendConnection == null) {
+                    appendConnection = target.getAppendService().createConnection(connection);
+                }
+                appendConnection.handleMessage(appendMessage);
+            }
+            case ReadMessage readMessage -> {
+                if (readCursor == null) {
+                    readCursor = target.getReadService().createCursor(connection);
+                }
+                readCursor.handleMessage(readMessage);
+            }
+            case Request request -> target.handleRequest(connection, request);
+            default ->
+                throw new TierstreamException(
+                        ErrorCode.INVALID_ARGUMENT,
+                        "a container does not accept " + message.getClass().getSimpleName());
+        }
+    }
+}

@@ -1,0 +1,174 @@
+package io.tierstream.store.container;
+
+import io.tierstream.protocol.log.ContainerLog;
+import io.tierstream.protocol.model.ClusterView;
+import io.tierstream.protocol.model.ClusterView.Ownership;
+import io.tierstream.protocol.model.ContainerStatus;
+import io.tierstream.protocol.runtime.Connection;
+import io.tierstream.protocol.runtime.ConnectionHandler;
+import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.protocol.runtime.Service;
+import io.tierstream.protocol.runtime.ServiceRegistry;
+import io.tierstream.store.StoreConfig;
+import io.tierstream.store.log.ContainerBudget;
+import io.tierstream.store.log.ContainerContext;
+import io.tierstream.store.log.EntryCache;
+import io.tierstream.store.log.LogRecovery;
+import io.tierstream.store.log.LogWriter;
+import io.tierstream.store.state.ContainerState;
+import io.tierstream.store.tiering.TieringTarget;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One owner epoch of one container. It is confined to its event loop.
+ *
+ * <p>Transitions: recovering, then serving, then closed. It closes when its log is fenced or the node learns of a later
+ * epoch, and is never reopened.
+ */
+public final class Container implements ContainerLog.Listener {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Container.class);
+    private static final long STATUS_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private final EventLoop loop;
+    private final StoreConfig config;
+    private final Ownership ownership;
+    private final TieringTarget target;
+    private final Consumer<ContainerStatus> statusListener;
+    private final ContainerState state = new ContainerState();
+    private final EntryCache cache = new EntryCache();
+    private final Set<ClientConnection> connections = new LinkedHashSet<>();
+    private final long startNanos;
+    private final ContainerLog log;
+    private final ContainerBudget budget;
+    private final ServiceRegistry.Registration registration;
+    private @Nullable ContainerServices services;
+    private boolean closed;
+
+    /** Starts recovery and accepts connections. {@code statusListener} is called on {@code loop}. */
+    public Container(
+            EventLoop loop,
+            StoreEnvironment environment,
+            Ownership ownership,
+            ClusterView view,
+            Consumer<ContainerStatus> statusListener) {
+        this.loop = loop;
+        this.config = environment.config();
+        this.ownership = ownership;
+        this.statusListener = statusListener;
+        this.startNanos = loop.getNanos();
+        int containerId = ownership.containerId();
+        this.target = TieringTarget.create(
+                environment.objectStore(), environment.workers(), view.clusterId(), containerId, ownership.epoch());
+        this.log = environment.logFactory().openLog(loop, containerId, ownership.epoch(), view, this);
+        this.budget = new ContainerBudget(config, log);
+        this.registration =
+                environment.registry().register(Service.ofContainer(containerId), loop, this::acceptConnection);
+        updateBudget(view);
+        reportStatusPeriodically();
+    }
+
+    public void onViewChanged(ClusterView view) {
+        if (!closed) {
+            updateBudget(view);
+            log.onViewChanged(view);
+        }
+    }
+
+    @Override
+    public void onRecovered(long endIndex) {
+        new LogRecovery(loop, log, state, cache, endIndex, this::startServing).start();
+    }
+
+    @Override
+    public void onCommitted(long endIndex) {
+        if (services != null) {
+            services.onCommitted(endIndex);
+        }
+    }
+
+    @Override
+    public void onTruncationRequested(long index) {
+        if (services != null) {
+            services.onTruncationRequested(index);
+        }
+    }
+
+    @Override
+    public void onFenced() {
+        LOGGER.info("containerId={} epoch={} was fenced", ownership.containerId(), ownership.epoch());
+        close();
+    }
+
+    public void close() {
+        if (closed) {
+            return;
+        }
+        closed = true;
+        registration.cancel();
+        List.copyOf(connections).forEach(ClientConnection::close);
+        if (services != null) {
+            services.close();
+        }
+        log.close();
+        cache.evictEntries(Long.MAX_VALUE, 0);
+        statusListener.accept(new ContainerStatus(ownership.containerId(), ownership.epoch(), false, 0, ""));
+    }
+
+    private void startServing(LogRecovery.Result recovery) {
+        var writer = new LogWriter(loop, log, state, cache, config.entryBytes(), recovery);
+        var recoveredServices =
+                new ContainerServices(new ContainerContext(loop, config, budget, log, state, cache, writer), target);
+        services = recoveredServices;
+        LOGGER.info(
+                "containerId={} epoch={} recovered in {} ms: endIndex={} replayedBytes={} activeSegmentCount={}",
+                ownership.containerId(),
+                ownership.epoch(),
+                TimeUnit.NANOSECONDS.toMillis(loop.getNanos() - startNanos),
+                recovery.endIndex(),
+                recovery.replayedBytes(),
+                state.getActiveSegmentCount());
+        List.copyOf(connections).forEach(connection -> connection.start(recoveredServices));
+        recoveredServices.onCommitted(recovery.endIndex());
+        reportStatus();
+    }
+
+    private ConnectionHandler acceptConnection(Connection connection) {
+        var client = new ClientConnection(connection, connections::remove);
+        connections.add(client);
+        if (closed) {
+            client.close();
+        } else if (services != null) {
+            client.start(services);
+        }
+        return client;
+    }
+
+    private void updateBudget(ClusterView view) {
+        budget.setLocalContainerCount((int) view.containers().stream()
+                .filter(other -> other.nodeId() == ownership.nodeId())
+                .count());
+    }
+
+    private void reportStatusPeriodically() {
+        if (!closed) {
+            reportStatus();
+            loop.schedule(STATUS_INTERVAL_NANOS, this::reportStatusPeriodically);
+        }
+    }
+
+    private void reportStatus() {
+        statusListener.accept(new ContainerStatus(
+                ownership.containerId(),
+                ownership.epoch(),
+                services != null,
+                state.getActiveSegmentCount(),
+                log.getAwaitedCondition()));
+    }
+}

@@ -1,0 +1,145 @@
+package io.tierstream.store.container;
+
+import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.message.Message.Failure;
+import io.tierstream.protocol.message.Message.Request;
+import io.tierstream.protocol.message.Message.Response;
+import io.tierstream.protocol.message.Message.Success;
+import io.tierstream.protocol.message.SegmentMessage;
+import io.tierstream.protocol.message.SegmentMessage.ActivateSegment;
+import io.tierstream.protocol.message.SegmentMessage.AwaitTiered;
+import io.tierstream.protocol.message.SegmentMessage.CreateSegments;
+import io.tierstream.protocol.message.SegmentMessage.FlushStarted;
+import io.tierstream.protocol.message.SegmentMessage.FlushStream;
+import io.tierstream.protocol.message.SegmentMessage.GetLoad;
+import io.tierstream.protocol.message.SegmentMessage.GetSegmentTails;
+import io.tierstream.protocol.message.SegmentMessage.GetStreamTotals;
+import io.tierstream.protocol.message.SegmentMessage.ListChunks;
+import io.tierstream.protocol.message.SegmentMessage.ReleaseHandoff;
+import io.tierstream.protocol.message.SegmentMessage.SealSegment;
+import io.tierstream.protocol.message.SegmentMessage.UpdateStream;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.runtime.Connection;
+import io.tierstream.store.append.AppendService;
+import io.tierstream.store.append.LoadMeter;
+import io.tierstream.store.log.ContainerContext;
+import io.tierstream.store.log.LogTruncator;
+import io.tierstream.store.read.ReadService;
+import io.tierstream.store.tiering.Tierer;
+import io.tierstream.store.tiering.TieringTarget;
+import java.util.function.Consumer;
+
+/** The parts of a recovered container, and the dispatch of commits and requests to them. */
+final class ContainerServices {
+    /** The part of the memory budget in which tiered entries stay cached for readers that lag slightly. */
+    private static final int TIERED_CACHE_DIVISOR = 4;
+
+    private final ContainerContext context;
+    private final LoadMeter loadMeter;
+    private final AppendService appendService;
+    private final ReadService readService;
+    private final Tierer tierer;
+    private final LogTruncator truncator;
+    private final SegmentLifecycle lifecycle;
+    private final StreamQueries queries;
+
+    ContainerServices(ContainerContext context, TieringTarget target) {
+        this.context = context;
+        this.loadMeter = new LoadMeter(context.loop());
+        this.appendService = new AppendService(context, loadMeter);
+        this.readService = new ReadService(context);
+        this.tierer = new Tierer(context, target);
+        this.truncator = new LogTruncator(
+                context.log(),
+                context.writer(),
+                context.state(),
+                context.config().checkpointIntervalBytes());
+        this.lifecycle = new SegmentLifecycle(context, appendService, readService);
+        this.queries = new StreamQueries(context.state(), target.objectStore());
+    }
+
+    AppendService getAppendService() {
+        return appendService;
+    }
+
+    ReadService getReadService() {
+        return readService;
+    }
+
+    void onCommitted(long endIndex) {
+        context.writer().onCommitted(endIndex);
+        readService.onCommitted();
+        appendService.onCommitted();
+        tierer.advanceTiering();
+        truncator.advanceTruncation();
+        long memoryBytes = context.budget().getMemoryBytes();
+        context.cache().evictEntries(endIndex, memoryBytes);
+        context.cache()
+                .evictEntries(
+                        Math.min(endIndex, context.state().getFirstUntieredIndex()),
+                        memoryBytes / TIERED_CACHE_DIVISOR);
+    }
+
+    void onTruncationRequested(long index) {
+        tierer.closeWindowBelow(index);
+        truncator.requestTruncation(index);
+        truncator.advanceTruncation();
+    }
+
+    /** Answers a request from the present state, once that state is known to be committed and current. */
+    void handleRequest(Connection connection, Request request) {
+        Consumer<Message> sender = result -> connection.send(new Response(request.requestId(), result));
+        Consumer<Message> checkedSender =
+                result -> context.writer().runAfterOwnershipCheck(() -> sender.accept(result));
+        try {
+            switch (request.body()) {
+                case GetLoad _ -> sender.accept(loadMeter.createReport());
+                case AwaitTiered(long endIndex) ->
+                    tierer.runWhenTiered(connection, endIndex, () -> checkedSender.accept(new Success()));
+                case Message body -> checkedSender.accept(executeRequest(body));
+            }
+        } catch (TierstreamException exception) {
+            sender.accept(Failure.of(exception));
+        }
+    }
+
+    void cancelRequests(Connection connection) {
+        tierer.removeWaiters(connection);
+    }
+
+    void close() {
+        readService.close();
+        tierer.close();
+        context.writer().close();
+    }
+
+    private Message executeRequest(Message body) {
+        return switch (body) {
+            case CreateSegments request -> runStep(() -> lifecycle.createSegments(request));
+            case ActivateSegment request ->
+                runStep(() -> lifecycle.activateSegment(request.segmentId(), request.handoffs()));
+            case ReleaseHandoff request -> runStep(() -> lifecycle.releaseHandoff(request.segmentId()));
+            case UpdateStream request -> runStep(() -> lifecycle.configureStream(request.stream()));
+            case SealSegment request ->
+                new SegmentMessage.SegmentSealed(lifecycle.sealSegment(request.segmentId(), request.successors()));
+            case GetSegmentTails request -> queries.getTails(request.segmentIds());
+            case GetStreamTotals request -> queries.getTotals(request.streamId());
+            case ListChunks request -> queries.listChunks(request);
+            case FlushStream request -> {
+                long endIndex = queries.getUntieredEndIndex(request.streamId());
+                tierer.closeWindowBelow(endIndex);
+                yield new FlushStarted(endIndex);
+            }
+            default ->
+                new Failure(
+                        ErrorCode.INVALID_ARGUMENT,
+                        "a container does not serve " + body.getClass().getSimpleName());
+        };
+    }
+
+    private static Message runStep(Runnable step) {
+        step.run();
+        return new Success();
+    }
+}

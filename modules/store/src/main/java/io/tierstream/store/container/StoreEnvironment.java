@@ -1,0 +1,15 @@
+package io.tierstream.store.container;
+
+import io.tierstream.protocol.log.ContainerLog;
+import io.tierstream.protocol.runtime.ObjectStore;
+import io.tierstream.protocol.runtime.ServiceRegistry;
+import io.tierstream.store.StoreConfig;
+import java.util.concurrent.Executor;
+
+/** What all containers of a node share. Every component is thread-safe. */
+public record StoreEnvironment(
+        StoreConfig config,
+        ServiceRegistry registry,
+        ContainerLog.Factory logFactory,
+        ObjectStore objectStore,
+        Executor workers) {}

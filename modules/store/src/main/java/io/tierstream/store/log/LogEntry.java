@@ -1,0 +1,66 @@
+package io.tierstream.store.log;
+
+import io.netty.buffer.ByteBuf;
+import io.tierstream.protocol.codec.RecordCodec;
+import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.WriterSession;
+import java.util.List;
+
+/**
+ * The format of a container's log entries. An entry is applied in the order: sessions, blocks, records.
+ *
+ * <pre>
+ *  0 u8  format version
+ *  1 i64 checkpointIndex   the first entry of the last checkpoint that is complete by the end of this entry, or -1
+ *  9 i32 blocksLength
+ * 13 event blocks
+ *    {@link Trailer}, omitted when empty
+ * </pre>
+ */
+public final class LogEntry {
+    static final int HEADER_BYTES = 13;
+    static final long NO_CHECKPOINT = -1;
+
+    private static final int FORMAT_VERSION = 1;
+
+    record Trailer(List<SessionDefinition> sessions, List<Fragment> fragments) {}
+
+    /** Gives a meaning to the session number of later blocks, until the next checkpoint or redefinition. */
+    record SessionDefinition(int sessionNumber, WriterSession session) {}
+
+    /** A part of an encoded record. A record whose owner failed before its last fragment committed is ignored. */
+    record Fragment(boolean first, boolean last, Bytes bytes) {}
+
+    private LogEntry() {}
+
+    /** Returns the absolute index of the first block. */
+    public static int getBlocksIndex(ByteBuf entry) {
+        return entry.readerIndex() + HEADER_BYTES;
+    }
+
+    public static int getBlocksEndIndex(ByteBuf entry) {
+        return getBlocksIndex(entry) + entry.getInt(entry.readerIndex() + 9);
+    }
+
+    static void setHeader(ByteBuf buffer, int entryIndex, long checkpointIndex, int blocksLength) {
+        buffer.setByte(entryIndex, FORMAT_VERSION);
+        buffer.setLong(entryIndex + 1, checkpointIndex);
+        buffer.setInt(entryIndex + 9, blocksLength);
+    }
+
+    static long getCheckpointIndex(ByteBuf entry) {
+        int version = entry.getUnsignedByte(entry.readerIndex());
+        if (version != FORMAT_VERSION) {
+            throw new IllegalStateException(
+                    "log entry has format version=%d, expected %d".formatted(version, FORMAT_VERSION));
+        }
+        return entry.getLong(entry.readerIndex() + 1);
+    }
+
+    static Trailer decodeTrailer(ByteBuf entry) {
+        int trailerIndex = getBlocksEndIndex(entry);
+        return trailerIndex == entry.writerIndex()
+                ? new Trailer(List.of(), List.of())
+                : RecordCodec.decode(Trailer.class, entry.slice(trailerIndex, entry.writerIndex() - trailerIndex));
+    }
+}

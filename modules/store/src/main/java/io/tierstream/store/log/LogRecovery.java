@@ -1,0 +1,132 @@
+package io.tierstream.store.log;
+
+import io.netty.buffer.ByteBuf;
+import io.tierstream.protocol.codec.RecordCodec;
+import io.tierstream.protocol.event.EventBlock;
+import io.tierstream.protocol.log.ContainerLog;
+import io.tierstream.protocol.model.KeyRange;
+import io.tierstream.protocol.model.WriterSession;
+import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.store.log.LogEntry.Fragment;
+import io.tierstream.store.log.LogEntry.Trailer;
+import io.tierstream.store.state.ContainerState;
+import io.tierstream.store.state.KeyScanner;
+import io.tierstream.store.state.Segment;
+import io.tierstream.store.state.SegmentWriter;
+import io.tierstream.store.state.StoreRecord;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.io.ByteArrayOutputStream;
+import java.util.Objects;
+import java.util.function.Consumer;
+
+/**
+ * Rebuilds a container's state from the last checkpoint and the entries that follow it. The work is independent of the
+ * untiered backlog.
+ */
+public final class LogRecovery {
+    private static final int READ_BYTES = 8 << 20;
+
+    private final EventLoop loop;
+    private final ContainerLog log;
+    private final ContainerState state;
+    private final EntryCache cache;
+    private final long endIndex;
+    private final Consumer<Result> callback;
+    private final Int2ObjectMap<WriterSession> sessions = new Int2ObjectOpenHashMap<>();
+    private final ByteArrayOutputStream recordBytes = new ByteArrayOutputStream();
+    private final KeyScanner scanner = new KeyScanner();
+    private long checkpointIndex = LogEntry.NO_CHECKPOINT;
+    private long nextIndex;
+    private long replayedBytes;
+
+    /** The position from which the new owner continues the log. */
+    public record Result(long endIndex, long checkpointIndex, long replayedBytes) {}
+
+    /** {@code callback} does not run if the log is closed first. */
+    public LogRecovery(
+            EventLoop loop,
+            ContainerLog log,
+            ContainerState state,
+            EntryCache cache,
+            long endIndex,
+            Consumer<Result> callback) {
+        this.loop = loop;
+        this.log = log;
+        this.state = state;
+        this.cache = cache;
+        this.endIndex = endIndex;
+        this.callback = callback;
+    }
+
+    public void start() {
+        if (endIndex == 0) {
+            replayRemainingEntries();
+            return;
+        }
+        readEntries(endIndex - 1, lastEntry -> checkpointIndex = LogEntry.getCheckpointIndex(lastEntry), () -> {
+            nextIndex = Math.max(checkpointIndex, 0);
+            replayRemainingEntries();
+        });
+    }
+
+    private void replayRemainingEntries() {
+        if (nextIndex == endIndex) {
+            callback.accept(new Result(endIndex, checkpointIndex, replayedBytes));
+        } else {
+            readEntries(nextIndex, this::replayEntry, this::replayRemainingEntries);
+        }
+    }
+
+    private void readEntries(long firstIndex, Consumer<ByteBuf> consumer, Runnable continuation) {
+        log.read(firstIndex, endIndex, READ_BYTES, entries -> {
+            // Only a later owner truncates beyond our checkpoint, and its fence then closes this container.
+            if (!entries.isEmpty()) {
+                entries.forEach(consumer);
+                entries.forEach(ByteBuf::release);
+                continuation.run();
+            }
+        });
+    }
+
+    private void replayEntry(ByteBuf entry) {
+        long nowNanos = loop.getNanos();
+        Trailer trailer = LogEntry.decodeTrailer(entry);
+        trailer.sessions().forEach(definition -> sessions.put(definition.sessionNumber(), definition.session()));
+        int blocksEndIndex = LogEntry.getBlocksEndIndex(entry);
+        for (int index = LogEntry.getBlocksIndex(entry);
+                index < blocksEndIndex;
+                index += EventBlock.getLength(entry, index)) {
+            replayBlock(entry, index, nowNanos);
+        }
+        for (Fragment fragment : trailer.fragments()) {
+            if (fragment.first()) {
+                recordBytes.reset();
+            }
+            recordBytes.writeBytes(fragment.bytes().getArray());
+            if (fragment.last()) {
+                state.applyRecord(
+                        RecordCodec.decode(StoreRecord.class, recordBytes.toByteArray()), nextIndex, nowNanos);
+            }
+        }
+        replayedBytes += entry.readableBytes();
+        cache.addEntry(nextIndex++, entry.retain());
+    }
+
+    private void replayBlock(ByteBuf entry, int blockIndex, long nowNanos) {
+        Segment segment = state.getSegment(EventBlock.getSegmentId(entry, blockIndex));
+        WriterSession session = Objects.requireNonNull(sessions.get(EventBlock.getSessionNumber(entry, blockIndex)));
+        SegmentWriter writer = segment.getWriter(session);
+        if (!writer.selectSession(session)) {
+            throw new IllegalStateException(
+                    "entry index=%d has a block of superseded %s".formatted(nextIndex, session));
+        }
+        KeyRange extendedRange = scanner.extendRange(
+                writer.getOwnRange(),
+                segment.getRouting(),
+                entry,
+                EventBlock.getRecordsIndex(blockIndex),
+                blockIndex + EventBlock.getLength(entry, blockIndex));
+        state.applyBlock(segment, writer, extendedRange, entry, blockIndex, nextIndex, nowNanos);
+    }
+}

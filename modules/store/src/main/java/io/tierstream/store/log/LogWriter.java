@@ -1,0 +1,212 @@
+package io.tierstream.store.log;
+
+import io.netty.buffer.ByteBuf;
+import io.tierstream.protocol.codec.RecordCodec;
+import io.tierstream.protocol.event.EventBlock;
+import io.tierstream.protocol.log.ContainerLog;
+import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.store.log.LogEntry.Fragment;
+import io.tierstream.store.log.LogEntry.SessionDefinition;
+import io.tierstream.store.state.ContainerState;
+import io.tierstream.store.state.Segment;
+import io.tierstream.store.state.StoreRecord;
+import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+
+/**
+ * The only way in which an owner changes its container: each change is added to the open log entry and applied to the
+ * state at once, and whatever reveals it waits in {@link #runAfterCommit}.
+ *
+ * <p>The open entry is cut at the end of the loop iteration while few entries are uncommitted, and otherwise at the next
+ * commit or when it is full. Entries therefore grow with load, and an idle container adds no delay.
+ */
+public final class LogWriter {
+    private static final int MAX_PIPELINED_PARTIAL_ENTRIES = 3;
+
+    private final EventLoop loop;
+    private final ContainerLog log;
+    private final ContainerState state;
+    private final EntryCache cache;
+    private final int entryBytes;
+    private final EntryBuilder builder;
+    private final Deque<CommitTask> commitTasks = new ArrayDeque<>();
+    private final IntArrayFIFOQueue uncommittedEntrySizes = new IntArrayFIFOQueue();
+    private final Runnable flushTask = this::runScheduledFlush;
+    private long openIndex;
+    private long committedIndex;
+    private long uncommittedEntryBytes;
+    private long checkpointIndex;
+    private long bytesSinceCheckpoint;
+    private int nextSessionNumber;
+    private boolean flushScheduled;
+
+    private record CommitTask(long endIndex, Runnable task) {}
+
+    public LogWriter(
+            EventLoop loop,
+            ContainerLog log,
+            ContainerState state,
+            EntryCache cache,
+            int entryBytes,
+            LogRecovery.Result recovery) {
+        this.loop = loop;
+        this.log = log;
+        this.state = state;
+        this.cache = cache;
+        this.entryBytes = entryBytes;
+        this.builder = new EntryBuilder(loop.getAllocator(), 2 * entryBytes);
+        this.openIndex = recovery.endIndex();
+        this.committedIndex = recovery.endIndex();
+        this.checkpointIndex = recovery.checkpointIndex();
+        this.bytesSinceCheckpoint = recovery.replayedBytes();
+    }
+
+    /** Returns the index below which every entry is committed. */
+    public long getCommittedIndex() {
+        return committedIndex;
+    }
+
+    /** Returns the index that {@link #getCommittedIndex} must reach for every change so far to be committed. */
+    public long getEndIndex() {
+        return builder.isStarted() ? openIndex + 1 : openIndex;
+    }
+
+    public long getUncommittedBytes() {
+        return uncommittedEntryBytes + builder.getByteCount();
+    }
+
+    /** Returns the first entry of the last checkpoint, which may be uncommitted, or -1. */
+    public long getCheckpointIndex() {
+        return checkpointIndex;
+    }
+
+    public long getBytesSinceCheckpoint() {
+        return bytesSinceCheckpoint;
+    }
+
+    /** Copies {@code events} into the log, and appends them to their active segment. */
+    public void appendEvents(LoggedSession session, AcceptedEvents events, long appendTimeMicros, long nowNanos) {
+        int blockBytes = EventBlock.HEADER_BYTES + events.recordBytes();
+        if (!builder.canAddBlock(blockBytes) || builder.getByteCount() + blockBytes > entryBytes) {
+            cutEntry();
+        }
+        if (!session.isDefinedSince(checkpointIndex)) {
+            session.define(nextSessionNumber++, openIndex);
+            builder.addSession(new SessionDefinition(session.getNumber(), session.getSession()));
+        }
+        Segment segment = events.segment();
+        ByteBuf output = builder.reserveBytes(blockBytes);
+        int blockIndex = output.writerIndex();
+        EventBlock.writeHeader(
+                output,
+                events.recordBytes(),
+                events.eventCount(),
+                segment.getId(),
+                segment.getEndOffset(),
+                Math.max(appendTimeMicros, segment.getLastAppendTimeMicros()),
+                events.lastSequence(),
+                session.getNumber());
+        output.writeBytes(events.buffer(), events.recordsIndex(), events.recordBytes());
+        state.applyBlock(segment, events.writer(), events.extendedRange(), output, blockIndex, openIndex, nowNanos);
+        scheduleFlush();
+    }
+
+    public void appendRecord(StoreRecord record) {
+        addFragments(record);
+        state.applyRecord(record, openIndex, loop.getNanos());
+    }
+
+    /** Appends a checkpoint of the present state, and returns its size in bytes. */
+    public int appendCheckpoint() {
+        cutEntry();
+        long firstIndex = openIndex;
+        int byteCount = addFragments(state.createCheckpoint(loop.getNanos()));
+        checkpointIndex = firstIndex; // Only now, so that no earlier fragment points to an incomplete checkpoint.
+        cutEntry();
+        bytesSinceCheckpoint = 0;
+        nextSessionNumber = 0;
+        return byteCount;
+    }
+
+    /** Runs {@code task} when every change so far is committed, which may be now. Tasks run in submission order. */
+    public void runAfterCommit(Runnable task) {
+        if (commitTasks.isEmpty() && getEndIndex() == committedIndex) {
+            task.run();
+        } else {
+            commitTasks.addLast(new CommitTask(getEndIndex(), task));
+        }
+    }
+
+    /**
+     * Runs {@code task} after the commit of an entry that has not been sent yet. That proves that no later owner had
+     * accepted anything before this call, so the present state was current.
+     */
+    public void runAfterOwnershipCheck(Runnable task) {
+        builder.reserveBytes(0);
+        scheduleFlush();
+        runAfterCommit(task);
+    }
+
+    public void onCommitted(long endIndex) {
+        for (; committedIndex < endIndex; committedIndex++) {
+            uncommittedEntryBytes -= uncommittedEntrySizes.dequeueInt();
+        }
+        while (!commitTasks.isEmpty() && commitTasks.getFirst().endIndex <= endIndex) {
+            commitTasks.removeFirst().task.run();
+        }
+        if (builder.isStarted()) {
+            scheduleFlush();
+        }
+    }
+
+    public void close() {
+        builder.close();
+        commitTasks.clear();
+    }
+
+    private int addFragments(StoreRecord record) {
+        byte[] encoded = RecordCodec.encodeToArray(StoreRecord.class, record);
+        for (int startIndex = 0; startIndex < encoded.length; startIndex += entryBytes) {
+            if (builder.getByteCount() >= entryBytes) {
+                cutEntry();
+            }
+            int endIndex = Math.min(startIndex + entryBytes, encoded.length);
+            Bytes bytes = Bytes.wrap(Arrays.copyOfRange(encoded, startIndex, endIndex));
+            builder.addFragment(new Fragment(startIndex == 0, endIndex == encoded.length, bytes));
+        }
+        scheduleFlush();
+        return encoded.length;
+    }
+
+    private void scheduleFlush() {
+        if (!flushScheduled && openIndex - committedIndex < MAX_PIPELINED_PARTIAL_ENTRIES) {
+            flushScheduled = true;
+            loop.execute(flushTask);
+        }
+    }
+
+    private void runScheduledFlush() {
+        flushScheduled = false;
+        cutEntry();
+    }
+
+    private void cutEntry() {
+        if (!builder.isStarted()) {
+            return;
+        }
+        ByteBuf entry = builder.finishEntry(checkpointIndex);
+        int byteCount = entry.readableBytes();
+        uncommittedEntrySizes.enqueue(byteCount);
+        uncommittedEntryBytes += byteCount;
+        bytesSinceCheckpoint += byteCount;
+        cache.addEntry(openIndex, entry);
+        long index = log.append(entry.retainedSlice());
+        if (index != openIndex) {
+            throw new IllegalStateException("the log assigned index=%d, expected %d".formatted(index, openIndex));
+        }
+        openIndex++;
+    }
+}

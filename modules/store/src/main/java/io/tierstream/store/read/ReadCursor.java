@@ -1,0 +1,256 @@
+package io.tierstream.store.read;
+
+import io.netty.buffer.ByteBuf;
+import io.tierstream.protocol.event.EventBlock;
+import io.tierstream.protocol.message.ReadMessage;
+import io.tierstream.protocol.message.ReadMessage.Events;
+import io.tierstream.protocol.message.ReadMessage.GrantCredit;
+import io.tierstream.protocol.message.ReadMessage.Subscribe;
+import io.tierstream.protocol.message.ReadMessage.Unsubscribe;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.runtime.Connection;
+import io.tierstream.store.log.ContainerContext;
+import io.tierstream.store.log.LogEntry;
+import io.tierstream.store.state.Segment;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongIterator;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The read side of one client connection: a position in the container's log, from which the blocks of subscribed segments
+ * are sent. Tail and catch-up reads are the same scan, over cached entries or entries read from the journal.
+ *
+ * <p>Invariant: no resolved subscription has its next block in an entry below {@link #nextIndex}. A new subscription moves
+ * the cursor back, and a cache miss moves it forward to the first entry that any subscription needs. A reader without
+ * credit pins nothing in the cache.
+ */
+public final class ReadCursor {
+    private static final int MAX_SUBSCRIPTIONS = 1 << 17;
+    private static final int MAX_QUEUED_BYTES = 16 << 20;
+    private static final long MAX_CREDIT_BYTES = 1L << 40;
+    private static final long QUEUE_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+    /** The cursor yields the loop after scanning this many bytes. */
+    private static final int MAX_SCAN_BYTES = 4 << 20;
+
+    private final ContainerContext context;
+    private final JournalReadQueue journalReads;
+    private final Connection connection;
+    private final Long2ObjectMap<Subscription> subscriptions = new Long2ObjectLinkedOpenHashMap<>();
+
+    /** Segment ids of the subscriptions that may have to end, or to move the cursor back. */
+    private final LongSet unresolvedIds = new LongLinkedOpenHashSet();
+
+    /** Pairs of start and end indexes of the blocks to send from the present entry. */
+    private final IntArrayList selectedRanges = new IntArrayList();
+
+    private List<ByteBuf> loadedEntries = List.of();
+    private long loadedFirstIndex;
+    private long nextIndex;
+    private long creditBytes;
+    private boolean loading;
+    private boolean resumeScheduled;
+    private boolean closed;
+
+    ReadCursor(ContainerContext context, JournalReadQueue journalReads, Connection connection) {
+        this.context = context;
+        this.journalReads = journalReads;
+        this.connection = connection;
+        this.nextIndex = context.writer().getCommittedIndex();
+    }
+
+    /** Handles a message. An invalid one throws a {@code TierstreamException}, and the caller closes the connection. */
+    public void handleMessage(ReadMessage message) {
+        switch (message) {
+            case Subscribe request
+            when request.offset() >= 0 && subscriptions.size() < MAX_SUBSCRIPTIONS -> {
+                subscriptions.put(request.segmentId(), new Subscription(request));
+                unresolvedIds.add(request.segmentId());
+            }
+            case Unsubscribe(long segmentId) -> {
+                subscriptions.remove(segmentId);
+                unresolvedIds.remove(segmentId);
+            }
+            case GrantCredit(long byteCount)
+            when byteCount >= 0 ->
+                creditBytes = Math.min(creditBytes + Math.min(byteCount, MAX_CREDIT_BYTES), MAX_CREDIT_BYTES);
+            default ->
+                throw new TierstreamException(
+                        ErrorCode.INVALID_ARGUMENT,
+                        "%s is not a valid read message, or exceeds the limit of %d subscriptions"
+                                .formatted(message, MAX_SUBSCRIPTIONS));
+        }
+        scheduleResume(0); // Many subscriptions that arrive together then share one scan.
+    }
+
+    void invalidateSubscription(long segmentId) {
+        if (subscriptions.containsKey(segmentId)) {
+            unresolvedIds.add(segmentId);
+        }
+    }
+
+    /** Sends what is committed, as far as credit, the socket and a fair share of the loop allow. */
+    void sendAvailable() {
+        long committedIndex = context.writer().getCommittedIndex();
+        long scannedBytes = 0;
+        while (true) {
+            nextIndex = Math.min(nextIndex, resolveSubscriptions());
+            if (subscriptions.isEmpty() || nextIndex >= committedIndex) {
+                nextIndex = committedIndex;
+                releaseLoadedEntries();
+                return;
+            }
+            if (creditBytes <= 0) {
+                return;
+            }
+            if (scannedBytes >= MAX_SCAN_BYTES || connection.getQueuedBytes() >= MAX_QUEUED_BYTES) {
+                scheduleResume(scannedBytes >= MAX_SCAN_BYTES ? 0 : QUEUE_POLL_NANOS);
+                return;
+            }
+            ByteBuf entry = findEntry(nextIndex);
+            if (entry != null) {
+                scannedBytes += entry.readableBytes();
+                sendBlocks(entry);
+                nextIndex++;
+            } else if (!skipUnneededEntries()) {
+                return;
+            }
+        }
+    }
+
+    void close() {
+        closed = true;
+        releaseLoadedEntries();
+    }
+
+    /**
+     * Ends the unresolved subscriptions that have left the log, and returns the first entry that the others need. One
+     * whose segment has an uncommitted seal or slice stays unresolved until the next commit.
+     */
+    private long resolveSubscriptions() {
+        long committedIndex = context.writer().getCommittedIndex();
+        if (unresolvedIds.isEmpty()) {
+            return committedIndex;
+        }
+        long neededIndex = committedIndex;
+        for (LongIterator iterator = unresolvedIds.iterator(); iterator.hasNext(); ) {
+            Subscription subscription = subscriptions.get(iterator.nextLong());
+            Segment segment = context.state().findSegment(subscription.getSegmentId());
+            if (segment != null) {
+                if (segment.getLastRecordIndex() >= committedIndex) {
+                    continue;
+                }
+                ReadMessage finalMessage = subscription.findFinalMessage(segment);
+                if (finalMessage != null) {
+                    subscriptions.remove(subscription.getSegmentId());
+                    connection.send(finalMessage);
+                } else {
+                    neededIndex = Math.min(neededIndex, subscription.findEntryIndex(segment));
+                }
+            }
+            iterator.remove();
+        }
+        return neededIndex;
+    }
+
+    /** Handles a cache miss. Returns whether the cursor moved; otherwise it waits for a journal read. */
+    private boolean skipUnneededEntries() {
+        if (loading) {
+            return false;
+        }
+        unresolvedIds.addAll(subscriptions.keySet());
+        long neededIndex = resolveSubscriptions();
+        if (neededIndex > nextIndex) {
+            nextIndex = neededIndex;
+            return true;
+        }
+        loading = true;
+        long firstIndex = nextIndex;
+        releaseLoadedEntries();
+        journalReads.readEntries(firstIndex, entries -> {
+            loading = false;
+            loadedEntries = entries;
+            loadedFirstIndex = firstIndex;
+            if (closed) {
+                releaseLoadedEntries();
+            } else {
+                sendAvailable();
+            }
+        });
+        return false;
+    }
+
+    private @Nullable ByteBuf findEntry(long index) {
+        long loadedIndex = index - loadedFirstIndex;
+        return loadedIndex >= 0 && loadedIndex < loadedEntries.size()
+                ? loadedEntries.get((int) loadedIndex)
+                : context.cache().findEntry(index);
+    }
+
+    private void sendBlocks(ByteBuf entry) {
+        selectedRanges.clear();
+        int selectedBytes = 0;
+        int blocksEndIndex = LogEntry.getBlocksEndIndex(entry);
+        int blockEndIndex;
+        for (int index = LogEntry.getBlocksIndex(entry); index < blocksEndIndex; index = blockEndIndex) {
+            blockEndIndex = index + EventBlock.getLength(entry, index);
+            Subscription subscription = subscriptions.get(EventBlock.getSegmentId(entry, index));
+            if (subscription == null) {
+                continue;
+            }
+            if (subscription.consumeBlock(entry, index)) {
+                if (!selectedRanges.isEmpty() && selectedRanges.topInt() == index) {
+                    selectedRanges.popInt();
+                } else {
+                    selectedRanges.add(index);
+                }
+                selectedRanges.add(blockEndIndex);
+                selectedBytes += blockEndIndex - index;
+            }
+            if (subscription.isAtEnd(context.state().getSegment(subscription.getSegmentId()))) {
+                unresolvedIds.add(subscription.getSegmentId());
+            }
+        }
+        if (selectedBytes > 0) {
+            creditBytes -= selectedBytes;
+            connection.send(new Events(extractSelectedBlocks(entry, selectedBytes)));
+        }
+    }
+
+    /** Shares the entry when most of it is selected, and otherwise copies, so that a few bytes do not pin it. */
+    private ByteBuf extractSelectedBlocks(ByteBuf entry, int selectedBytes) {
+        if (selectedRanges.size() == 2 && selectedBytes >= entry.readableBytes() / 2) {
+            return entry.retainedSlice(selectedRanges.getInt(0), selectedBytes);
+        }
+        ByteBuf blocks = context.loop().getAllocator().directBuffer(selectedBytes);
+        for (int index = 0; index < selectedRanges.size(); index += 2) {
+            int startIndex = selectedRanges.getInt(index);
+            blocks.writeBytes(entry, startIndex, selectedRanges.getInt(index + 1) - startIndex);
+        }
+        return blocks;
+    }
+
+    private void scheduleResume(long delayNanos) {
+        if (!resumeScheduled) {
+            resumeScheduled = true;
+            context.loop().schedule(delayNanos, () -> {
+                resumeScheduled = false;
+                if (!closed) {
+                    sendAvailable();
+                }
+            });
+        }
+    }
+
+    private void releaseLoadedEntries() {
+        loadedEntries.forEach(ByteBuf::release);
+        loadedEntries = List.of();
+    }
+}

@@ -1,0 +1,53 @@
+package io.tierstream.store.state;
+
+import io.netty.buffer.ByteBuf;
+import io.tierstream.protocol.event.EventRecord;
+import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.KeyRange;
+import io.tierstream.protocol.model.Routing;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Compares the keys of event records with ranges of routing bytes, without allocating for each event. */
+public final class KeyScanner {
+    private final byte[] routingBytes = new byte[Routing.MAX_ROUTING_BYTES];
+    private int length;
+
+    /** Makes the record at {@code recordIndex} the subject of the following calls. */
+    public void loadKey(Routing routing, ByteBuf buffer, int recordIndex) {
+        length = routing.copyRoutingBytes(
+                buffer,
+                EventRecord.getKeyIndex(recordIndex),
+                EventRecord.getKeyLength(buffer, recordIndex),
+                routingBytes);
+    }
+
+    public boolean isKeyIn(KeyRange range) {
+        return range.contains(routingBytes, length);
+    }
+
+    public Bytes copyKey() {
+        return Bytes.copyOf(routingBytes, length);
+    }
+
+    /**
+     * Returns the smallest range that encloses {@code range} and the keys of at least one record. It is the same instance
+     * when no key lies outside it.
+     */
+    public KeyRange extendRange(
+            @Nullable KeyRange range, Routing routing, ByteBuf buffer, int recordsIndex, int endIndex) {
+        KeyRange extended = range;
+        for (int index = recordsIndex; index < endIndex; index += EventRecord.getLength(buffer, index)) {
+            loadKey(routing, buffer, index);
+            if (extended == null) {
+                extended = KeyRange.ofKey(copyKey());
+            } else if (!isKeyIn(extended)) {
+                Bytes key = copyKey();
+                extended = key.compareTo(extended.start()) < 0
+                        ? new KeyRange(key, extended.end())
+                        : new KeyRange(extended.start(), key.getSuccessor());
+            }
+        }
+        return Objects.requireNonNull(extended);
+    }
+}

@@ -1,0 +1,82 @@
+package io.tierstream.store.state;
+
+import io.tierstream.store.state.StoreRecord.RunSnapshot;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+
+/** The consecutive events of one segment in one window, with a sparse index from offsets to log entries. */
+public final class Run {
+    /** The growth of the window after which the next block of a run is indexed. */
+    private static final long INDEX_INTERVAL_BYTES = 1 << 20;
+
+    private final Segment segment;
+    private final Window window;
+    private final LongArrayList indexedOffsets = new LongArrayList(1);
+    private final LongArrayList entryIndexes = new LongArrayList(1);
+    private long windowBytesAtLastIndexing = -INDEX_INTERVAL_BYTES;
+    private long endOffset;
+    private long byteCount;
+    private long lastAppendTimeMicros;
+
+    Run(Segment segment, Window window) {
+        this.segment = segment;
+        this.window = window;
+    }
+
+    /** Restores a run. A checkpoint holds only its first index element. */
+    Run(Segment segment, Window window, RunSnapshot snapshot) {
+        this(segment, window);
+        indexedOffsets.add(snapshot.firstOffset());
+        entryIndexes.add(snapshot.firstIndex());
+        endOffset = snapshot.endOffset();
+        byteCount = snapshot.byteCount();
+        lastAppendTimeMicros = snapshot.lastAppendTimeMicros();
+    }
+
+    public Segment getSegment() {
+        return segment;
+    }
+
+    public Window getWindow() {
+        return window;
+    }
+
+    public long getFirstOffset() {
+        return indexedOffsets.getLong(0);
+    }
+
+    public long getEndOffset() {
+        return endOffset;
+    }
+
+    /** Returns the total length of the event records. */
+    public long getByteCount() {
+        return byteCount;
+    }
+
+    public long getLastAppendTimeMicros() {
+        return lastAppendTimeMicros;
+    }
+
+    /** Returns the index of an entry at or before the one that holds {@code offset}, which is in this run. */
+    public long findEntryIndex(long offset) {
+        int index = Arrays.binarySearch(indexedOffsets.elements(), 0, indexedOffsets.size(), offset);
+        return entryIndexes.getLong(index >= 0 ? index : -index - 2);
+    }
+
+    void addBlock(long entryIndex, long firstOffset, int eventCount, int recordBytes, long appendTimeMicros) {
+        if (window.getByteCount() - windowBytesAtLastIndexing >= INDEX_INTERVAL_BYTES) {
+            windowBytesAtLastIndexing = window.getByteCount();
+            indexedOffsets.add(firstOffset);
+            entryIndexes.add(entryIndex);
+        }
+        endOffset = firstOffset + eventCount;
+        byteCount += recordBytes;
+        lastAppendTimeMicros = appendTimeMicros;
+    }
+
+    RunSnapshot createSnapshot() {
+        return new RunSnapshot(
+                segment.getId(), entryIndexes.getLong(0), getFirstOffset(), endOffset, byteCount, lastAppendTimeMicros);
+    }
+}

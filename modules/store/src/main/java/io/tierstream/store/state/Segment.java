@@ -1,0 +1,189 @@
+package io.tierstream.store.state;
+
+import io.netty.buffer.ByteBuf;
+import io.tierstream.protocol.event.EventBlock;
+import io.tierstream.protocol.model.KeyRange;
+import io.tierstream.protocol.model.Routing;
+import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.model.StreamInfo;
+import io.tierstream.protocol.model.WriterEntry;
+import io.tierstream.protocol.model.WriterSession;
+import io.tierstream.store.state.StoreRecord.SegmentSnapshot;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The state of one segment, including changes that have not committed yet. Its events are the tiered slices followed by
+ * the untiered runs.
+ *
+ * <p>Transitions: pending to active on the handoff from all parents; active to sealed. A sealed segment never changes its
+ * end offset.
+ */
+public final class Segment {
+    private final StoredStream stream;
+    private final SegmentInfo info;
+    private final Map<String, SegmentWriter> writers = new HashMap<>();
+    private final SliceIndex sliceIndex = new SliceIndex();
+    private final Deque<Run> runs = new ArrayDeque<>(1);
+    private Status status = Status.PENDING;
+    private List<SegmentInfo> successors = List.of();
+    private long endOffset;
+    private long appendedBytes;
+    private long lastAppendTimeMicros;
+    private long lastRecordIndex = -1;
+
+    /** Encoded by ordinal. */
+    public enum Status {
+        PENDING,
+        ACTIVE,
+        SEALED
+    }
+
+    Segment(StoredStream stream, SegmentInfo info) {
+        this.stream = stream;
+        this.info = info;
+    }
+
+    Segment(StoredStream stream, SegmentSnapshot snapshot, long nowNanos) {
+        this(stream, snapshot.segment());
+        activate(snapshot.lastAppendTimeMicros(), snapshot.writerEntries(), nowNanos);
+        status = snapshot.status();
+        successors = snapshot.successors();
+        endOffset = snapshot.endOffset();
+        appendedBytes = snapshot.appendedBytes();
+        snapshot.slices().forEach(sliceIndex::addSlice);
+    }
+
+    public long getId() {
+        return info.segmentId();
+    }
+
+    public KeyRange getRange() {
+        return info.range();
+    }
+
+    public StreamInfo getStream() {
+        return stream.getInfo();
+    }
+
+    public Routing getRouting() {
+        return getStream().config().routing();
+    }
+
+    public Status getStatus() {
+        return status;
+    }
+
+    /** Returns the segments of the operation that sealed this one, or an empty list. */
+    public List<SegmentInfo> getSuccessors() {
+        return successors;
+    }
+
+    public long getEndOffset() {
+        return endOffset;
+    }
+
+    public long getAppendedBytes() {
+        return appendedBytes;
+    }
+
+    public long getLastAppendTimeMicros() {
+        return lastAppendTimeMicros;
+    }
+
+    /** Returns the index of the last entry that sealed or tiered this segment. Readers must not see it uncommitted. */
+    public long getLastRecordIndex() {
+        return lastRecordIndex;
+    }
+
+    public SliceIndex getSliceIndex() {
+        return sliceIndex;
+    }
+
+    /** Returns the untiered runs in offset order. The caller must not modify them. */
+    public Deque<Run> getRuns() {
+        return runs;
+    }
+
+    /** Returns the state for the writer id of {@code session}, and creates it if there is none. */
+    public SegmentWriter getWriter(WriterSession session) {
+        SegmentWriter writer = writers.get(session.writerId());
+        if (writer == null) {
+            writer = new SegmentWriter(session);
+            writers.put(session.writerId(), writer);
+        }
+        return writer;
+    }
+
+    /** Returns the unexpired writer entries, and forgets the writers that have none. */
+    public List<WriterEntry> collectWriterEntries(long nowNanos) {
+        List<WriterEntry> entries = new ArrayList<>(writers.size());
+        writers.values().removeIf(writer -> !writer.collectEntries(nowNanos, entries));
+        return entries;
+    }
+
+    void activate(long inheritedAppendTimeMicros, List<WriterEntry> writerEntries, long nowNanos) {
+        status = Status.ACTIVE;
+        lastAppendTimeMicros = inheritedAppendTimeMicros;
+        writerEntries.forEach(entry -> getWriter(entry.session()).addEntry(entry, nowNanos));
+    }
+
+    void addBlock(Window window, long entryIndex, ByteBuf buffer, int blockIndex) {
+        long firstOffset = EventBlock.getFirstOffset(buffer, blockIndex);
+        if (status != Status.ACTIVE || firstOffset != endOffset) {
+            throw new IllegalStateException("a block with firstOffset=%d cannot extend segmentId=%d, %s at endOffset=%d"
+                    .formatted(firstOffset, getId(), status, endOffset));
+        }
+        int eventCount = EventBlock.getEventCount(buffer, blockIndex);
+        int recordBytes = EventBlock.getLength(buffer, blockIndex) - EventBlock.HEADER_BYTES;
+        endOffset += eventCount;
+        appendedBytes += recordBytes;
+        lastAppendTimeMicros = EventBlock.getAppendTimeMicros(buffer, blockIndex);
+        if (runs.isEmpty() || runs.getLast().getWindow() != window) {
+            addRun(new Run(this, window));
+        }
+        runs.getLast().addBlock(entryIndex, firstOffset, eventCount, recordBytes, lastAppendTimeMicros);
+        window.addBlock(entryIndex, recordBytes);
+    }
+
+    void addRun(Run run) {
+        runs.addLast(run);
+        run.getWindow().addRun(run);
+    }
+
+    /** Replaces the oldest run by the slices that were just added to the index. */
+    void removeTieredRun(long entryIndex) {
+        long runEndOffset = runs.removeFirst().getEndOffset();
+        if (runEndOffset != sliceIndex.getEndOffset()) {
+            throw new IllegalStateException("the slices of segmentId=%d end at offset=%d, expected %d"
+                    .formatted(getId(), sliceIndex.getEndOffset(), runEndOffset));
+        }
+        lastRecordIndex = entryIndex;
+    }
+
+    void seal(List<SegmentInfo> newSuccessors, long entryIndex) {
+        status = Status.SEALED;
+        successors = newSuccessors;
+        lastRecordIndex = entryIndex;
+    }
+
+    void releaseWriters() {
+        writers.clear();
+    }
+
+    SegmentSnapshot createSnapshot(long nowNanos) {
+        return new SegmentSnapshot(
+                info,
+                status,
+                endOffset,
+                appendedBytes,
+                lastAppendTimeMicros,
+                successors,
+                collectWriterEntries(nowNanos),
+                sliceIndex.getSlices());
+    }
+}

@@ -1,0 +1,162 @@
+package io.tierstream.store.state;
+
+import io.tierstream.protocol.model.KeyRange;
+import io.tierstream.protocol.model.Limits;
+import io.tierstream.protocol.model.WriterEntry;
+import io.tierstream.protocol.model.WriterSession;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one segment knows of one writer id: the entries that decide whether an event is a duplicate, and the position in
+ * the current attempt.
+ *
+ * <p>The latest session's own entry grows with its appends. Entries that were inherited, restored or left by an earlier
+ * session never change. The attempt is not persisted: a new owner accepts only the first batch of an attempt.
+ */
+public final class SegmentWriter {
+    private final List<FrozenEntry> frozenEntries = new ArrayList<>(0);
+    private WriterSession session;
+
+    /** The greatest sequence in any entry that applies to {@link #session}. Later events need no further test. */
+    private long maxStoredSequence = -1;
+
+    private @Nullable KeyRange ownRange;
+    private long ownLastSequence = -1;
+    private long ownLastAppendNanos;
+    private long attempt = Long.MIN_VALUE;
+    private int nextCounter;
+
+    /** Which session, if any, has already stored an event. */
+    public enum StoredBy {
+        NONE,
+        THIS_SESSION,
+        EARLIER_SESSION
+    }
+
+    private record FrozenEntry(WriterSession session, KeyRange range, long lastSequence, long lastAppendNanos) {
+        /** Sequences of different sessions are comparable only when the caller supplies both. */
+        boolean appliesTo(WriterSession other) {
+            return session.epoch() == other.epoch() || (session.callerSequences() && other.callerSequences());
+        }
+
+        boolean covers(FrozenEntry other) {
+            return appliesTo(other.session)
+                    && session.epoch() >= other.session.epoch()
+                    && lastSequence >= other.lastSequence
+                    && range.encloses(other.range);
+        }
+    }
+
+    SegmentWriter(WriterSession session) {
+        this.session = session;
+    }
+
+    /** Makes {@code candidate} the latest session, unless a later one is known. Returns whether it now is. */
+    public boolean selectSession(WriterSession candidate) {
+        if (candidate.epoch() > session.epoch()) {
+            FrozenEntry ownEntry = getOwnEntry();
+            if (ownEntry != null) {
+                addUncovered(frozenEntries, ownEntry);
+            }
+            session = candidate;
+            ownRange = null;
+            ownLastSequence = -1;
+            attempt = Long.MIN_VALUE;
+            maxStoredSequence = -1;
+            frozenEntries.forEach(this::raiseMaxStoredSequence);
+        }
+        return candidate.epoch() == session.epoch();
+    }
+
+    /** Returns whether a batch continues the current attempt or starts a later one. */
+    public boolean isNextBatch(int batchAttempt, int counter) {
+        return batchAttempt == attempt ? counter == nextCounter : batchAttempt > attempt && counter == 0;
+    }
+
+    public void recordBatch(int batchAttempt, int counter) {
+        attempt = batchAttempt;
+        nextCounter = counter + 1;
+    }
+
+    /** Returns false when no event with {@code sequence} or a later one can be a duplicate. */
+    public boolean mayHaveStored(long sequence) {
+        return sequence <= maxStoredSequence;
+    }
+
+    /** Tests the event with {@code sequence} whose key is loaded in {@code scanner}. */
+    public StoredBy findStoringSession(long sequence, KeyScanner scanner) {
+        boolean stored = ownRange != null && sequence <= ownLastSequence && scanner.isKeyIn(ownRange);
+        for (FrozenEntry entry : frozenEntries) {
+            if (sequence <= entry.lastSequence && entry.appliesTo(session) && scanner.isKeyIn(entry.range)) {
+                if (entry.session.epoch() < session.epoch()) {
+                    return StoredBy.EARLIER_SESSION;
+                }
+                stored = true;
+            }
+        }
+        return stored ? StoredBy.THIS_SESSION : StoredBy.NONE;
+    }
+
+    /** Returns the range of the keys that the latest session has appended here, or null when there are none. */
+    public @Nullable KeyRange getOwnRange() {
+        return ownRange;
+    }
+
+    void recordAppend(KeyRange extendedRange, long lastSequence, long nowNanos) {
+        ownRange = extendedRange;
+        ownLastSequence = Math.max(ownLastSequence, lastSequence);
+        ownLastAppendNanos = nowNanos;
+        maxStoredSequence = Math.max(maxStoredSequence, lastSequence);
+    }
+
+    void addEntry(WriterEntry entry, long nowNanos) {
+        selectSession(entry.session());
+        var frozenEntry = new FrozenEntry(
+                entry.session(),
+                entry.range(),
+                entry.lastSequence(),
+                nowNanos - TimeUnit.MILLISECONDS.toNanos(entry.idleMillis()));
+        addUncovered(frozenEntries, frozenEntry);
+        raiseMaxStoredSequence(frozenEntry);
+    }
+
+    /** Adds the unexpired entries that no other covers to {@code output}. Returns whether there were any. */
+    boolean collectEntries(long nowNanos, List<WriterEntry> output) {
+        List<FrozenEntry> entries = new ArrayList<>(frozenEntries);
+        FrozenEntry ownEntry = getOwnEntry();
+        if (ownEntry != null) {
+            addUncovered(entries, ownEntry);
+        }
+        int initialSize = output.size();
+        for (FrozenEntry entry : entries) {
+            long idleMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - entry.lastAppendNanos);
+            if (idleMillis <= Limits.DEDUPLICATION_WINDOW.toMillis()) {
+                output.add(new WriterEntry(entry.session, entry.range, entry.lastSequence, idleMillis));
+            }
+        }
+        return output.size() > initialSize;
+    }
+
+    private @Nullable FrozenEntry getOwnEntry() {
+        return ownRange == null ? null : new FrozenEntry(session, ownRange, ownLastSequence, ownLastAppendNanos);
+    }
+
+    private void raiseMaxStoredSequence(FrozenEntry entry) {
+        if (entry.appliesTo(session)) {
+            maxStoredSequence = Math.max(maxStoredSequence, entry.lastSequence);
+        }
+    }
+
+    private static void addUncovered(List<FrozenEntry> entries, FrozenEntry candidate) {
+        for (FrozenEntry entry : entries) {
+            if (entry.covers(candidate)) {
+                return;
+            }
+        }
+        entries.removeIf(candidate::covers);
+        entries.add(candidate);
+    }
+}

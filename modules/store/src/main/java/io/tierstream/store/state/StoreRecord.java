@@ -1,0 +1,66 @@
+package io.tierstream.store.state;
+
+import io.tierstream.protocol.codec.TypeId;
+import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.model.Slice;
+import io.tierstream.protocol.model.StreamInfo;
+import io.tierstream.protocol.model.WriterEntry;
+import java.util.List;
+
+/** A change to a container's state other than an append. Live operation and recovery apply the same records. */
+public sealed interface StoreRecord {
+    /** Adds a stream, or replaces its settings. */
+    @TypeId(1)
+    record StreamConfigured(StreamInfo stream) implements StoreRecord {}
+
+    /** Adds a pending segment. */
+    @TypeId(2)
+    record SegmentCreated(long streamId, SegmentInfo segment) implements StoreRecord {}
+
+    /** Activates a segment with what it inherits; {@code writerEntries} are already clipped to its range. */
+    @TypeId(3)
+    record SegmentActivated(long segmentId, long lastAppendTimeMicros, List<WriterEntry> writerEntries)
+            implements StoreRecord {}
+
+    @TypeId(4)
+    record SegmentSealed(long segmentId, List<SegmentInfo> successors) implements StoreRecord {}
+
+    @TypeId(5)
+    record HandoffReleased(long segmentId) implements StoreRecord {}
+
+    /** Closes the open window after the blocks of this record's entry. */
+    @TypeId(6)
+    record WindowClosed() implements StoreRecord {}
+
+    /** Commits the uploaded chunks of the oldest window. The slices of a segment are in offset order. */
+    @TypeId(7)
+    record WindowTiered(long firstIndex, List<SegmentSlice> slices) implements StoreRecord {}
+
+    /** The whole state as of the end of the preceding entry. {@code windows} are in log order. */
+    @TypeId(8)
+    record Checkpoint(List<StreamSnapshot> streams, List<WindowSnapshot> windows) implements StoreRecord {}
+
+    record SegmentSlice(long segmentId, Slice slice) {}
+
+    record StreamSnapshot(StreamInfo stream, List<SegmentSnapshot> segments) {}
+
+    record SegmentSnapshot(
+            SegmentInfo segment,
+            Segment.Status status,
+            long endOffset,
+            long appendedBytes,
+            long lastAppendTimeMicros,
+            List<SegmentInfo> successors,
+            List<WriterEntry> writerEntries,
+            List<Slice> slices) {}
+
+    record WindowSnapshot(long firstIndex, long endIndex, boolean closed, List<RunSnapshot> runs) {}
+
+    record RunSnapshot(
+            long segmentId,
+            long firstIndex,
+            long firstOffset,
+            long endOffset,
+            long byteCount,
+            long lastAppendTimeMicros) {}
+}

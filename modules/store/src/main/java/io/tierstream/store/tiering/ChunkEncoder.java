@@ -1,0 +1,103 @@
+package io.tierstream.store.tiering;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.tierstream.chunk.ChunkWriter;
+import io.tierstream.chunk.EncodedChunk;
+import io.tierstream.chunk.SliceInput;
+import io.tierstream.protocol.event.EventBlock;
+import io.tierstream.protocol.model.Slice;
+import io.tierstream.protocol.model.StreamInfo;
+import io.tierstream.store.log.LogEntry;
+import io.tierstream.store.state.Run;
+import io.tierstream.store.state.StoreRecord.SegmentSlice;
+import io.tierstream.store.state.Window;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Cuts a window into slices, groups them into chunks and encodes those. It is created on the container's loop, and then
+ * shares nothing mutable with it, so that {@link #encodeChunks} can run on a worker.
+ *
+ * <p>Each stream gets a chunk of its own, unless many streams have little data in the window: those share one.
+ */
+final class ChunkEncoder {
+    private static final int MAX_SMALL_CHUNKS = 4;
+    private static final int SMALL_STREAMS_PER_SLICE = 4;
+
+    private final int sliceBytes;
+    private final Long2ObjectMap<SegmentSlices> segments = new Long2ObjectLinkedOpenHashMap<>();
+
+    /** An encoded chunk, whose content the receiver owns. */
+    record Chunk(String objectKey, ByteBuf content, List<SegmentSlice> slices) {}
+
+    private record SegmentSlices(String objectKey, String streamName, List<SliceInput> inputs) {}
+
+    /** {@code keyPrefix} is unique to the container and its owner epoch. */
+    ChunkEncoder(Window window, String keyPrefix, int sliceBytes) {
+        this.sliceBytes = sliceBytes;
+        Map<Long, Long> bytesByStream = new HashMap<>();
+        for (Run run : window.getRuns()) {
+            bytesByStream.merge(run.getSegment().getStream().streamId(), run.getByteCount(), Long::sum);
+        }
+        long smallBytes = sliceBytes / SMALL_STREAMS_PER_SLICE;
+        boolean shared = bytesByStream.values().stream()
+                        .filter(bytes -> bytes < smallBytes)
+                        .count()
+                > MAX_SMALL_CHUNKS;
+        for (Run run : window.getRuns()) {
+            StreamInfo stream = run.getSegment().getStream();
+            String owner = shared && bytesByStream.getOrDefault(stream.streamId(), 0L) < smallBytes
+                    ? "shared"
+                    : "stream-" + stream.streamId();
+            String objectKey = keyPrefix + window.getFirstIndex() + "-" + owner + ".parquet";
+            segments.put(run.getSegment().getId(), new SegmentSlices(objectKey, stream.name(), new ArrayList<>()));
+        }
+    }
+
+    /** Encodes the window, given all its entries in order. It borrows them. */
+    List<Chunk> encodeChunks(ByteBufAllocator allocator, List<ByteBuf> entries) {
+        entries.forEach(this::addBlocks);
+        Map<String, LongArrayList> segmentIdsByObject = new LinkedHashMap<>();
+        segments.forEach((segmentId, slices) -> segmentIdsByObject
+                .computeIfAbsent(slices.objectKey, _ -> new LongArrayList())
+                .add((long) segmentId));
+        List<Chunk> chunks = new ArrayList<>();
+        segmentIdsByObject.forEach(
+                (objectKey, segmentIds) -> chunks.add(encodeChunk(allocator, objectKey, segmentIds)));
+        return chunks;
+    }
+
+    private void addBlocks(ByteBuf entry) {
+        int endIndex = LogEntry.getBlocksEndIndex(entry);
+        for (int index = LogEntry.getBlocksIndex(entry);
+                index < endIndex;
+                index += EventBlock.getLength(entry, index)) {
+            long segmentId = EventBlock.getSegmentId(entry, index);
+            SegmentSlices slices = segments.get(segmentId);
+            if (slices.inputs.isEmpty() || slices.inputs.getLast().getRecordBytes() >= sliceBytes) {
+                slices.inputs.add(new SliceInput(slices.streamName, segmentId));
+            }
+            slices.inputs.getLast().addBlock(entry, index);
+        }
+    }
+
+    private Chunk encodeChunk(ByteBufAllocator allocator, String objectKey, LongArrayList segmentIds) {
+        List<SliceInput> inputs = new ArrayList<>();
+        segmentIds.forEach((long segmentId) -> inputs.addAll(segments.get(segmentId).inputs));
+        EncodedChunk encoded = ChunkWriter.writeChunk(allocator, objectKey, inputs);
+        Iterator<Slice> encodedSlices = encoded.slices().iterator();
+        List<SegmentSlice> slices = new ArrayList<>();
+        segmentIds.forEach((long segmentId) -> segments.get(segmentId)
+                .inputs
+                .forEach(_ -> slices.add(new SegmentSlice(segmentId, encodedSlices.next()))));
+        return new Chunk(objectKey, encoded.content(), slices);
+    }
+}

@@ -1,0 +1,121 @@
+package io.tierstream.store.tiering;
+
+import io.tierstream.protocol.runtime.Timer;
+import io.tierstream.store.log.ContainerContext;
+import io.tierstream.store.state.StoreRecord.WindowClosed;
+import io.tierstream.store.state.Window;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves a container's log to object storage, one window at a time. A window is closed by size, by age, by a flush or by
+ * journal pressure. Several upload in parallel, and their chunks commit in log order.
+ */
+public final class Tierer {
+    private static final int MAX_UPLOADS = 32;
+
+    private final ContainerContext context;
+    private final TieringTarget target;
+
+    /** Closed windows whose closing record has committed, and which wait for memory. */
+    private final Deque<Window> queuedWindows = new ArrayDeque<>();
+
+    private final Deque<WindowUpload> uploads = new ArrayDeque<>();
+    private final List<Waiter> waiters = new ArrayList<>();
+    private long uploadingBytes;
+    private @Nullable Timer ageTimer;
+
+    private record Waiter(Object owner, long endIndex, Runnable task) {}
+
+    public Tierer(ContainerContext context, TieringTarget target) {
+        this.context = context;
+        this.target = target;
+        context.state().getWindows().stream().filter(Window::isClosed).forEach(queuedWindows::addLast);
+    }
+
+    /** Closes the open window if it is full, and starts uploads. Called after recovery and after each commit. */
+    public void advanceTiering() {
+        Window window = context.state().findOpenWindow();
+        if (window != null && window.getByteCount() >= context.budget().getWindowBytes()) {
+            closeWindowBelow(Long.MAX_VALUE);
+        } else if (window != null && ageTimer == null) {
+            ageTimer =
+                    context.loop().schedule(context.config().windowAgeNanos(), () -> closeWindowBelow(Long.MAX_VALUE));
+        }
+        startUploads();
+    }
+
+    /** Closes the open window if it starts below {@code endIndex}. */
+    public void closeWindowBelow(long endIndex) {
+        Window window = context.state().findOpenWindow();
+        if (window != null && window.getFirstIndex() < endIndex) {
+            cancelAgeTimer();
+            context.writer().appendRecord(new WindowClosed());
+            context.writer().runAfterCommit(() -> queuedWindows.addLast(window));
+        }
+    }
+
+    /**
+     * Runs {@code task} when the state has no untiered event below {@code endIndex}, unless {@code owner} is removed first.
+     * The record that makes it so may still be uncommitted.
+     */
+    public void runWhenTiered(Object owner, long endIndex, Runnable task) {
+        waiters.add(new Waiter(owner, endIndex, task));
+        runSatisfiedWaiters();
+    }
+
+    public void removeWaiters(Object owner) {
+        waiters.removeIf(waiter -> waiter.owner.equals(owner));
+    }
+
+    public void close() {
+        cancelAgeTimer();
+        uploads.forEach(WindowUpload::cancel);
+    }
+
+    private void startUploads() {
+        while (!queuedWindows.isEmpty() && uploads.size() < MAX_UPLOADS) {
+            long byteCount = queuedWindows.getFirst().getByteCount();
+            if (!uploads.isEmpty()
+                    && uploadingBytes + byteCount > context.budget().getMemoryBytes()) {
+                return;
+            }
+            var upload = new WindowUpload(context, target, queuedWindows.removeFirst(), this::commitUploads);
+            uploads.addLast(upload);
+            uploadingBytes += byteCount;
+            upload.loadEntries();
+        }
+    }
+
+    private void commitUploads() {
+        while (!uploads.isEmpty() && uploads.getFirst().isComplete()) {
+            WindowUpload upload = uploads.removeFirst();
+            uploadingBytes -= upload.getWindow().getByteCount();
+            context.writer().appendRecord(upload.createRecord());
+        }
+        runSatisfiedWaiters();
+        startUploads();
+    }
+
+    private void runSatisfiedWaiters() {
+        long firstUntieredIndex = context.state().getFirstUntieredIndex();
+        for (Iterator<Waiter> iterator = waiters.iterator(); iterator.hasNext(); ) {
+            Waiter waiter = iterator.next();
+            if (waiter.endIndex <= firstUntieredIndex) {
+                iterator.remove();
+                waiter.task.run();
+            }
+        }
+    }
+
+    private void cancelAgeTimer() {
+        if (ageTimer != null) {
+            ageTimer.cancel();
+            ageTimer = null;
+        }
+    }
+}

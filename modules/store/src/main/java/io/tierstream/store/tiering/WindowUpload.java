@@ -1,0 +1,141 @@
+package io.tierstream.store.tiering;
+
+import io.netty.buffer.ByteBuf;
+import io.tierstream.protocol.rpc.Backoff;
+import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.store.log.ContainerContext;
+import io.tierstream.store.state.StoreRecord.SegmentSlice;
+import io.tierstream.store.state.StoreRecord.WindowTiered;
+import io.tierstream.store.state.Window;
+import io.tierstream.store.tiering.ChunkEncoder.Chunk;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Loads one closed, committed window, encodes it on a worker and uploads its chunks, retrying without limit. */
+final class WindowUpload {
+    private static final Logger LOGGER = LoggerFactory.getLogger(WindowUpload.class);
+    private static final int READ_BYTES = 4 << 20;
+    private static final long INITIAL_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private final ContainerContext context;
+    private final TieringTarget target;
+    private final Window window;
+    private final Runnable completionCallback;
+    private final List<SegmentSlice> slices = new ArrayList<>();
+    private final List<Chunk> unsentChunks = new ArrayList<>();
+    private List<ByteBuf> entries = new ArrayList<>();
+    private boolean complete;
+    private boolean cancelled;
+    private boolean failureLogged;
+
+    WindowUpload(ContainerContext context, TieringTarget target, Window window, Runnable completionCallback) {
+        this.context = context;
+        this.target = target;
+        this.window = window;
+        this.completionCallback = completionCallback;
+    }
+
+    Window getWindow() {
+        return window;
+    }
+
+    boolean isComplete() {
+        return complete;
+    }
+
+    WindowTiered createRecord() {
+        return new WindowTiered(window.getFirstIndex(), slices);
+    }
+
+    /** Takes the entries from the cache, and from the journal where they have been evicted. */
+    void loadEntries() {
+        for (long index = window.getFirstIndex() + entries.size(); index < window.getEndIndex(); index++) {
+            ByteBuf entry = context.cache().findEntry(index);
+            if (entry == null) {
+                context.log().read(index, window.getEndIndex(), READ_BYTES, loaded -> {
+                    // Only a later owner truncates an untiered window, and its fence then closes this container.
+                    if (entries.addAll(loaded)) {
+                        loadEntries();
+                    }
+                });
+                return;
+            }
+            entries.add(entry.retain());
+        }
+        encodeEntries();
+    }
+
+    /** Stops the upload. A write in progress may still create an object, which is then an orphan. */
+    void cancel() {
+        cancelled = true;
+        entries.forEach(ByteBuf::release);
+        unsentChunks.forEach(chunk -> chunk.content().release());
+    }
+
+    private void encodeEntries() {
+        var encoder =
+                new ChunkEncoder(window, target.keyPrefix(), context.config().sliceBytes());
+        List<ByteBuf> workerEntries = entries;
+        entries = List.of();
+        EventLoop loop = context.loop();
+        target.workers().execute(() -> {
+            try {
+                List<Chunk> chunks = encoder.encodeChunks(loop.getAllocator(), workerEntries);
+                loop.execute(() -> uploadChunks(chunks));
+            } catch (RuntimeException | OutOfMemoryError failure) {
+                loop.execute(() -> {
+                    throw new IllegalStateException("cannot encode the window at " + target.keyPrefix(), failure);
+                });
+            } finally {
+                workerEntries.forEach(ByteBuf::release);
+            }
+        });
+    }
+
+    private void uploadChunks(List<Chunk> chunks) {
+        for (Chunk chunk : chunks) {
+            if (cancelled) {
+                chunk.content().release();
+            } else {
+                unsentChunks.add(chunk);
+                slices.addAll(chunk.slices());
+                putChunk(chunk, new Backoff(context.loop(), INITIAL_RETRY_DELAY_NANOS, MAX_RETRY_DELAY_NANOS));
+            }
+        }
+    }
+
+    /** Every attempt writes the same bytes, so a late one is harmless. */
+    private void putChunk(Chunk chunk, Backoff backoff) {
+        if (cancelled) {
+            return;
+        }
+        var _ = target.objectStore()
+                .putObject(chunk.objectKey(), chunk.content().retain())
+                .whenComplete((_, failure) -> context.loop().execute(() -> handlePutResult(chunk, backoff, failure)));
+    }
+
+    private void handlePutResult(Chunk chunk, Backoff backoff, @Nullable Throwable failure) {
+        if (cancelled) {
+            return;
+        }
+        if (failure != null) {
+            if (!failureLogged) {
+                failureLogged = true;
+                LOGGER.warn("Upload of key={} failed and is being retried: {}", chunk.objectKey(), failure.toString());
+            }
+            backoff.scheduleRetry(() -> putChunk(chunk, backoff));
+            return;
+        }
+        unsentChunks.removeIf(unsent -> unsent.objectKey().equals(chunk.objectKey()));
+        chunk.content().release();
+        if (unsentChunks.isEmpty()) {
+            complete = true;
+            completionCallback.run();
+        }
+    }
+}
