@@ -7,9 +7,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The most recent consecutive entries of a container's log. It serves tail reads and tiering without disk reads. */
 public final class EntryCache {
-    /** The heap that an entry costs beyond its bytes. */
-    private static final int ENTRY_OVERHEAD_BYTES = 128;
-
     private final Long2ObjectMap<ByteBuf> entries = new Long2ObjectOpenHashMap<>();
     private long firstIndex;
     private long byteCount;
@@ -23,7 +20,7 @@ public final class EntryCache {
     public void evictEntries(long endIndex, long maxBytes) {
         while (byteCount > maxBytes && firstIndex < endIndex) {
             ByteBuf entry = entries.remove(firstIndex++);
-            byteCount -= entry.readableBytes() + ENTRY_OVERHEAD_BYTES;
+            byteCount -= LogEntry.getCostBytes(entry);
             entry.release();
         }
     }
@@ -34,6 +31,6 @@ public final class EntryCache {
             firstIndex = index;
         }
         entries.put(index, entry);
-        byteCount += entry.readableBytes() + ENTRY_OVERHEAD_BYTES;
+        byteCount += LogEntry.getCostBytes(entry);
     }
 }

@@ -23,6 +23,9 @@ public final class LogEntry {
 
     private static final int FORMAT_VERSION = 1;
 
+    /** The cost of caching or replaying an entry beyond its bytes, which keeps limits valid for tiny entries. */
+    private static final int OVERHEAD_BYTES = 128;
+
     record Trailer(List<SessionDefinition> sessions, List<Fragment> fragments) {}
 
     /** Gives a meaning to the session number of later blocks, until the next checkpoint or redefinition. */
@@ -40,6 +43,10 @@ public final class LogEntry {
 
     public static int getBlocksEndIndex(ByteBuf entry) {
         return getBlocksIndex(entry) + entry.getInt(entry.readerIndex() + 9);
+    }
+
+    static int getCostBytes(ByteBuf entry) {
+        return entry.readableBytes() + OVERHEAD_BYTES;
     }
 
     static void setHeader(ByteBuf buffer, int entryIndex, long checkpointIndex, int blocksLength) {

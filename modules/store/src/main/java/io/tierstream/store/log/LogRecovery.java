@@ -38,10 +38,11 @@ public final class LogRecovery {
     private final KeyScanner scanner = new KeyScanner();
     private long checkpointIndex = LogEntry.NO_CHECKPOINT;
     private long nextIndex;
+    private long checkpointBytes;
     private long replayedBytes;
 
     /** The position from which the new owner continues the log. */
-    public record Result(long endIndex, long checkpointIndex, long replayedBytes) {}
+    public record Result(long endIndex, long checkpointIndex, long checkpointBytes, long replayedBytes) {}
 
     /** {@code callback} does not run if the log is closed first. */
     public LogRecovery(
@@ -72,7 +73,7 @@ public final class LogRecovery {
 
     private void replayRemainingEntries() {
         if (nextIndex == endIndex) {
-            callback.accept(new Result(endIndex, checkpointIndex, replayedBytes));
+            callback.accept(new Result(endIndex, checkpointIndex, checkpointBytes, replayedBytes));
         } else {
             readEntries(nextIndex, this::replayEntry, this::replayRemainingEntries);
         }
@@ -105,11 +106,14 @@ public final class LogRecovery {
             }
             recordBytes.writeBytes(fragment.bytes().getArray());
             if (fragment.last()) {
-                state.applyRecord(
-                        RecordCodec.decode(StoreRecord.class, recordBytes.toByteArray()), nextIndex, nowNanos);
+                StoreRecord record = RecordCodec.decode(StoreRecord.class, recordBytes.toByteArray());
+                state.applyRecord(record, nextIndex, nowNanos);
+                if (record instanceof StoreRecord.Checkpoint) {
+                    checkpointBytes = recordBytes.size();
+                }
             }
         }
-        replayedBytes += entry.readableBytes();
+        replayedBytes += LogEntry.getCostBytes(entry);
         cache.addEntry(nextIndex++, entry.retain());
     }
 

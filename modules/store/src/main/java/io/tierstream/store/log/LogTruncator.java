@@ -15,7 +15,6 @@ public final class LogTruncator {
     private final LogWriter writer;
     private final ContainerState state;
     private final long checkpointIntervalBytes;
-    private long lastCheckpointBytes;
     private long requestedIndex = -1;
     private long truncationIndex;
 
@@ -34,10 +33,11 @@ public final class LogTruncator {
     /** Writes a checkpoint if one is due, and truncates when the changes that allow it have committed. */
     public void advanceTruncation() {
         long firstUntieredIndex = state.getFirstUntieredIndex();
-        long intervalBytes = Math.max(checkpointIntervalBytes, LOG_BYTES_PER_CHECKPOINT_BYTE * lastCheckpointBytes);
+        long intervalBytes =
+                Math.max(checkpointIntervalBytes, LOG_BYTES_PER_CHECKPOINT_BYTE * writer.getCheckpointBytes());
         if (writer.getBytesSinceCheckpoint() >= intervalBytes
                 || (writer.getCheckpointIndex() < requestedIndex && firstUntieredIndex >= requestedIndex)) {
-            lastCheckpointBytes = writer.appendCheckpoint();
+            writer.appendCheckpoint();
         }
         long index = Math.min(writer.getCheckpointIndex(), firstUntieredIndex);
         if (index > truncationIndex) {

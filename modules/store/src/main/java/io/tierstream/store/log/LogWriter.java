@@ -39,6 +39,7 @@ public final class LogWriter {
     private long committedIndex;
     private long uncommittedEntryBytes;
     private long checkpointIndex;
+    private long checkpointBytes;
     private long bytesSinceCheckpoint;
     private int nextSessionNumber;
     private boolean flushScheduled;
@@ -61,7 +62,8 @@ public final class LogWriter {
         this.openIndex = recovery.endIndex();
         this.committedIndex = recovery.endIndex();
         this.checkpointIndex = recovery.checkpointIndex();
-        this.bytesSinceCheckpoint = recovery.replayedBytes();
+        this.checkpointBytes = recovery.checkpointBytes();
+        this.bytesSinceCheckpoint = recovery.replayedBytes() - checkpointBytes;
     }
 
     /** Returns the index below which every entry is committed. */
@@ -81,6 +83,10 @@ public final class LogWriter {
     /** Returns the first entry of the last checkpoint, which may be uncommitted, or -1. */
     public long getCheckpointIndex() {
         return checkpointIndex;
+    }
+
+    public long getCheckpointBytes() {
+        return checkpointBytes;
     }
 
     public long getBytesSinceCheckpoint() {
@@ -119,16 +125,15 @@ public final class LogWriter {
         state.applyRecord(record, openIndex, loop.getNanos());
     }
 
-    /** Appends a checkpoint of the present state, and returns its size in bytes. */
-    public int appendCheckpoint() {
+    /** Appends a checkpoint of the present state. */
+    public void appendCheckpoint() {
         cutEntry();
         long firstIndex = openIndex;
-        int byteCount = addFragments(state.createCheckpoint(loop.getNanos()));
+        checkpointBytes = addFragments(state.createCheckpoint(loop.getNanos()));
         checkpointIndex = firstIndex; // Only now, so that no earlier fragment points to an incomplete checkpoint.
         cutEntry();
         bytesSinceCheckpoint = 0;
         nextSessionNumber = 0;
-        return byteCount;
     }
 
     /** Runs {@code task} when every change so far is committed, which may be now. Tasks run in submission order. */
@@ -201,7 +206,7 @@ public final class LogWriter {
         int byteCount = entry.readableBytes();
         uncommittedEntrySizes.enqueue(byteCount);
         uncommittedEntryBytes += byteCount;
-        bytesSinceCheckpoint += byteCount;
+        bytesSinceCheckpoint += LogEntry.getCostBytes(entry);
         cache.addEntry(openIndex, entry);
         long index = log.append(entry.retainedSlice());
         if (index != openIndex) {

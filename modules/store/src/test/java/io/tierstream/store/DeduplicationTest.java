@@ -1,0 +1,137 @@
+package io.tierstream.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierstream.protocol.message.SegmentMessage.ActivateSegment;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.Handoff;
+import io.tierstream.protocol.model.KeyRange;
+import io.tierstream.protocol.model.Limits;
+import io.tierstream.protocol.model.WriterEntry;
+import io.tierstream.protocol.model.WriterSession;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class DeduplicationTest extends StoreFixture {
+    @Test
+    void acceptsOnlyTheNextBatchOfAnAttempt() {
+        TestConnection writer = connect().openWriter(SESSION);
+
+        assertThat(writer.sendBatch(ROOT, 1, 1, 0, "a:5")).isEqualTo(ErrorCode.OUT_OF_ORDER);
+        assertThat(writer.sendBatch(ROOT, 2, 0, 0, "a:1")).isNull();
+        assertThat(writer.sendBatch(ROOT, 2, 2, 0, "a:9")).isEqualTo(ErrorCode.OUT_OF_ORDER);
+        assertThat(writer.sendBatch(ROOT, 1, 0, 0, "a:1")).isEqualTo(ErrorCode.OUT_OF_ORDER);
+        assertThat(writer.sendBatch(ROOT, 2, 1, 0, "a:5")).isNull();
+        startNextEpoch();
+        assertThat(connect().openWriter(SESSION).sendBatch(ROOT, 2, 2, 0, "a:9"))
+                .isEqualTo(ErrorCode.OUT_OF_ORDER);
+
+        assertThat(readEvents(ROOT)).containsExactly("a:1", "a:5");
+    }
+
+    @Test
+    void storesResentEventsOnceAcrossFailoverAndCheckpoint() {
+        connect().openWriter(SESSION).append(ROOT, "a:1", "b:2");
+        startNextEpoch();
+        connect().openWriter(SESSION).append(ROOT, "a:1", "b:2", "c:3");
+        journal.requestTruncation(1);
+        world.runFor(Duration.ofSeconds(1));
+        startNextEpoch();
+        TestConnection writer = connect().openWriter(SESSION);
+
+        assertThat(writer.append(ROOT, "b:2", "c:3", "a:4")).isNull();
+        assertThat(writer.getDuplicateCount()).isZero();
+        assertThat(journal.truncationIndex).isPositive();
+        assertThat(readEvents(ROOT)).containsExactly("a:1", "b:2", "c:3", "a:4");
+    }
+
+    @Test
+    void successorsOfASplitRecognizeTheParentsEvents() {
+        TestConnection writer = connect().openWriter(SESSION);
+        writer.append(ROOT, "a:1", "z:2");
+        scale(List.of(ROOT), LEFT, RIGHT);
+
+        writer.append(LEFT.segmentId(), "a:1", "a:3");
+        writer.append(RIGHT.segmentId(), "z:2", "n:4");
+
+        assertThat(readEvents(LEFT.segmentId())).containsExactly("a:3");
+        assertThat(readEvents(RIGHT.segmentId())).containsExactly("n:4");
+    }
+
+    @Test
+    void mergeKeepsTheSequenceOfEachParent() {
+        scale(List.of(ROOT), LEFT, RIGHT);
+        TestConnection writer = connect().openWriter(SESSION);
+        writer.append(LEFT.segmentId(), "a:1");
+        writer.append(RIGHT.segmentId(), "z:2", "z:4", "z:6");
+        scale(List.of(LEFT.segmentId(), RIGHT.segmentId()), MERGED);
+        startNextEpoch();
+
+        connect().openWriter(SESSION).append(MERGED.segmentId(), "a:1", "z:2", "a:3", "z:4", "a:5", "z:6", "z:7");
+
+        assertThat(readEvents(MERGED.segmentId())).containsExactly("a:3", "a:5", "z:7");
+    }
+
+    @Test
+    void inheritedEntryDoesNotCoverTheKeysOfASibling() {
+        TestConnection writer = connect().openWriter(SESSION);
+        writer.append(ROOT, "a:1", "z:2");
+        scale(List.of(ROOT), LEFT, RIGHT);
+        writer.append(RIGHT.segmentId(), "z:9");
+        scale(List.of(LEFT.segmentId(), RIGHT.segmentId()), MERGED);
+
+        writer.append(MERGED.segmentId(), "a:3", "z:9");
+
+        assertThat(readEvents(MERGED.segmentId())).containsExactly("a:3");
+    }
+
+    @Test
+    void restartedWriterWithCallerSequencesLearnsItsDuplicates() {
+        connect().openWriter(new WriterSession("gateway", 1, true)).append(ROOT, "a:1", "b:2");
+        TestConnection restarted = connect().openWriter(new WriterSession("gateway", 2, true));
+
+        restarted.append(ROOT, "a:1", "b:2", "a:3");
+
+        assertThat(restarted.getDuplicateCount()).isEqualTo(2);
+        assertThat(readEvents(ROOT)).containsExactly("a:1", "b:2", "a:3");
+    }
+
+    @Test
+    void reopenedWriterWithGeneratedSequencesSupersedesTheOldOneAndLosesNothing() {
+        TestConnection first = connect().openWriter(SESSION);
+        first.append(ROOT, "a:1", "a:2");
+
+        connect().openWriter(new WriterSession("gateway", 2, false)).append(ROOT, "a:1");
+        connect().openWriter(new WriterSession("gateway", 3, true)).append(ROOT, "a:0");
+
+        assertThat(first.append(ROOT, "a:3")).isEqualTo(ErrorCode.SESSION_SUPERSEDED);
+        assertThat(readEvents(ROOT)).containsExactly("a:1", "a:2", "a:1", "a:0");
+    }
+
+    @Test
+    void refusesABatchOlderThanTheWindow() {
+        int ageSeconds = (int) Limits.DEDUPLICATION_WINDOW.toSeconds();
+
+        assertThat(connect().openWriter(SESSION).sendBatch(ROOT, 1, 0, ageSeconds, "a:1"))
+                .isEqualTo(ErrorCode.BATCH_EXPIRED);
+    }
+
+    @Test
+    void entriesExpireByIdleTimeAndNotByTheWallClock() {
+        long windowMillis = Limits.DEDUPLICATION_WINDOW.toMillis();
+        var recent = new WriterEntry(SESSION, KeyRange.ALL, 5, windowMillis - 60_000);
+        var expiring = new WriterEntry(new WriterSession("other", 1, false), KeyRange.ALL, 5, windowMillis - 1000);
+        createSegments(STREAM, false, MERGED);
+        connect()
+                .sendRequest(new ActivateSegment(
+                        MERGED.segmentId(), List.of(new Handoff(ROOT, 0, List.of(recent, expiring)))));
+
+        node.jumpWallClock(Duration.ofDays(30));
+        world.runFor(Duration.ofSeconds(2));
+
+        assertThat(seal(MERGED.segmentId(), LEFT, RIGHT).writerEntries())
+                .extracting(WriterEntry::session)
+                .containsExactly(SESSION);
+    }
+}

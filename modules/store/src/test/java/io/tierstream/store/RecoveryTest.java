@@ -1,0 +1,80 @@
+package io.tierstream.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierstream.protocol.message.SegmentMessage.ActivateSegment;
+import io.tierstream.protocol.model.ContainerStatus;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.Handoff;
+import io.tierstream.protocol.model.KeyRange;
+import io.tierstream.protocol.model.WriterEntry;
+import io.tierstream.protocol.model.WriterSession;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class RecoveryTest extends StoreFixture {
+    @Test
+    void replaysOnlyFromTheLastCheckpointWhateverTheBacklog() {
+        bucket.setOutage(true);
+        List<String> events = appendEvents(connect().openWriter(SESSION), 0, 4000);
+        journal.readBytes = 0;
+
+        startNextEpoch();
+
+        // The uploads that start afterwards read as much as their memory budget allows.
+        assertThat(journal.readBytes).isLessThan(CONFIG.memoryBytes());
+        assertThat(getTotals().untieredBytes()).isGreaterThan(3 * CONFIG.memoryBytes());
+        assertThat(readEvents(ROOT)).isEqualTo(events);
+    }
+
+    @Test
+    void ignoresARecordWhoseLastFragmentWasLost() {
+        List<WriterEntry> entries = IntStream.range(0, 500)
+                .mapToObj(index -> new WriterEntry(new WriterSession("writer-" + index, 1, false), KeyRange.ALL, 5, 0))
+                .toList();
+        var activation = new ActivateSegment(MERGED.segmentId(), List.of(new Handoff(ROOT, 0, entries)));
+        createSegments(STREAM, false, MERGED);
+        journal.holdCommits();
+        connect().sendRequest(activation);
+        journal.discardUncommittedEntries(2);
+
+        startNextEpoch();
+        assertThat(connect().openWriter(SESSION).append(MERGED.segmentId(), "a:1"))
+                .isEqualTo(ErrorCode.SEGMENT_NOT_READY);
+        connect().sendRequest(activation);
+        startNextEpoch();
+
+        assertThat(seal(MERGED.segmentId(), LEFT, RIGHT).writerEntries()).hasSize(500);
+    }
+
+    @Test
+    void recoversFromTheEarlierCheckpointWhenTheLastIsIncomplete() {
+        for (int index = 0; index < 100; index++) {
+            connect()
+                    .openWriter(new WriterSession("writer-with-a-long-name-" + index, 1, false))
+                    .append(ROOT, "a:1");
+        }
+        flushStream();
+        long truncationIndex = journal.truncationIndex;
+        journal.holdCommits();
+        journal.requestTruncation(journal.getEndIndex());
+        world.runFor(Duration.ofSeconds(1));
+        assertThat(journal.getUncommittedCount()).isGreaterThan(2);
+        journal.discardUncommittedEntries(2);
+
+        startNextEpoch();
+
+        assertThat(journal.truncationIndex).isEqualTo(truncationIndex);
+        assertThat(seal(ROOT, MERGED).writerEntries()).hasSize(100);
+    }
+
+    @Test
+    void reportsTheEpochAndItsActiveSegments() {
+        scale(List.of(ROOT), LEFT, RIGHT);
+        startNextEpoch();
+
+        assertThat(store.getContainerStatuses()).containsExactly(new ContainerStatus(0, 2, true, 2, ""));
+    }
+}

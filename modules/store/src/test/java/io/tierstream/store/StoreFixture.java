@@ -1,0 +1,155 @@
+package io.tierstream.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierstream.protocol.message.Message.Success;
+import io.tierstream.protocol.message.SegmentMessage;
+import io.tierstream.protocol.message.SegmentMessage.ActivateSegment;
+import io.tierstream.protocol.message.SegmentMessage.AwaitTiered;
+import io.tierstream.protocol.message.SegmentMessage.CreateSegments;
+import io.tierstream.protocol.message.SegmentMessage.FlushStarted;
+import io.tierstream.protocol.message.SegmentMessage.FlushStream;
+import io.tierstream.protocol.message.SegmentMessage.GetStreamTotals;
+import io.tierstream.protocol.message.SegmentMessage.ReleaseHandoff;
+import io.tierstream.protocol.message.SegmentMessage.SealSegment;
+import io.tierstream.protocol.message.SegmentMessage.StreamTotals;
+import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.ClusterView;
+import io.tierstream.protocol.model.ClusterView.Member;
+import io.tierstream.protocol.model.ClusterView.NodeState;
+import io.tierstream.protocol.model.ClusterView.Ownership;
+import io.tierstream.protocol.model.Handoff;
+import io.tierstream.protocol.model.KeyRange;
+import io.tierstream.protocol.model.NodeInfo;
+import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.model.StreamConfig;
+import io.tierstream.protocol.model.StreamInfo;
+import io.tierstream.protocol.model.WriterSession;
+import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.protocol.runtime.Service;
+import io.tierstream.testkit.SimulatedObjectStore;
+import io.tierstream.testkit.SimulatedProcess;
+import io.tierstream.testkit.SimulatedWorld;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+
+/** A store with one container, which holds the active segment {@link #ROOT} of one stream. */
+abstract class StoreFixture {
+    static final StreamInfo STREAM = new StreamInfo(1, "fleet", StreamConfig.DEFAULT, 0);
+    static final long ROOT = 1;
+    static final SegmentInfo LEFT = new SegmentInfo(2, new KeyRange(Bytes.EMPTY, Bytes.ofUtf8("m")), 0);
+    static final SegmentInfo RIGHT = new SegmentInfo(3, new KeyRange(Bytes.ofUtf8("m"), null), 0);
+    static final SegmentInfo MERGED = new SegmentInfo(4, KeyRange.ALL, 0);
+    static final WriterSession SESSION = new WriterSession("gateway", 1, false);
+    static final long UNLIMITED_CREDIT = 1L << 30;
+    static final Duration WINDOW_AGE = Duration.ofHours(1);
+    static final StoreConfig CONFIG =
+            new StoreConfig(256 << 10, 1 << 10, 16 << 10, 8 << 10, 32 << 10, WINDOW_AGE.toNanos(), 8 << 10, 1 << 30);
+
+    final SimulatedWorld world = new SimulatedWorld(1);
+    final InMemoryJournal journal = new InMemoryJournal();
+    final SimulatedObjectStore bucket = new SimulatedObjectStore(world);
+    final SimulatedProcess node = world.startProcess("node");
+    private final EventLoop clientLoop = world.startProcess("client").createEventLoop();
+    private final NodeInfo self = new NodeInfo(1, 1, node.getAddress(), "zone", List.of(NodeInfo.Role.STORE), 1);
+    final SegmentStore store = new SegmentStore(
+            self,
+            CONFIG,
+            List.of(node.createEventLoop()),
+            node.getServiceRegistry(),
+            journal,
+            bucket.createClient(node),
+            node.getWorkers());
+    private long epoch;
+
+    @BeforeEach
+    void createRootSegment() {
+        startNextEpoch();
+        createSegments(STREAM, true, new SegmentInfo(ROOT, KeyRange.ALL, 0));
+    }
+
+    @AfterEach
+    void checkNoBufferLeaks() {
+        store.close();
+        world.runFor(Duration.ofSeconds(1));
+        node.getAllocator().checkNoLeaks();
+    }
+
+    /** Replaces the container by one that recovers from the journal. */
+    void startNextEpoch() {
+        epoch++;
+        store.onViewChanged(new ClusterView(
+                "cluster",
+                epoch,
+                List.of(),
+                List.of(new Member(self, NodeState.UP)),
+                List.of(new Ownership(0, epoch, self.nodeId(), self.incarnation()))));
+        world.runFor(Duration.ofMillis(50));
+    }
+
+    TestConnection connect() {
+        return connect(Service.ofContainer(0));
+    }
+
+    TestConnection connect(Service service) {
+        return new TestConnection(world, clientLoop, node.getAddress(), service);
+    }
+
+    void createSegments(StreamInfo stream, boolean active, SegmentInfo... segments) {
+        assertThat(connect().sendRequest(new CreateSegments(stream, List.of(segments), active)))
+                .isEqualTo(new Success());
+    }
+
+    Handoff seal(long segmentId, SegmentInfo... successors) {
+        return ((SegmentMessage.SegmentSealed) connect().sendRequest(new SealSegment(segmentId, List.of(successors))))
+                .handoff();
+    }
+
+    void scale(List<Long> parentIds, SegmentInfo... successors) {
+        createSegments(STREAM, false, successors);
+        List<Handoff> handoffs =
+                parentIds.stream().map(parentId -> seal(parentId, successors)).toList();
+        for (SegmentInfo successor : successors) {
+            assertThat(connect().sendRequest(new ActivateSegment(successor.segmentId(), handoffs)))
+                    .isEqualTo(new Success());
+        }
+        parentIds.forEach(parentId -> connect().sendRequest(new ReleaseHandoff(parentId)));
+    }
+
+    /** Returns the events of a segment that has no tiered ones. */
+    List<String> readEvents(long segmentId) {
+        TestConnection reader = connect().subscribe(segmentId, 0, UNLIMITED_CREDIT);
+        world.runFor(Duration.ofSeconds(1));
+        return reader.getEvents();
+    }
+
+    /** Appends {@code eventCount} events of about 220 bytes to the root segment, and returns them. */
+    List<String> appendEvents(TestConnection writer, int firstSequence, int eventCount) {
+        List<String> events = IntStream.range(firstSequence, firstSequence + eventCount)
+                .mapToObj(sequence -> "key" + sequence % 7 + ":" + sequence)
+                .toList();
+        for (int index = 0; index < eventCount; index += 4) {
+            assertThat(writer.append(
+                            ROOT,
+                            events.subList(index, Math.min(index + 4, eventCount))
+                                    .toArray(String[]::new)))
+                    .isNull();
+        }
+        return events;
+    }
+
+    void flushStream() {
+        TestConnection connection = connect();
+        var started = (FlushStarted) connection.sendRequest(new FlushStream(STREAM.streamId()));
+        connection.sendRequest(new AwaitTiered(started.endIndex()));
+        world.runUntil(() -> connection.findResult() != null, Duration.ofMinutes(1));
+        assertThat(connection.findResult()).isEqualTo(new Success());
+    }
+
+    StreamTotals getTotals() {
+        return (StreamTotals) connect().sendRequest(new GetStreamTotals(STREAM.streamId()));
+    }
+}

@@ -1,0 +1,139 @@
+package io.tierstream.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierstream.protocol.message.Message.Failure;
+import io.tierstream.protocol.message.ReadMessage.FetchSlice;
+import io.tierstream.protocol.message.ReadMessage.GrantCredit;
+import io.tierstream.protocol.message.ReadMessage.SliceData;
+import io.tierstream.protocol.message.ReadMessage.Subscribe;
+import io.tierstream.protocol.message.ReadMessage.TieredSlices;
+import io.tierstream.protocol.message.SegmentMessage.ChunkUrls;
+import io.tierstream.protocol.message.SegmentMessage.ListChunks;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.KeyRange;
+import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.model.Slice;
+import io.tierstream.protocol.model.StreamConfig;
+import io.tierstream.protocol.model.StreamInfo;
+import io.tierstream.protocol.runtime.Service;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class TieringTest extends StoreFixture {
+    @Test
+    void truncatesOnlyWhatIsTiered() {
+        bucket.setOutage(true);
+        int firstEventIndex = journal.getEndIndex();
+        appendEvents(connect().openWriter(SESSION), 0, 1000);
+        journal.requestTruncation(journal.getEndIndex());
+        world.runFor(Duration.ofMinutes(1));
+        int endIndex = journal.getEndIndex();
+        assertThat(journal.truncationIndex).isLessThanOrEqualTo(firstEventIndex);
+
+        bucket.setOutage(false);
+        world.runFor(Duration.ofMinutes(1));
+
+        assertThat(getTotals().untieredBytes()).isZero();
+        assertThat(journal.truncationIndex).isGreaterThanOrEqualTo(endIndex - 1);
+    }
+
+    @Test
+    void slicesAreConsecutiveDespiteFailedUploadsAndFailovers() {
+        bucket.setErrorProbability(0.3);
+        bucket.setLostReplyProbability(0.2);
+        bucket.setLateWriteProbability(0.2);
+        for (int round = 0; round < 5; round++) {
+            appendEvents(connect().openWriter(SESSION), round * 400, 400);
+            startNextEpoch();
+        }
+        flushStream();
+
+        List<Slice> slices = getSlices(0, Long.MIN_VALUE);
+        assertThat(slices.getLast().getEndOffset()).isEqualTo(2000);
+        assertThat(slices.stream().mapToInt(Slice::eventCount).sum()).isEqualTo(2000);
+        assertThat(bucket.getKeys())
+                .containsAll(slices.stream().map(Slice::objectKey).toList());
+    }
+
+    @Test
+    void tiersAnIdleWindowByAge() {
+        connect().openWriter(SESSION).append(ROOT, "a:1");
+        world.runFor(WINDOW_AGE.minusMinutes(1));
+        assertThat(bucket.getKeys()).isEmpty();
+
+        world.runFor(Duration.ofMinutes(2));
+
+        assertThat(getTotals().untieredBytes()).isZero();
+    }
+
+    @Test
+    void manySmallStreamsShareOneChunk() {
+        TestConnection writer = connect().openWriter(SESSION);
+        writer.append(ROOT, "a:1");
+        for (int streamId = 10; streamId < 20; streamId++) {
+            createSegments(
+                    new StreamInfo(streamId, "s" + streamId, StreamConfig.DEFAULT, 0),
+                    true,
+                    new SegmentInfo(streamId, KeyRange.ALL, 0));
+            writer.append(streamId, "a:1");
+        }
+        flushStream();
+
+        assertThat(bucket.getKeys()).singleElement().asString().endsWith("-shared.parquet");
+    }
+
+    @Test
+    void readerWithoutCreditFallsBackToSlicesWithoutAGap() {
+        TestConnection reader = connect().subscribe(ROOT, 0, 1);
+        appendEvents(connect().openWriter(SESSION), 0, 2000);
+        flushStream();
+
+        reader.send(new GrantCredit(UNLIMITED_CREDIT));
+
+        assertThat(reader.getEvents()).hasSize(4);
+        assertThat(reader.received.getMessages(TieredSlices.class).getFirst().slices())
+                .isEqualTo(getSlices(4, Long.MIN_VALUE));
+    }
+
+    @Test
+    void findsSlicesAndChunksByTime() {
+        appendEvents(connect().openWriter(SESSION), 0, 1000);
+        flushStream();
+        List<Slice> slices = getSlices(0, Long.MIN_VALUE);
+        Slice last = slices.getLast();
+
+        assertThat(getSlices(0, slices.get(3).lastAppendTimeMicros())).isEqualTo(slices.subList(3, slices.size()));
+        var request = new ListChunks(STREAM.streamId(), KeyRange.ALL, last.firstAppendTimeMicros(), Long.MAX_VALUE);
+        assertThat(((ChunkUrls) connect().sendRequest(request)).urls())
+                .singleElement()
+                .asString()
+                .endsWith(last.objectKey());
+    }
+
+    @Test
+    void historyServiceRefusesACorruptSlice() {
+        new HistoryService(node.createEventLoop(), node.getServiceRegistry(), bucket.createClient(node), 1 << 20);
+        connect().openWriter(SESSION).append(ROOT, "a:1");
+        flushStream();
+        Slice slice = getSlices(0, Long.MIN_VALUE).getFirst();
+        TestConnection history = connect(Service.HISTORY);
+        assertThat(((SliceData) history.sendRequest(new FetchSlice(slice)))
+                        .bytes()
+                        .readableBytes())
+                .isEqualTo(slice.byteLength());
+
+        bucket.findObject(slice.objectKey())[(int) slice.byteOffset() + 3] ^= 1;
+
+        var failure = (Failure) history.sendRequest(new FetchSlice(slice));
+        assertThat(failure.code()).isEqualTo(ErrorCode.DATA_CORRUPT);
+        assertThat(failure.message()).contains(slice.objectKey());
+    }
+
+    private List<Slice> getSlices(long offset, long minAppendTimeMicros) {
+        TestConnection reader = connect();
+        reader.send(new Subscribe(ROOT, offset, minAppendTimeMicros));
+        return reader.received.getMessages(TieredSlices.class).getFirst().slices();
+    }
+}
