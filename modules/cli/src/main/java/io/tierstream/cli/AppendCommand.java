@@ -1,0 +1,136 @@
+package io.tierstream.cli;
+
+import io.tierstream.cli.append.LineAppender;
+import io.tierstream.cli.append.LineParser;
+import io.tierstream.cli.append.LinePipeline;
+import io.tierstream.client.EventWriter;
+import io.tierstream.client.TierstreamClient;
+import io.tierstream.client.WriterOptions;
+import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.Limits;
+import java.io.FileDescriptor;
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code tierstream append}. */
+@Command(
+        name = "append",
+        description = {
+            "Append each non-empty line of a file as one event.",
+            "Exits with status 0 only when every event is acknowledged, and stops at the first invalid line."
+        },
+        footer = {
+            "%nExamples:",
+            "  tierstream append fleet events.jsonl --key-field vehicle.id",
+            "  tail -f app.log | tierstream append logs --key host-7",
+            "  tierstream append fleet events.jsonl --key-field truck --writer-id import-1 --sequence-field n"
+        })
+final class AppendCommand implements Callable<Integer> {
+    private static final String STANDARD_INPUT = "-";
+
+    @Parameters(index = "0", paramLabel = "NAME", description = StreamCommand.NAME_HELP)
+    String streamName;
+
+    @Parameters(index = "1", arity = "0..1", paramLabel = "FILE", description = "Default: standard input.")
+    String fileName = STANDARD_INPUT;
+
+    @Option(
+            names = "--key-field",
+            paramLabel = "FIELD",
+            description = "The string or number in each JSON line that is its key. a.b is field b of object a.")
+    @Nullable
+    String keyField;
+
+    @Option(names = "--key", paramLabel = "KEY", description = "The key of every event.")
+    @Nullable
+    Bytes key;
+
+    @Option(
+            names = "--writer-id",
+            paramLabel = "ID",
+            description = "With --sequence-field: running the command again stores no event twice.")
+    @Nullable
+    String writerId;
+
+    @Option(
+            names = "--sequence-field",
+            paramLabel = "FIELD",
+            description = "An integer in each JSON line that increases from line to line.")
+    @Nullable
+    String sequenceField;
+
+    @Option(
+            names = "--delivery-timeout",
+            paramLabel = "DURATION",
+            defaultValue = "5m",
+            description = "How long an event is retried during an outage or throttling. Default: ${DEFAULT-VALUE}.")
+    Duration deliveryTimeout;
+
+    @Option(names = "--json", description = "Print the counts as one JSON object.")
+    boolean json;
+
+    @Mixin
+    ConnectionOptions connection;
+
+    @Override
+    public Integer call() throws IOException {
+        LineParser parser = createParser();
+        WriterOptions options = createWriterOptions();
+        try (var lines = new LinePipeline(openInput(), parser);
+                TierstreamClient client = connection.connectClient()) {
+            EventWriter writer = client.createWriter(streamName, options);
+            long eventCount = new LineAppender(writer, options.callerSequences()).appendLines(lines);
+            writer.close();
+            printCounts(eventCount, writer.getDuplicateCount());
+        }
+        return ExitCode.OK;
+    }
+
+    private LineParser createParser() {
+        if ((key == null) == (keyField == null)) {
+            throw Converters.createUsageError("pass exactly one of --key-field and --key");
+        }
+        if (key != null && key.getLength() > Limits.MAX_KEY_BYTES) {
+            throw Converters.createUsageError(
+                    "--key has %d bytes; the limit is %d".formatted(key.getLength(), Limits.MAX_KEY_BYTES));
+        }
+        return new LineParser(key, keyField, sequenceField);
+    }
+
+    private WriterOptions createWriterOptions() {
+        if ((writerId == null) != (sequenceField == null)) {
+            throw Converters.createUsageError("pass both --writer-id and --sequence-field, or neither");
+        }
+        WriterOptions options =
+                WriterOptions.DEFAULT.withDeliveryTimeout(deliveryTimeout).withBufferTimeout(deliveryTimeout);
+        return writerId == null ? options : options.withCallerSequences(writerId);
+    }
+
+    private InputStream openInput() throws IOException {
+        return fileName.equals(STANDARD_INPUT) ? new FileInputStream(FileDescriptor.in) : new FileInputStream(fileName);
+    }
+
+    private void printCounts(long eventCount, long duplicateCount) throws IOException {
+        if (json) {
+            Map<String, Object> counts = new LinkedHashMap<>();
+            counts.put("acknowledged_count", eventCount);
+            counts.put("appended_count", eventCount - duplicateCount);
+            counts.put("duplicate_count", duplicateCount);
+            Output.printJson(counts);
+        } else {
+            String duplicates = writerId == null ? "" : "; %d duplicates were skipped".formatted(duplicateCount);
+            System.out.printf("Appended %d events to %s%s.%n", eventCount - duplicateCount, streamName, duplicates);
+        }
+    }
+}

@@ -1,0 +1,181 @@
+package io.tierstream.cli;
+
+import io.tierstream.cli.cluster.ClusterProbe;
+import io.tierstream.cli.cluster.LocalCluster;
+import io.tierstream.cli.cluster.ManagedProcess;
+import io.tierstream.protocol.message.ControllerMessage.ClusterStatus;
+import io.tierstream.protocol.model.Address;
+import io.tierstream.protocol.model.ClusterView;
+import io.tierstream.protocol.model.ClusterView.Member;
+import io.tierstream.protocol.model.ClusterView.NodeState;
+import io.tierstream.protocol.model.ContainerStatus;
+import io.tierstream.protocol.model.NodeInfo.Role;
+import io.tierstream.server.config.NodeConfig;
+import io.tierstream.server.config.Settings;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The result of {@code cluster status}: local processes and the controller's members, joined by node id. */
+final class ClusterReport {
+    private final ClusterTarget target;
+    /** Null unless the controller has a leader. */
+    private final @Nullable ClusterStatus status;
+
+    private final List<String> awaited;
+    private final SortedMap<Integer, Node> nodes = new TreeMap<>();
+
+    private record Node(
+            int id,
+            Address address,
+            List<Role> roles,
+            String state,
+            @Nullable Long pid,
+            @Nullable String dataDirectory) {
+        List<String> getRoleNames() {
+            return roles.stream().map(Output::formatConstant).toList();
+        }
+    }
+
+    /**
+     * Creates the report.
+     *
+     * @param view null if no node answered
+     * @param status null if no voter answered
+     */
+    ClusterReport(ClusterTarget target, @Nullable ClusterView view, @Nullable ClusterStatus status) throws IOException {
+        this.target = target;
+        this.status = status != null && ClusterProbe.hasLeader(status) ? status : null;
+        awaited = status == null ? List.of() : listAwaited(status);
+        for (Member member : view == null ? List.<Member>of() : view.members()) {
+            int id = member.node().nodeId();
+            nodes.put(id, new Node(id, member.node().address(), member.node().roles(), getState(member), null, null));
+        }
+        LocalCluster cluster = target.localCluster();
+        if (cluster != null) {
+            for (int id : cluster.getSpec().getNodeIds()) {
+                nodes.put(id, describeLocalNode(cluster, id, view == null ? null : view.findMember(id)));
+            }
+        }
+    }
+
+    void printJson() throws IOException {
+        Map<String, @Nullable Object> report = new LinkedHashMap<>();
+        report.put("endpoints", target.endpoints());
+        report.put("kafka_endpoints", null);
+        report.put("controller_available", status != null);
+        report.put(
+                "container_count",
+                status == null ? null : status.view().containers().size());
+        report.put(
+                "ready_container_count",
+                status == null ? null : ClusterProbe.getReadyContainers(status).size());
+        report.put("under_replicated_extent_count", status == null ? null : status.underReplicatedExtentCount());
+        report.put("awaited", awaited);
+        LocalCluster cluster = target.localCluster();
+        report.put("object_store", cluster == null ? null : describeObjectStore(cluster));
+        report.put("nodes", nodes.values().stream().map(this::describeNode).toList());
+        Output.printJson(report);
+    }
+
+    void printText() throws IOException {
+        List<List<@Nullable Object>> rows = new ArrayList<>();
+        rows.add(Arrays.asList("NODE", "ADDRESS", "STATE", "PID", "SEGMENTS", "ROLES"));
+        for (Node node : nodes.values()) {
+            String roles = String.join(",", node.getRoleNames()) + (isLeader(node) ? " (leader)" : "");
+            rows.add(Arrays.asList(node.id, node.address, node.state, node.pid, countSegments(node), roles));
+        }
+        Output.printTable(rows);
+        System.out.printf("%nEndpoints: %s%n", target.endpoints());
+        LocalCluster cluster = target.localCluster();
+        if (cluster != null) {
+            Long pid = findPid(cluster.getObjectStore());
+            System.out.printf(
+                    "Object store: %s (%s), data in %s%n",
+                    cluster.getSpec().getObjectStoreUrl(),
+                    pid == null ? "not running" : "pid " + pid,
+                    cluster.getObjectStoreDirectory());
+        }
+        if (status == null) {
+            System.out.println("The controller has no leader: a majority of its nodes must be running.");
+        } else {
+            System.out.printf(
+                    "Containers: %d of %d ready; under-replicated extents: %d%n",
+                    ClusterProbe.getReadyContainers(status).size(),
+                    status.view().containers().size(),
+                    status.underReplicatedExtentCount());
+        }
+        awaited.forEach(description -> System.out.println("Awaited by " + description));
+    }
+
+    private Node describeLocalNode(LocalCluster cluster, int id, @Nullable Member member) throws IOException {
+        NodeConfig config = cluster.getNodeConfig(id);
+        Long pid = findPid(cluster.getNode(id));
+        boolean isLost = member != null && member.state() == NodeState.LOST;
+        return new Node(
+                id,
+                config.getAdvertisedAddress(),
+                config.getValue(Settings.ROLES),
+                pid == null && !isLost ? Output.formatConstant(NodeState.DOWN) : getState(member),
+                pid,
+                cluster.getNodeDataDirectory(id).toString());
+    }
+
+    /** Without a leader, the states of a view may be arbitrarily old. */
+    private String getState(@Nullable Member member) {
+        return status == null || member == null ? "unknown" : Output.formatConstant(member.state());
+    }
+
+    private Map<String, @Nullable Object> describeNode(Node node) {
+        Map<String, @Nullable Object> fields = new LinkedHashMap<>();
+        fields.put("id", node.id);
+        fields.put("address", node.address.toString());
+        fields.put("pid", node.pid);
+        fields.put("roles", node.getRoleNames());
+        fields.put("state", node.state);
+        fields.put("data_directory", node.dataDirectory);
+        fields.put("http_url", null);
+        fields.put("segment_count", countSegments(node));
+        fields.put("controller_leader", isLeader(node));
+        return fields;
+    }
+
+    private static Map<String, @Nullable Object> describeObjectStore(LocalCluster cluster) throws IOException {
+        Map<String, @Nullable Object> fields = new LinkedHashMap<>();
+        fields.put("url", cluster.getSpec().getObjectStoreUrl().toString());
+        fields.put("pid", findPid(cluster.getObjectStore()));
+        fields.put("data_directory", cluster.getObjectStoreDirectory().toString());
+        return fields;
+    }
+
+    private static List<String> listAwaited(ClusterStatus status) {
+        List<String> descriptions = new ArrayList<>();
+        if (!status.awaited().isEmpty()) {
+            descriptions.add("controller: " + status.awaited());
+        }
+        for (ContainerStatus container : status.containers()) {
+            if (!container.awaited().isEmpty()) {
+                descriptions.add("container %d: %s".formatted(container.containerId(), container.awaited()));
+            }
+        }
+        return descriptions;
+    }
+
+    private @Nullable Integer countSegments(Node node) {
+        return status == null ? null : ClusterProbe.countSegments(status, node.id);
+    }
+
+    private boolean isLeader(Node node) {
+        return status != null && status.leaderNodeId() == node.id;
+    }
+
+    private static @Nullable Long findPid(ManagedProcess process) throws IOException {
+        return process.findHandle().map(ProcessHandle::pid).orElse(null);
+    }
+}

@@ -1,0 +1,73 @@
+package io.tierstream.cli;
+
+import io.tierstream.cli.cluster.ClusterProbe;
+import io.tierstream.cli.cluster.LocalCluster;
+import io.tierstream.protocol.message.ControllerMessage.ClusterStatus;
+import io.tierstream.protocol.model.ClusterView;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code tierstream cluster status}: collects whatever the processes and the controller can still report. */
+@Command(
+        name = "status",
+        description = "Show the nodes of a cluster, also when some or all are down.",
+        footer = {
+            "%nExamples:",
+            "  tierstream cluster status",
+            "  tierstream cluster status --endpoints node1.example.com:7400 --json"
+        })
+final class ClusterStatusCommand implements Callable<Integer> {
+    private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(3);
+
+    @Mixin
+    DirectoryOption directory;
+
+    @Mixin
+    ConnectionOptions connection;
+
+    @Option(names = "--json", description = "Print one JSON object.")
+    boolean json;
+
+    @Override
+    public Integer call() throws IOException {
+        ClusterReport report = createReport(ClusterTarget.resolveOptions(directory, connection));
+        if (json) {
+            report.printJson();
+        } else {
+            report.printText();
+        }
+        return ExitCode.OK;
+    }
+
+    private ClusterReport createReport(ClusterTarget target) throws IOException {
+        Duration timeout = Objects.requireNonNullElse(connection.requestTimeout, DEFAULT_TIMEOUT);
+        LocalCluster cluster = target.localCluster();
+        if (cluster != null && !isAnyNodeRunning(cluster)) {
+            // Another cluster may have these ports now.
+            return new ClusterReport(target, null, null);
+        }
+        try (var probe = new ClusterProbe(target.endpoints())) {
+            ClusterView view = probe.fetchView(timeout).orElse(null);
+            if (view == null && cluster == null) {
+                throw ConnectionOptions.createUnreachableError(target.endpoints(), timeout);
+            }
+            ClusterStatus status = probe.fetchStatus(timeout).orElse(null);
+            return new ClusterReport(target, status == null ? view : status.view(), status);
+        }
+    }
+
+    private static boolean isAnyNodeRunning(LocalCluster cluster) throws IOException {
+        for (int nodeId : cluster.getSpec().getNodeIds()) {
+            if (cluster.getNode(nodeId).isRunning()) {
+                return true;
+            }
+        }
+        return false;
+    }
+}

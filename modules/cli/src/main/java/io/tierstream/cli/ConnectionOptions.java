@@ -1,0 +1,87 @@
+package io.tierstream.cli;
+
+import io.tierstream.cli.cluster.ClusterSpec;
+import io.tierstream.client.Admin;
+import io.tierstream.client.ClientOptions;
+import io.tierstream.client.TierstreamClient;
+import io.tierstream.protocol.model.Address;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.server.config.Units;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options of every command that connects to a cluster. */
+final class ConnectionOptions {
+    static final String ENDPOINTS_VARIABLE = "TIERSTREAM_ENDPOINTS";
+
+    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(4);
+    private static final Duration DEFAULT_REQUEST_TIMEOUT = Duration.ofSeconds(20);
+
+    @Option(
+            names = "--endpoints",
+            paramLabel = "HOST:PORT,...",
+            description = "Any nodes of the cluster. Default: " + ENDPOINTS_VARIABLE
+                    + ", or the local cluster on the default port.")
+    @Nullable
+    String endpoints;
+
+    @Option(
+            names = "--timeout",
+            paramLabel = "DURATION",
+            description =
+                    "The limit on one request, retries included. Default: 20s; 10m for `stream flush`, 3s for `cluster status`.")
+    @Nullable
+    Duration requestTimeout;
+
+    TierstreamClient connectClient() {
+        return connectClient(DEFAULT_REQUEST_TIMEOUT);
+    }
+
+    TierstreamClient connectClient(Duration defaultRequestTimeout) {
+        String addresses = Objects.requireNonNullElse(findEndpoints(), ClusterSpec.DEFAULT_ENDPOINTS);
+        ClientOptions options = ClientOptions.DEFAULT
+                .withThreadCount(1)
+                .withConnectTimeout(CONNECT_TIMEOUT)
+                .withRequestTimeout(Objects.requireNonNullElse(requestTimeout, defaultRequestTimeout));
+        try {
+            return TierstreamClient.connect(addresses, options);
+        } catch (TierstreamException exception) {
+            throw exception.isRetryable() ? createUnreachableError(addresses, CONNECT_TIMEOUT) : exception;
+        }
+    }
+
+    static TierstreamException createUnreachableError(String addresses, Duration timeout) {
+        return new TierstreamException(
+                ErrorCode.UNAVAILABLE,
+                "no node answered at endpoints=%s within %s; check --endpoints or %s, or run `tierstream cluster start`"
+                        .formatted(addresses, Units.formatDuration(timeout), ENDPOINTS_VARIABLE));
+    }
+
+    /** Connects, and returns the result of {@code request}. */
+    <T> T callAdmin(Function<Admin, T> request) {
+        try (TierstreamClient client = connectClient()) {
+            return request.apply(client.getAdmin());
+        }
+    }
+
+    /** Returns the validated value of the option or the environment variable, or null if neither is set. */
+    @Nullable
+    String findEndpoints() {
+        String addresses = endpoints != null ? endpoints : System.getenv().getOrDefault(ENDPOINTS_VARIABLE, "");
+        if (endpoints == null && addresses.isBlank()) {
+            return null;
+        }
+        try {
+            if (Address.parseList(addresses).isEmpty()) {
+                throw new IllegalArgumentException("the list has no address");
+            }
+            return addresses;
+        } catch (IllegalArgumentException exception) {
+            throw Converters.createUsageError("endpoints='%s': %s".formatted(addresses, exception.getMessage()));
+        }
+    }
+}

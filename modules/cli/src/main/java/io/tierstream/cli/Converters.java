@@ -1,0 +1,48 @@
+package io.tierstream.cli;
+
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.server.config.Units;
+import java.time.Clock;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.TypeConversionException;
+
+/** Converts and checks option values, so that a parser's message becomes a usage error that names the option. */
+final class Converters {
+    private Converters() {}
+
+    /** Converts a rate such as {@code 4MB/s} to bytes per second. */
+    static final class BytesPerSecond implements ITypeConverter<Long> {
+        @Override
+        public Long convert(String text) {
+            return convertText(text, Units::parseBytesPerSecond);
+        }
+    }
+
+    static Instant convertTime(String text) {
+        return convertText(text, new TimeParser(Clock.system(ZoneId.systemDefault()))::parseTime);
+    }
+
+    static <T> T convertText(String text, Function<String, T> parser) {
+        try {
+            return parser.apply(text);
+        } catch (IllegalArgumentException exception) {
+            throw new TypeConversionException(exception.getMessage());
+        }
+    }
+
+    static void checkTimeOrder(@Nullable Instant fromTime, @Nullable Instant toTime) {
+        if (fromTime != null && toTime != null && fromTime.isAfter(toTime)) {
+            throw createUsageError("--from=%s must not be after --to=%s".formatted(fromTime, toTime));
+        }
+    }
+
+    /** Returns the exception for options that are invalid together, or in the present state. */
+    static TierstreamException createUsageError(String message) {
+        return new TierstreamException(ErrorCode.INVALID_ARGUMENT, message);
+    }
+}

@@ -1,0 +1,101 @@
+package io.tierstream.cli;
+
+import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.server.config.Units;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
+import java.time.Duration;
+import java.time.Instant;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/**
+ * The {@code tierstream} command. Results go to standard output, and everything else to standard error.
+ *
+ * <p>A command reports an expected failure by throwing a {@link TierstreamException} or an {@link IOException}, of which
+ * only the message is printed. The exit status is 2 for a usage error or {@code INVALID_ARGUMENT}, and otherwise 1.
+ */
+@Command(
+        name = "tierstream",
+        description = "A distributed stream store that tiers to Parquet in object storage.",
+        synopsisSubcommandLabel = "COMMAND",
+        subcommands = {
+            ClusterCommand.class,
+            StreamCommand.class,
+            AppendCommand.class,
+            ReadCommand.class,
+            ObjectStoreCommand.class,
+        },
+        footer = {
+            "%nExamples:",
+            "  tierstream demo",
+            "  tierstream cluster start",
+            "  tierstream stream create fleet",
+            "  tierstream append fleet events.jsonl --key-field truck",
+            "  tierstream read fleet --key-prefix us-west/ --from 15m"
+        })
+public final class Main {
+    @Option(
+            names = {"-h", "--help"},
+            usageHelp = true,
+            scope = ScopeType.INHERIT,
+            description = "Print this help.")
+    boolean helpRequested;
+
+    public static void main(String[] arguments) {
+        System.exit(createCommandLine().execute(arguments));
+    }
+
+    static CommandLine createCommandLine() {
+        return new CommandLine(new Main())
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setExpandAtFiles(false) // A key can start with '@'.
+                .setUsageHelpWidth(110)
+                .setUsageHelpLongOptionsMaxWidth(30)
+                .registerConverter(Bytes.class, Bytes::ofUtf8)
+                .registerConverter(Duration.class, text -> Converters.convertText(text, Units::parseDuration))
+                .registerConverter(Instant.class, Converters::convertTime)
+                .setParameterExceptionHandler(Main::handleUsageError)
+                .setExecutionExceptionHandler(Main::handleFailure);
+    }
+
+    private static int handleUsageError(ParameterException exception, String[] arguments) {
+        CommandLine command = exception.getCommandLine();
+        PrintWriter errors = command.getErr();
+        errors.println("tierstream: " + String.valueOf(exception.getMessage()).replaceFirst("^Error: ", ""));
+        UnmatchedArgumentException.printSuggestions(exception, errors);
+        if (command.getSubcommands().isEmpty()) {
+            errors.printf(
+                    "Run `%s --help` for usage.%n", command.getCommandSpec().qualifiedName());
+        } else {
+            command.usage(errors);
+        }
+        return ExitCode.USAGE;
+    }
+
+    private static int handleFailure(Exception exception, CommandLine command, ParseResult parseResult)
+            throws Exception {
+        Exception failure = exception instanceof UncheckedIOException unchecked ? unchecked.getCause() : exception;
+        String message = switch (failure) {
+            case TierstreamException expected -> expected.getMessage();
+            // Its message can be only the path.
+            case FileSystemException expected -> expected.getClass().getSimpleName() + ": " + expected.getMessage();
+            case IOException expected -> expected.getMessage();
+            case null, default -> throw exception;
+        };
+        command.getErr().println("tierstream: " + message);
+        return failure instanceof TierstreamException expected && expected.getCode() == ErrorCode.INVALID_ARGUMENT
+                ? ExitCode.USAGE
+                : ExitCode.SOFTWARE;
+    }
+}

@@ -1,0 +1,90 @@
+package io.tierstream.cli;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Prints results to standard output, as tables or as JSON. */
+public final class Output {
+    private static final String[] SIZE_UNITS = {"B", "kB", "MB", "GB", "TB", "PB", "EB"};
+
+    private Output() {}
+
+    /** Prints left-aligned columns. A null cell is printed as a dash. */
+    public static void printTable(List<? extends List<? extends @Nullable Object>> rows) {
+        List<Integer> widths = new ArrayList<>();
+        for (var row : rows) {
+            for (int index = 0; index < row.size(); index++) {
+                if (index == widths.size()) {
+                    widths.add(0);
+                }
+                widths.set(
+                        index,
+                        Math.max(widths.get(index), formatCell(row.get(index)).length()));
+            }
+        }
+        for (var row : rows) {
+            var line = new StringBuilder();
+            for (int index = 0; index < row.size(); index++) {
+                String cell = formatCell(row.get(index));
+                line.append(cell).repeat(' ', widths.get(index) - cell.length() + 2);
+            }
+            System.out.println(line.toString().stripTrailing());
+        }
+    }
+
+    /** Prints one JSON object of maps, lists, strings, numbers, booleans and nulls. */
+    public static void printJson(Map<String, ? extends @Nullable Object> object) throws IOException {
+        var text = new StringWriter();
+        // The streaming API loads far fewer classes than ObjectMapper, which matters in a short command.
+        try (JsonGenerator generator = new JsonFactory().createGenerator(text)) {
+            generator.setHighestNonEscapedChar(Byte.MAX_VALUE);
+            writeValue(generator, object);
+        }
+        System.out.println(text);
+    }
+
+    /** Formats a size approximately, in decimal units. */
+    public static String formatSize(long byteCount) {
+        int unitIndex = byteCount < 1000 ? 0 : (int) Math.log10((double) byteCount) / 3;
+        return String.format(
+                Locale.ROOT,
+                unitIndex == 0 ? "%.0f %s" : "%.1f %s",
+                byteCount / Math.pow(1000, unitIndex),
+                SIZE_UNITS[unitIndex]);
+    }
+
+    /** Returns the name of an enum constant as options and results spell it. */
+    static String formatConstant(Enum<?> constant) {
+        return constant.name().toLowerCase(Locale.ROOT);
+    }
+
+    private static String formatCell(@Nullable Object cell) {
+        return cell == null ? "-" : cell.toString();
+    }
+
+    private static void writeValue(JsonGenerator generator, @Nullable Object value) throws IOException {
+        if (value instanceof Map<?, ?> fields) {
+            generator.writeStartObject();
+            for (Map.Entry<?, ?> field : fields.entrySet()) {
+                generator.writeFieldName(field.getKey().toString());
+                writeValue(generator, field.getValue());
+            }
+            generator.writeEndObject();
+        } else if (value instanceof List<?> elements) {
+            generator.writeStartArray();
+            for (Object element : elements) {
+                writeValue(generator, element);
+            }
+            generator.writeEndArray();
+        } else {
+            generator.writeObject(value);
+        }
+    }
+}

@@ -1,0 +1,173 @@
+package io.tierstream.cli;
+
+import io.tierstream.client.Admin;
+import io.tierstream.client.StreamDescription;
+import io.tierstream.client.StreamUpdate;
+import io.tierstream.client.TierstreamClient;
+import io.tierstream.protocol.message.ControllerMessage.Layout;
+import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.Routing;
+import io.tierstream.protocol.model.StreamConfig;
+import io.tierstream.protocol.model.StreamInfo;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code tierstream stream}: one subcommand for each stream operation of {@link Admin}. */
+@Command(name = "stream", description = "Create, inspect and scale streams.", synopsisSubcommandLabel = "COMMAND")
+final class StreamCommand {
+    static final String NAME_HELP = "The name of the stream.";
+
+    private static final Duration FLUSH_TIMEOUT = Duration.ofMinutes(10);
+
+    @Command(
+            name = "create",
+            description = "Create a stream, and return when it accepts appends.",
+            footer = {
+                "%nExamples:",
+                "  tierstream stream create fleet --split-at eu/ --split-at us/ --retention 730d",
+                "  tierstream stream create orders --routing hashed --priority high"
+            })
+    void createStream(
+            @Parameters(paramLabel = "NAME", description = NAME_HELP) String name,
+            @Option(
+                            names = "--routing",
+                            paramLabel = "ordered|hashed",
+                            defaultValue = "ordered",
+                            description = "ordered (default) keeps a key prefix in few segments; hashed spreads keys"
+                                    + " that only ever grow.")
+                    Routing routing,
+            @Option(names = "--split-at", paramLabel = "KEY", description = "Start a segment at KEY.") @Nullable
+                    List<Bytes> splitKeys,
+            @Mixin StreamSettingOptions settings,
+            @Mixin ConnectionOptions connection) {
+        StreamConfig config = settings.createConfig(routing);
+        printLayout("Created", connection.callAdmin(admin -> admin.createStream(name, config, getKeys(splitKeys))));
+    }
+
+    @Command(name = "list", description = "List the streams and their settings.")
+    void listStreams(
+            @Option(names = "--json", description = "Print one JSON object.") boolean json,
+            @Mixin ConnectionOptions connection)
+            throws IOException {
+        List<StreamInfo> streams = connection.callAdmin(Admin::listStreams);
+        if (json) {
+            StreamReport.printListJson(streams);
+        } else {
+            StreamReport.printListText(streams);
+        }
+    }
+
+    @Command(
+            name = "describe",
+            description = "Show the settings, totals and active segments of a stream.",
+            footer = {"%nExample:", "  tierstream stream describe fleet --json | jq .untiered_bytes"})
+    void describeStream(
+            @Parameters(paramLabel = "NAME", description = NAME_HELP) String name,
+            @Option(names = "--json", description = "Print one JSON object.") boolean json,
+            @Mixin ConnectionOptions connection)
+            throws IOException {
+        StreamDescription description = connection.callAdmin(admin -> admin.describeStream(name));
+        if (json) {
+            StreamReport.printDescriptionJson(description);
+        } else {
+            StreamReport.printDescriptionText(description);
+        }
+    }
+
+    @Command(
+            name = "update",
+            description = "Change the given settings of a stream.",
+            footer = {"%nExample:", "  tierstream stream update fleet --segment-target 1MB/s"})
+    void updateStream(
+            @Parameters(paramLabel = "NAME", description = NAME_HELP) String name,
+            @Mixin StreamSettingOptions settings,
+            @Mixin ConnectionOptions connection) {
+        StreamUpdate update = settings.createUpdate();
+        if (update.equals(new StreamUpdate(null, null, null))) {
+            throw Converters.createUsageError("pass at least one of --segment-target, --retention and --priority");
+        }
+        Layout layout = connection.callAdmin(admin -> admin.updateStream(name, update));
+        StreamReport.printListText(List.of(layout.stream()));
+    }
+
+    @Command(
+            name = "scale",
+            description = "Split or merge segments, and return when the new ones accept appends.",
+            footer = {
+                "%nExamples:",
+                "  tierstream stream scale fleet --split-at us-west/ --split-at us-west0",
+                "  tierstream stream scale fleet --merge-at us-west/"
+            })
+    void scaleStream(
+            @Parameters(paramLabel = "NAME", description = NAME_HELP) String name,
+            @Option(names = "--split-at", paramLabel = "KEY", description = "Start a segment at KEY.") @Nullable
+                    List<Bytes> splitKeys,
+            @Option(
+                            names = "--merge-at",
+                            paramLabel = "KEY",
+                            description = "Merge the segment that starts at KEY with the one before it.")
+                    @Nullable
+                    List<Bytes> mergeKeys,
+            @Mixin ConnectionOptions connection) {
+        if (splitKeys == null && mergeKeys == null) {
+            throw Converters.createUsageError("pass --split-at or --merge-at");
+        }
+        printLayout(
+                "Scaled",
+                connection.callAdmin(admin -> admin.scaleStream(name, getKeys(splitKeys), getKeys(mergeKeys))));
+    }
+
+    @Command(name = "flush", description = "Return when every event acknowledged so far is in object storage.")
+    void flushStream(
+            @Parameters(paramLabel = "NAME", description = NAME_HELP) String name,
+            @Mixin ConnectionOptions connection) {
+        try (TierstreamClient client = connection.connectClient(FLUSH_TIMEOUT)) {
+            client.getAdmin().flushStream(name);
+        }
+        System.out.printf("Flushed stream %s to object storage.%n", name);
+    }
+
+    @Command(
+            name = "files",
+            description = {
+                "Print the s3:// URLs of the stream's Parquet chunks.",
+                "A chunk that matches the options can also hold other events."
+            },
+            footer = {"%nExample:", "  tierstream stream files fleet --key-prefix us-west/ --from 2027-01-01 --to 1d"})
+    void listFiles(
+            @Parameters(paramLabel = "NAME", description = NAME_HELP) String name,
+            @Option(names = "--from", paramLabel = "TIME", description = "Inclusive: " + TimeParser.FORMS + ".")
+                    @Nullable
+                    Instant fromTime,
+            @Option(names = "--to", paramLabel = "TIME", description = "Exclusive.") @Nullable Instant toTime,
+            @Option(
+                            names = "--key-prefix",
+                            paramLabel = "PREFIX",
+                            defaultValue = "",
+                            description = "Only chunks that can hold keys with this prefix.")
+                    Bytes keyPrefix,
+            @Mixin ConnectionOptions connection) {
+        Converters.checkTimeOrder(fromTime, toTime);
+        connection
+                .callAdmin(admin -> admin.listChunkUrls(name, keyPrefix, fromTime, toTime))
+                .forEach(System.out::println);
+    }
+
+    private static List<Bytes> getKeys(@Nullable List<Bytes> optionValues) {
+        return Objects.requireNonNullElse(optionValues, List.of());
+    }
+
+    private static void printLayout(String verb, Layout layout) {
+        System.out.printf(
+                "%s stream %s: epoch %d, active segments: %d.%n",
+                verb, layout.stream().name(), layout.epoch(), layout.segments().size());
+    }
+}

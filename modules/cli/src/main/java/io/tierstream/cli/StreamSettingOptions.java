@@ -1,0 +1,53 @@
+package io.tierstream.cli;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.tierstream.client.StreamUpdate;
+import io.tierstream.protocol.model.Priority;
+import io.tierstream.protocol.model.Routing;
+import io.tierstream.protocol.model.StreamConfig;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The settings that both {@code stream create} and {@code stream update} take. */
+final class StreamSettingOptions {
+    @Option(
+            names = "--segment-target",
+            paramLabel = "RATE",
+            converter = Converters.BytesPerSecond.class,
+            description = "The load above which a segment splits. Initially 4MB/s.")
+    @Nullable
+    Long segmentTargetBytesPerSecond;
+
+    @Option(
+            names = "--retention",
+            paramLabel = "DURATION",
+            description = "The minimum time to keep events, such as 730d. Initially 0, which keeps them indefinitely.")
+    @Nullable
+    Duration retention;
+
+    @Option(
+            names = "--priority",
+            paramLabel = "high|normal|low",
+            description = "When the journal fills, low priorities are throttled first. Initially normal.")
+    @Nullable
+    Priority priority;
+
+    StreamUpdate createUpdate() {
+        if (segmentTargetBytesPerSecond != null && segmentTargetBytesPerSecond == 0) {
+            throw Converters.createUsageError("--segment-target=0 must be at least 1B/s");
+        }
+        return new StreamUpdate(segmentTargetBytesPerSecond, retention == null ? null : retention.toMillis(), priority);
+    }
+
+    StreamConfig createConfig(Routing routing) {
+        StreamUpdate update = createUpdate();
+        StreamConfig defaults = StreamConfig.DEFAULT;
+        return new StreamConfig(
+                routing,
+                requireNonNullElse(update.segmentTargetBytesPerSecond(), defaults.segmentTargetBytesPerSecond()),
+                requireNonNullElse(update.retentionMillis(), defaults.retentionMillis()),
+                requireNonNullElse(update.priority(), defaults.priority()));
+    }
+}

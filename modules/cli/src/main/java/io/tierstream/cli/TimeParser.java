@@ -1,0 +1,76 @@
+package io.tierstream.cli;
+
+import io.tierstream.server.config.Units;
+import java.time.Clock;
+import java.time.DateTimeException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.ZoneId;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.format.ResolverStyle;
+import java.time.temporal.ChronoField;
+import java.time.temporal.TemporalAccessor;
+import java.time.temporal.TemporalQueries;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Parses the TIME of {@code --from} and {@code --to}: ISO 8601 in the extended or basic format, {@code now}, or a
+ * duration ago. As in ISO 8601, a time without an offset is local time.
+ */
+final class TimeParser {
+    /** A description of the accepted forms for help texts and errors. */
+    static final String FORMS =
+            "ISO 8601 such as 2027-01-07T12:30:00Z (local time without an offset)," + " or a duration ago such as 15m";
+
+    private static final Pattern DURATION_AGO = Pattern.compile("(?i)-?(P\\S+|[0-9.]+ ?[a-z]+?)(?: ?ago)?");
+    private static final DateTimeFormatter ISO_8601 = new DateTimeFormatterBuilder()
+            .parseCaseInsensitive()
+            .appendValue(ChronoField.YEAR, 4)
+            .appendPattern("['-']MM['-']dd['T'HH[[':']mm[[':']ss")
+            .appendFraction(ChronoField.NANO_OF_SECOND, 0, 9, true)
+            .appendPattern("]]][' '][XXX][X][VV]")
+            .toFormatter(Locale.ROOT)
+            .withResolverStyle(ResolverStyle.STRICT);
+
+    private final Clock clock;
+
+    /** Creates a parser whose present and local time zone are those of {@code clock}. */
+    TimeParser(Clock clock) {
+        this.clock = clock;
+    }
+
+    /** Throws {@link IllegalArgumentException} with a message that quotes {@code text}. */
+    Instant parseTime(String text) {
+        String time = text.strip();
+        if (time.equalsIgnoreCase("now")) {
+            return clock.instant();
+        }
+        try {
+            Matcher matcher = DURATION_AGO.matcher(time);
+            return matcher.matches() ? clock.instant().minus(parseDuration(matcher.group(1))) : parseTimestamp(time);
+        } catch (DateTimeException | ArithmeticException exception) {
+            String detail = exception.getCause() == null
+                    ? ""
+                    : ": " + exception.getCause().getMessage();
+            throw new IllegalArgumentException("'%s' is not %s%s".formatted(text, FORMS, detail), exception);
+        }
+    }
+
+    private static Duration parseDuration(String text) {
+        return Character.isLetter(text.charAt(0)) ? Duration.parse(text) : Units.parseDuration(text);
+    }
+
+    private Instant parseTimestamp(String text) {
+        // ISO 8601 allows a comma before the fraction, and RFC 3339 a space in place of the T.
+        TemporalAccessor fields = ISO_8601.parse(text.replace(',', '.').replaceFirst(" (?=[0-9])", "T"));
+        LocalTime time = Objects.requireNonNullElse(fields.query(TemporalQueries.localTime()), LocalTime.MIDNIGHT);
+        ZoneId zone = Objects.requireNonNullElse(fields.query(TemporalQueries.zone()), clock.getZone());
+        return LocalDate.from(fields).atTime(time).atZone(zone).toInstant();
+    }
+}

@@ -1,0 +1,141 @@
+package io.tierstream.cli.append;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import io.tierstream.protocol.model.Bytes;
+import java.io.IOException;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the key and the sequence of a line. Thread-safe.
+ *
+ * <p>When a field is needed, the whole line must be one JSON object, so that a truncated line is never stored. The path
+ * {@code a.b} matches field {@code b} of object {@code a}, and also a field named {@code a.b}; two matches are an error. A
+ * numeric key is its text as written.
+ */
+public final class LineParser {
+    private static final JsonFactory JSON =
+            JsonFactory.builder().disable(JsonFactory.Feature.CHARSET_DETECTION).build();
+    private static final int NO_MATCH = -1;
+    private static final int MAX_QUOTED_LENGTH = 40;
+
+    private final @Nullable Bytes fixedKey;
+    private final @Nullable String keyPath;
+    private final @Nullable String sequencePath;
+
+    /** Creates a parser. Exactly one of {@code fixedKey} and {@code keyPath} is null. */
+    public LineParser(@Nullable Bytes fixedKey, @Nullable String keyPath, @Nullable String sequencePath) {
+        this.fixedKey = fixedKey;
+        this.keyPath = keyPath;
+        this.sequencePath = sequencePath;
+    }
+
+    /** Returns the event of a line, or null if JSON is expected and the line is only white space. */
+    @Nullable
+    LineEvent parseLine(Line line) throws IOException {
+        if (keyPath == null && sequencePath == null) {
+            return new LineEvent(line, Objects.requireNonNull(fixedKey).getArray(), 0);
+        }
+        var key = new Field(line, "--key-field", keyPath);
+        var sequence = new Field(line, "--sequence-field", sequencePath);
+        try (JsonParser parser = JSON.createParser(line.bytes())) {
+            JsonToken token = parser.nextToken();
+            if (token == null) {
+                return null;
+            }
+            if (token != JsonToken.START_OBJECT) {
+                throw new InvalidLineException(line.number(), "it is not a JSON object");
+            }
+            scanObject(parser, key, 0, sequence, 0);
+            if (parser.nextToken() != null) {
+                throw new InvalidLineException(line.number(), "it has a second JSON value; each line must have one");
+            }
+        } catch (JsonProcessingException exception) {
+            String column = exception.getLocation() == null
+                    ? ""
+                    : " near column " + exception.getLocation().getColumnNr();
+            // Jackson appends a description of its source, which says nothing about the line.
+            String cause = exception.getOriginalMessage().replaceFirst(" \\([^(]*\\[Source:.*", "");
+            throw new InvalidLineException(line.number(), "invalid JSON%s: %s".formatted(column, cause));
+        }
+        return new LineEvent(
+                line,
+                fixedKey != null ? fixedKey.getArray() : key.getText().getBytes(UTF_8),
+                sequencePath == null ? 0 : sequence.getSequence());
+    }
+
+    /** Reads to the end of the current object, whose own path is the first characters of each field's path. */
+    private static void scanObject(JsonParser parser, Field key, int keyOffset, Field sequence, int sequenceOffset)
+            throws IOException {
+        for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+            JsonToken token = parser.nextToken();
+            int nestedKeyOffset = key.matchName(parser, name, keyOffset);
+            int nestedSequenceOffset = sequence.matchName(parser, name, sequenceOffset);
+            if (token == JsonToken.START_OBJECT && (nestedKeyOffset != NO_MATCH || nestedSequenceOffset != NO_MATCH)) {
+                scanObject(parser, key, nestedKeyOffset, sequence, nestedSequenceOffset);
+            } else {
+                parser.skipChildren();
+            }
+        }
+    }
+
+    /** The search for one path in one line. A null path matches nothing. */
+    private static final class Field {
+        private final Line line;
+        private final String optionName;
+        private final @Nullable String path;
+        private @Nullable String text;
+
+        Field(Line line, String optionName, @Nullable String path) {
+            this.line = line;
+            this.optionName = optionName;
+            this.path = path;
+        }
+
+        /** Takes the current value if {@code name} ends the path. Returns the path offset for a nested object. */
+        int matchName(JsonParser parser, String name, int pathOffset) throws IOException {
+            if (path == null || pathOffset == NO_MATCH || !path.startsWith(name, pathOffset)) {
+                return NO_MATCH;
+            }
+            int nameEnd = pathOffset + name.length();
+            if (nameEnd < path.length()) {
+                return path.charAt(nameEnd) == '.' ? nameEnd + 1 : NO_MATCH;
+            }
+            if (text != null) {
+                throw createError("occurs twice");
+            }
+            if (parser.currentToken() != JsonToken.VALUE_STRING
+                    && !parser.currentToken().isNumeric()) {
+                throw createError("starts with %s, and must be a string or a number".formatted(parser.getText()));
+            }
+            text = parser.getText();
+            return NO_MATCH;
+        }
+
+        String getText() throws InvalidLineException {
+            if (text == null) {
+                throw createError("is missing");
+            }
+            return text;
+        }
+
+        long getSequence() throws InvalidLineException {
+            String digits = getText();
+            try {
+                return Long.parseLong(digits);
+            } catch (NumberFormatException exception) {
+                throw createError("is '%s', and must be an integer in [0, %d]"
+                        .formatted(digits.substring(0, Math.min(digits.length(), MAX_QUOTED_LENGTH)), Long.MAX_VALUE));
+            }
+        }
+
+        private InvalidLineException createError(String problem) {
+            return new InvalidLineException(line.number(), "%s '%s' %s".formatted(optionName, path, problem));
+        }
+    }
+}

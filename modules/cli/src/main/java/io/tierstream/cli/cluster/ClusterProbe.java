@@ -1,0 +1,86 @@
+package io.tierstream.cli.cluster;
+
+import io.tierstream.protocol.message.ControllerMessage.ClusterStatus;
+import io.tierstream.protocol.message.ControllerMessage.GetClusterStatus;
+import io.tierstream.protocol.message.ControllerMessage.GetView;
+import io.tierstream.protocol.message.ControllerMessage.View;
+import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.model.Address;
+import io.tierstream.protocol.model.ClusterView;
+import io.tierstream.protocol.model.ClusterView.Ownership;
+import io.tierstream.protocol.model.ContainerStatus;
+import io.tierstream.protocol.netty.NettyRuntime;
+import io.tierstream.protocol.rpc.ControllerClient;
+import io.tierstream.protocol.runtime.EventLoop;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Reads the state of a cluster that may be starting or without a quorum. Unlike the client, it needs no node to be
+ * reachable, and returns no answer as an empty result. Its methods block. Thread-safe.
+ */
+public final class ClusterProbe implements AutoCloseable {
+    private final CompletableFuture<Message> fatalError = new CompletableFuture<>();
+    private final NettyRuntime runtime = new NettyRuntime(fatalError::completeExceptionally);
+    private final EventLoop loop = runtime.createLoop("cluster-probe");
+    private final ControllerClient controller;
+
+    /** Creates a probe of {@code host:port,...}. */
+    public ClusterProbe(String endpoints) {
+        controller = new ControllerClient(loop, Address.parseList(endpoints));
+    }
+
+    /** Returns the status according to the controller, if a voter answers within {@code timeout}. */
+    public Optional<ClusterStatus> fetchStatus(Duration timeout) {
+        return sendRequest(new GetClusterStatus(), timeout) instanceof ClusterStatus status
+                ? Optional.of(status)
+                : Optional.empty();
+    }
+
+    /** Returns the possibly stale view of any node that answers within {@code timeout}. */
+    public Optional<ClusterView> fetchView(Duration timeout) {
+        return sendRequest(new GetView(), timeout) instanceof View view ? Optional.of(view.view()) : Optional.empty();
+    }
+
+    /** Returns whether the controller has a quorum. Without one, {@code status} may be arbitrarily old. */
+    public static boolean hasLeader(ClusterStatus status) {
+        return status.leaderNodeId() != ClusterView.NO_NODE;
+    }
+
+    /** Returns the reports of the containers that serve requests in their current epoch. */
+    public static List<ContainerStatus> getReadyContainers(ClusterStatus status) {
+        List<Ownership> owners = status.view().containers();
+        return status.containers().stream()
+                .filter(report -> report.ready()
+                        && report.epoch() == owners.get(report.containerId()).epoch())
+                .toList();
+    }
+
+    /** Returns whether every container serves requests, so that any stream accepts appends. */
+    public static boolean areAllContainersReady(ClusterStatus status) {
+        int containerCount = status.view().containers().size();
+        return containerCount > 0 && getReadyContainers(status).size() == containerCount;
+    }
+
+    /** Returns the number of active segments in the ready containers of a node. */
+    public static int countSegments(ClusterStatus status, int nodeId) {
+        return getReadyContainers(status).stream()
+                .filter(report ->
+                        status.view().containers().get(report.containerId()).nodeId() == nodeId)
+                .mapToInt(ContainerStatus::segmentCount)
+                .sum();
+    }
+
+    @Override
+    public void close() {
+        runtime.close();
+    }
+
+    private Object sendRequest(Message request, Duration timeout) {
+        var result = new CompletableFuture<Message>();
+        loop.execute(() -> controller.sendRequest(request, timeout.toNanos(), result::complete));
+        return CompletableFuture.anyOf(result, fatalError).join();
+    }
+}

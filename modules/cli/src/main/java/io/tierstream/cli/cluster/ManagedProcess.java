@@ -1,0 +1,187 @@
+package io.tierstream.cli.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One background process of a local cluster, which any later command can find through its pid file.
+ *
+ * <p>A pid counts only while its process has this one's arguments, which include a path of the cluster. So a reused pid,
+ * a zombie, and a pid file in a copy of the directory all count as not running, and are never signalled.
+ */
+public final class ManagedProcess {
+    private static final String LAUNCHER_PROPERTY = "tierstream.launcher";
+    private static final Path SETSID = Path.of("/usr/bin/setsid");
+    private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(10);
+    /** A killed process loses its command line before the kernel closes its sockets. */
+    private static final Duration PORT_RELEASE_TIMEOUT = Duration.ofSeconds(1);
+
+    private static final int MAX_REPORTED_LOG_LINES = 12;
+
+    private final String name;
+    private final List<String> arguments;
+    private final List<Integer> ports;
+    private final Path pidFile;
+    private final Path logFile;
+    private volatile @Nullable Process child;
+    private volatile long logStartOffset;
+
+    /** Describes {@code tierstream ARGUMENTS}, which binds {@code ports} and serves on the first. */
+    ManagedProcess(Path clusterDirectory, String name, List<String> arguments, List<Integer> ports) {
+        this.name = name;
+        this.arguments = arguments;
+        this.ports = ports;
+        pidFile = clusterDirectory.resolve("pids").resolve(name + ".pid");
+        logFile = clusterDirectory.resolve("logs").resolve(name + ".log");
+    }
+
+    public String getName() {
+        return name;
+    }
+
+    /** Returns the file that receives the standard output and error of every start. */
+    public Path getLogFile() {
+        return logFile;
+    }
+
+    /** Returns the process if it is running or paused. */
+    public Optional<ProcessHandle> findHandle() throws IOException {
+        Process process = child;
+        if (process != null && process.isAlive()) {
+            return Optional.of(process.toHandle());
+        }
+        String pid = Files.exists(pidFile) ? Files.readString(pidFile).strip() : "";
+        return pid.matches("[0-9]{1,18}")
+                ? ProcessHandle.of(Long.parseLong(pid)).filter(this::hasExpectedArguments)
+                : Optional.empty();
+    }
+
+    public boolean isRunning() throws IOException {
+        return findHandle().isPresent();
+    }
+
+    /** Sends SIGKILL, and waits until the process has ended. Has no effect if it is not running. */
+    public void kill() throws IOException {
+        findHandle().ifPresent(ProcessHandle::destroyForcibly);
+        if (!Polling.waitUntil(() -> !isRunning(), EXIT_TIMEOUT)) {
+            throw new IOException("%s still runs %d s after SIGKILL".formatted(name, EXIT_TIMEOUT.toSeconds()));
+        }
+        Files.deleteIfExists(pidFile);
+    }
+
+    /** Sends SIGSTOP. Has no effect if the process is not running. */
+    public void pause() throws IOException {
+        sendSignal("STOP");
+    }
+
+    /** Sends SIGCONT. Has no effect if the process is not running. */
+    public void resume() throws IOException {
+        sendSignal("CONT");
+    }
+
+    /** Ends {@code processes} concurrently: SIGTERM, and SIGKILL after a timeout. */
+    static void terminateAll(List<ManagedProcess> processes) throws IOException {
+        for (ManagedProcess process : processes) {
+            process.findHandle().ifPresent(ProcessHandle::destroy);
+            process.resume();
+        }
+        long deadlineNanos = System.nanoTime() + EXIT_TIMEOUT.toNanos();
+        for (ManagedProcess process : processes) {
+            Polling.waitUntil(() -> !process.isRunning(), Duration.ofNanos(deadlineNanos - System.nanoTime()));
+            process.kill();
+        }
+    }
+
+    void checkPortsAreFree() throws IOException {
+        for (int port : ports) {
+            if (!Polling.waitUntil(() -> Ports.isFree(port), PORT_RELEASE_TIMEOUT)) {
+                throw new IOException(
+                        "port=%d of %s is in use; stop the process that has it, or start a new cluster with another --base-port"
+                                .formatted(port, name));
+            }
+        }
+    }
+
+    boolean isListening() {
+        return Ports.isListening(ports.getFirst());
+    }
+
+    /** Starts the process in its own session, where signals from the terminal do not reach it. */
+    void launch(List<String> extraArguments) throws IOException {
+        String launcher = System.getProperty(LAUNCHER_PROPERTY);
+        if (launcher == null) {
+            throw new IOException("system property %s is not set; run bin/tierstream".formatted(LAUNCHER_PROPERTY));
+        }
+        // Both wrappers, and the launcher, replace themselves with the next program, so the pid is that of the JVM.
+        List<String> command =
+                new ArrayList<>(List.of(Files.isExecutable(SETSID) ? SETSID.toString() : "nohup", launcher));
+        command.addAll(arguments);
+        command.addAll(extraArguments);
+        Files.createDirectories(pidFile.getParent());
+        Files.createDirectories(logFile.getParent());
+        logStartOffset = Files.exists(logFile) ? Files.size(logFile) : 0;
+        Process process = new ProcessBuilder(command)
+                .redirectInput(new File("/dev/null"))
+                .redirectOutput(Redirect.appendTo(logFile.toFile()))
+                .redirectErrorStream(true)
+                .start();
+        child = process;
+        Files.writeString(pidFile, process.pid() + "\n");
+    }
+
+    /** Throws with the end of the log if the process that {@link #launch} started has exited. */
+    void checkNotExited() throws IOException {
+        Process process = child;
+        if (process == null || process.isAlive()) {
+            return;
+        }
+        List<String> lines;
+        try (InputStream log = Files.newInputStream(logFile)) {
+            log.skipNBytes(logStartOffset);
+            lines = new String(log.readAllBytes(), UTF_8)
+                    .lines()
+                    .filter(line -> !line.startsWith("\t")) // Stack frames.
+                    .toList();
+        }
+        throw new IOException("%s exited with status %d during start-up; the end of %s:%n  %s"
+                .formatted(
+                        name,
+                        process.exitValue(),
+                        logFile,
+                        String.join(
+                                "\n  ",
+                                lines.subList(Math.max(0, lines.size() - MAX_REPORTED_LOG_LINES), lines.size()))));
+    }
+
+    private boolean hasExpectedArguments(ProcessHandle handle) {
+        return handle.info()
+                .arguments()
+                .map(actual -> List.of(actual).containsAll(arguments))
+                .orElse(false);
+    }
+
+    private void sendSignal(String signalName) throws IOException {
+        Optional<ProcessHandle> handle = findHandle();
+        if (handle.isPresent()) {
+            new ProcessBuilder(
+                            "sh",
+                            "-c",
+                            "kill -%s %d".formatted(signalName, handle.get().pid()))
+                    .redirectError(Redirect.DISCARD)
+                    .start()
+                    .onExit()
+                    .join();
+        }
+    }
+}

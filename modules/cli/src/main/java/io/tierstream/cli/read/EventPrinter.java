@@ -1,0 +1,105 @@
+package io.tierstream.cli.read;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonFactoryBuilder;
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.tierstream.client.Event;
+import io.tierstream.client.EventWriter;
+import io.tierstream.protocol.event.Header;
+import java.io.BufferedOutputStream;
+import java.io.Flushable;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.time.Instant;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.temporal.ChronoUnit;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** Writes one line for each event, and buffers until {@link #flush}. Not thread-safe. */
+public final class EventPrinter implements Flushable {
+    private static final int BUFFER_BYTES = 256 << 10;
+    /** A fixed number of fraction digits, so that times sort as text. */
+    private static final DateTimeFormatter TIME_FORMAT =
+            new DateTimeFormatterBuilder().appendInstant(6).toFormatter(Locale.ROOT);
+
+    private final OutputStream output;
+    private final @Nullable JsonGenerator json;
+
+    /** The content of a line. */
+    public enum Format {
+        /** The value unchanged. A null value is an empty line. */
+        VALUE,
+        /** A JSON object. Bytes that are not UTF-8 are in a field with the suffix {@code _base64}. */
+        JSON
+    }
+
+    public EventPrinter(OutputStream destination, Format format) throws IOException {
+        output = new BufferedOutputStream(destination, BUFFER_BYTES);
+        json = format == Format.JSON
+                ? new JsonFactoryBuilder().rootValueSeparator("").build().createGenerator(output)
+                : null;
+    }
+
+    public void printEvent(Event event) throws IOException {
+        if (json != null) {
+            writeJson(json, event);
+            return;
+        }
+        if (event.value() != null) {
+            output.write(event.value());
+        }
+        output.write('\n');
+    }
+
+    @Override
+    public void flush() throws IOException {
+        if (json != null) {
+            json.flush();
+        }
+        output.flush();
+    }
+
+    private static void writeJson(JsonGenerator json, Event event) throws IOException {
+        json.writeStartObject();
+        writeBytesField(json, "key", event.key());
+        writeBytesField(json, "value", event.value());
+        json.writeStringField("append_time", formatTime(event.appendTimeMicros()));
+        if (event.eventTimeMicros() != EventWriter.NO_EVENT_TIME) {
+            json.writeStringField("event_time", formatTime(event.eventTimeMicros()));
+        }
+        json.writeNumberField("segment_id", event.segmentId());
+        json.writeNumberField("offset", event.offset());
+        if (!event.headers().isEmpty()) {
+            json.writeArrayFieldStart("headers");
+            for (Header header : event.headers()) {
+                json.writeStartObject();
+                json.writeStringField("name", header.name());
+                writeBytesField(json, "value", header.value());
+                json.writeEndObject();
+            }
+            json.writeEndArray();
+        }
+        json.writeEndObject();
+        json.writeRaw('\n');
+    }
+
+    private static void writeBytesField(JsonGenerator json, String name, byte @Nullable [] bytes) throws IOException {
+        if (bytes == null) {
+            json.writeNullField(name);
+        } else if (ByteBufUtil.isText(Unpooled.wrappedBuffer(bytes), UTF_8)) {
+            json.writeFieldName(name);
+            json.writeUTF8String(bytes, 0, bytes.length);
+        } else {
+            json.writeBinaryField(name + "_base64", bytes);
+        }
+    }
+
+    private static String formatTime(long timeMicros) {
+        return TIME_FORMAT.format(Instant.EPOCH.plus(timeMicros, ChronoUnit.MICROS));
+    }
+}
