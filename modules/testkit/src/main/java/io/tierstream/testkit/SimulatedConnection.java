@@ -215,6 +215,7 @@ final class SimulatedConnection implements Connection {
         world.addToTraceHash(checksum.getValue());
         Message message = frame.localMessage() != null ? frame.localMessage() : decodeMessage(frame.bytes());
         world.trace(() -> "<- %s %s %s".formatted(remoteAddress.host(), formatService(), message));
+        network.notifyObservers(remoteAddress, getProcess().getAddress(), message);
         return message;
     }
 

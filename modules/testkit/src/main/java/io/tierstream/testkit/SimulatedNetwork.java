@@ -1,5 +1,6 @@
 package io.tierstream.testkit;
 
+import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.model.Address;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,6 +26,11 @@ public final class SimulatedNetwork {
     /** The time after which the peers of a machine that lost power see their connections close. */
     public static final Duration KEEPALIVE_TIMEOUT = Duration.ofSeconds(60);
 
+    /** Sees each message just before its handler does. It borrows the message. */
+    public interface Observer {
+        void onDelivery(Address source, Address destination, Message message);
+    }
+
     private record Link(Address source, Address destination) {}
 
     private final SimulatedWorld world;
@@ -33,12 +39,17 @@ public final class SimulatedNetwork {
     private final Set<Link> blockedLinks = new HashSet<>();
     private final Set<SimulatedConnection> openConnections = new LinkedHashSet<>();
     private final List<Runnable> heldTransmissions = new ArrayList<>();
+    private final List<Observer> observers = new ArrayList<>();
     private Latency latency = new Latency(50_000, 500_000, 0.002, 10_000_000);
     private int socketBufferBytes = 256 << 10;
 
     SimulatedNetwork(SimulatedWorld world, RandomGenerator random) {
         this.world = world;
         this.random = random;
+    }
+
+    public void addObserver(Observer observer) {
+        observers.add(observer);
     }
 
     /** Sets the one-way delay. The default is 50 to 500 microseconds, and up to 10 ms more for 0.2% of messages. */
@@ -120,6 +131,12 @@ public final class SimulatedNetwork {
     /** Returns a seeded one-way delay, for simulated protocols that do not use connections. */
     public long sampleLatencyNanos() {
         return latency.sampleNanos(random);
+    }
+
+    void notifyObservers(Address source, Address destination, Message message) {
+        for (Observer observer : observers) {
+            observer.onDelivery(source, destination, message);
+        }
     }
 
     RandomGenerator getRandom() {
