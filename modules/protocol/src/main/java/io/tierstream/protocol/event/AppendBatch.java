@@ -89,8 +89,12 @@ public final class AppendBatch {
      */
     public static void validateAll(ByteBuf batches) {
         int limitIndex = batches.writerIndex();
-        checkField(
-                batches.readableBytes() <= Limits.MAX_APPEND_REQUEST_BYTES, "request length", batches.readableBytes());
+        if (batches.readableBytes() > Limits.MAX_APPEND_REQUEST_BYTES) {
+            throw new TierstreamException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "append request length=%d exceeds the limit of %d bytes"
+                            .formatted(batches.readableBytes(), Limits.MAX_APPEND_REQUEST_BYTES));
+        }
         for (int index = batches.readerIndex(); index < limitIndex; index = getEndIndex(batches, index)) {
             checkField(limitIndex - index >= HEADER_BYTES, "header length", limitIndex - index);
             int bodyLength = batches.getInt(index + 28);

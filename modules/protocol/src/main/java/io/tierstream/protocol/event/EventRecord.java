@@ -177,12 +177,21 @@ public final class EventRecord {
         int index = headersIndex;
         while (index < endIndex) {
             checkStructure(endIndex - index >= Short.BYTES, "header name", index);
-            index += Short.BYTES + buffer.getUnsignedShort(index) + Integer.BYTES;
+            int nameIndex = index + Short.BYTES;
+            int nameLength = buffer.getUnsignedShort(index);
+            index = nameIndex + nameLength + Integer.BYTES;
             checkStructure(index <= endIndex, "header name", index);
+            checkStructure(isUtf8(buffer, nameIndex, nameLength), "UTF-8 header name", nameIndex);
             int valueLength = buffer.getInt(index - Integer.BYTES);
             checkStructure(valueLength >= -1 && valueLength <= endIndex - index, "header value", index);
             index += Math.max(valueLength, 0);
         }
+    }
+
+    /** ASCII, the usual case, is recognized without allocating. */
+    private static boolean isUtf8(ByteBuf buffer, int index, int length) {
+        return buffer.forEachByte(index, length, value -> value >= 0) < 0
+                || ByteBufUtil.isText(buffer, index, length, StandardCharsets.UTF_8);
     }
 
     private static boolean hasFlag(ByteBuf buffer, int index, int flag) {

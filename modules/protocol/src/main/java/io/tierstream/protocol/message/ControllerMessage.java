@@ -25,7 +25,14 @@ public sealed interface ControllerMessage extends Message {
      * @param leaderIndex the presumed leader's index in {@code voters}, or -1
      */
     @TypeId(100)
-    record Redirect(List<Address> voters, int leaderIndex) implements ControllerMessage {}
+    record Redirect(List<Address> voters, int leaderIndex) implements ControllerMessage {
+        public Redirect {
+            if (leaderIndex >= voters.size()) {
+                throw new IllegalArgumentException(
+                        "leaderIndex=%d must be less than the voter count %d".formatted(leaderIndex, voters.size()));
+            }
+        }
+    }
 
     /**
      * Sent by every node to every voter, outside a request. A voter with a newer view replies with {@link View}. The leader

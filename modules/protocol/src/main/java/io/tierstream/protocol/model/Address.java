@@ -25,7 +25,11 @@ public record Address(String host, int port) {
 
     /** Parses {@code host:port,host:port,...}. */
     public static List<Address> parseList(String text) {
-        return Arrays.stream(text.split(",")).map(Address::parse).toList();
+        String[] addresses = text.split(",");
+        if (addresses.length == 0) {
+            throw new IllegalArgumentException("addresses='%s' must contain at least one host:port".formatted(text));
+        }
+        return Arrays.stream(addresses).map(Address::parse).toList();
     }
 
     @Override

@@ -46,7 +46,7 @@ public record ClusterView(
 
     /** Returns the address of a container's owner, or null when this view has none. */
     public @Nullable Address findOwnerAddress(int containerId) {
-        Member owner = containerId < containers.size()
+        Member owner = containerId >= 0 && containerId < containers.size()
                 ? findMember(containers.get(containerId).nodeId())
                 : null;
         return owner == null ? null : owner.node().address();

@@ -1,0 +1,25 @@
+package io.tierstream.protocol.model;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierstream.protocol.model.ClusterView.Member;
+import io.tierstream.protocol.model.ClusterView.NodeState;
+import io.tierstream.protocol.model.ClusterView.Ownership;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Owner lookup. */
+class ClusterViewTest {
+    @Test
+    void findsAddressOnlyForOwnedContainer() {
+        var address = new Address("node", 7400);
+        var member = new Member(new NodeInfo(5, 1, address, "zone", List.of(), 1), NodeState.UP);
+        List<Ownership> containers = List.of(new Ownership(0, 1, 5, 1), new Ownership(1, 1, ClusterView.NO_NODE, 0));
+        var view = new ClusterView("cluster", 1, List.of(), List.of(member), containers);
+
+        assertThat(view.findOwnerAddress(0)).isEqualTo(address);
+        assertThat(view.findOwnerAddress(1)).isNull();
+        assertThat(view.findOwnerAddress(2)).isNull();
+        assertThat(view.findOwnerAddress(-1)).isNull();
+    }
+}

@@ -1,0 +1,68 @@
+package io.tierstream.protocol.rpc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierstream.protocol.message.Message.Failure;
+import io.tierstream.protocol.model.ClusterView;
+import io.tierstream.protocol.model.ClusterView.Member;
+import io.tierstream.protocol.model.ClusterView.NodeState;
+import io.tierstream.protocol.model.ClusterView.Ownership;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.NodeInfo;
+import io.tierstream.protocol.runtime.Service;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Retries across failures and ownership changes. */
+class ContainerClientTest extends RpcFixture {
+    private final StubService first = new StubService(world, "first", Service.ofContainer(0));
+    private final StubService second = new StubService(world, "second", Service.ofContainer(0));
+    private final ContainerClient client = new ContainerClient(loop, createView(first));
+
+    @Test
+    void movesPendingRequestToNewOwnerWithoutWaitingForTimeout() {
+        first.getProcess().pause();
+        sendRequest(0);
+        assertNoResultFor(Duration.ofMillis(100));
+        client.onViewChanged(createView(second));
+
+        assertThat(awaitOnlyResult(Duration.ofMillis(100))).isEqualTo(REQUEST);
+    }
+
+    @Test
+    void repeatsOnlyAfterRetryableFailures() {
+        first.setResponder(request ->
+                new Failure(first.getRequestCount() < 3 ? ErrorCode.SEGMENT_NOT_READY : ErrorCode.FENCED, "epoch=1"));
+        sendRequest(0);
+
+        awaitOnlyFailure(TIMEOUT, ErrorCode.FENCED, "epoch=1");
+        assertThat(first.getRequestCount()).isEqualTo(3);
+    }
+
+    @Test
+    void timesOutForContainerWithoutOwner() {
+        sendRequest(1);
+
+        assertNoResultFor(TIMEOUT.minusMillis(1));
+        awaitOnlyFailure(Duration.ofMillis(200), ErrorCode.TIMEOUT, "containerId=1");
+    }
+
+    @Test
+    void runsNoCallbackAfterClose() {
+        sendRequest(0);
+        sendRequest(1);
+        client.close();
+
+        assertNoResultFor(TIMEOUT.multipliedBy(2));
+    }
+
+    private void sendRequest(int containerId) {
+        client.sendRequest(containerId, REQUEST, TIMEOUT.toNanos(), results::add);
+    }
+
+    private static ClusterView createView(StubService owner) {
+        var member = new Member(new NodeInfo(1, 1, owner.getAddress(), "zone", List.of(), 1), NodeState.UP);
+        return new ClusterView("cluster", 1, List.of(), List.of(member), List.of(new Ownership(0, 1, 1, 1)));
+    }
+}
