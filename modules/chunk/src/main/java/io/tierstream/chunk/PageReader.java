@@ -97,7 +97,12 @@ final class PageReader implements AutoCloseable {
     }
 
     private PageHeader readHeader() throws IOException {
-        return Util.readPageHeader(new ByteBufInputStream(input));
+        try {
+            return Util.readPageHeader(new ByteBufInputStream(input));
+        } catch (RuntimeException exception) {
+            // The library reports some malformed headers with unchecked exceptions.
+            throw new IOException("malformed page header: " + exception.getMessage(), exception);
+        }
     }
 
     private ByteBuf decompressBody(ByteBuf stored, int bodyLength) {
