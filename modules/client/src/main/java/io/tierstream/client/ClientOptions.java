@@ -8,25 +8,33 @@ import java.time.Duration;
  * @param threadCount the number of event loops. Writers and readers are assigned to them round-robin.
  * @param connectTimeout the limit on {@link TierstreamClient#connect}
  * @param requestTimeout the limit on each step of an admin operation, or of opening a writer or a reader
+ * @param maxBatchDelay the interval between the append requests of a busy connection, unless they are large. Sporadic events
+ *     are sent at once. A longer delay costs latency under load and saves server CPU.
  */
-public record ClientOptions(int threadCount, Duration connectTimeout, Duration requestTimeout) {
-    public static final ClientOptions DEFAULT = new ClientOptions(2, Duration.ofSeconds(10), Duration.ofSeconds(30));
+public record ClientOptions(int threadCount, Duration connectTimeout, Duration requestTimeout, Duration maxBatchDelay) {
+    public static final ClientOptions DEFAULT =
+            new ClientOptions(2, Duration.ofSeconds(10), Duration.ofSeconds(30), Duration.ofMillis(3));
 
     public ClientOptions {
         OptionChecks.checkRange("threadCount", threadCount, 1, 1024);
         OptionChecks.checkTimeout("connectTimeout", connectTimeout, Duration.ofMillis(1));
         OptionChecks.checkTimeout("requestTimeout", requestTimeout, Duration.ofMillis(1));
+        OptionChecks.checkTimeout("maxBatchDelay", maxBatchDelay, Duration.ZERO);
     }
 
     public ClientOptions withThreadCount(int count) {
-        return new ClientOptions(count, connectTimeout, requestTimeout);
+        return new ClientOptions(count, connectTimeout, requestTimeout, maxBatchDelay);
     }
 
     public ClientOptions withConnectTimeout(Duration timeout) {
-        return new ClientOptions(threadCount, timeout, requestTimeout);
+        return new ClientOptions(threadCount, timeout, requestTimeout, maxBatchDelay);
     }
 
     public ClientOptions withRequestTimeout(Duration timeout) {
-        return new ClientOptions(threadCount, connectTimeout, timeout);
+        return new ClientOptions(threadCount, connectTimeout, timeout, maxBatchDelay);
+    }
+
+    public ClientOptions withMaxBatchDelay(Duration delay) {
+        return new ClientOptions(threadCount, connectTimeout, requestTimeout, delay);
     }
 }

@@ -20,9 +20,8 @@ public interface TierstreamClient extends AutoCloseable {
      *
      * @param endpoints {@code host:port,host:port,...} of any nodes of the cluster
      */
-    @SuppressWarnings("DoNotCallSuggester")
     static TierstreamClient connect(String endpoints, ClientOptions options) {
-        throw new UnsupportedOperationException("the client needs the network transport");
+        return NetworkClient.connect(endpoints, options);
     }
 
     /** Opens an anonymous writer with {@link WriterOptions#DEFAULT}. */

@@ -118,6 +118,11 @@ public final class EventRecord {
         return buffer.getUnsignedShort(index + 1);
     }
 
+    /** Returns the key length of a record from {@link #encode}. */
+    public static int getKeyLength(byte[] record) {
+        return (record[1] & 0xff) << 8 | (record[2] & 0xff);
+    }
+
     /** Returns the event time, or {@link #NO_EVENT_TIME}. */
     public static long getEventTimeMicros(ByteBuf buffer, int index) {
         return hasFlag(buffer, index, HAS_EVENT_TIME)

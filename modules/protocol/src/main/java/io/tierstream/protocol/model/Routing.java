@@ -1,7 +1,6 @@
 package io.tierstream.protocol.model;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 
 /**
  * Maps an event key to the routing bytes whose ranges segments cover. A null key routes as the empty key. The mapping is
@@ -25,13 +24,24 @@ public enum Routing {
 
     public Bytes getRoutingBytes(byte[] key) {
         byte[] routingBytes = new byte[prefixLength + key.length];
-        copyRoutingBytes(Unpooled.wrappedBuffer(key), 0, key.length, routingBytes);
+        copyRoutingBytes(key, 0, key.length, routingBytes);
         return Bytes.wrap(routingBytes);
     }
 
     /** Writes the routing bytes of the key at {@code keyIndex} to {@code destination}, and returns their length. */
     public int copyRoutingBytes(ByteBuf source, int keyIndex, int keyLength, byte[] destination) {
         source.getBytes(keyIndex, destination, prefixLength, keyLength);
+        return writePrefix(destination, keyLength);
+    }
+
+    /** Like {@link #copyRoutingBytes(ByteBuf, int, int, byte[])}, for a key in an array. */
+    @SuppressWarnings("UnsafeFinalization") // Enum declares a finalizer, but it is empty.
+    public int copyRoutingBytes(byte[] source, int keyIndex, int keyLength, byte[] destination) {
+        System.arraycopy(source, keyIndex, destination, prefixLength, keyLength);
+        return writePrefix(destination, keyLength);
+    }
+
+    private int writePrefix(byte[] destination, int keyLength) {
         if (this == HASHED) {
             int hash = computeHash(destination, prefixLength, prefixLength + keyLength);
             for (int index = 0; index < prefixLength; index++) {

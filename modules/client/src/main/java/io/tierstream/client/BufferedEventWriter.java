@@ -1,0 +1,92 @@
+package io.tierstream.client;
+
+import io.tierstream.client.writer.AppendBuffer;
+import io.tierstream.client.writer.StreamWriter;
+import io.tierstream.protocol.event.EventRecord;
+import io.tierstream.protocol.event.Header;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.TierstreamException;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link EventWriter} that encodes events on the calling thread and passes them on through an {@link AppendBuffer}. */
+final class BufferedEventWriter implements EventWriter {
+    private final ClientLoop loop;
+    private final StreamWriter writer;
+    private final AppendBuffer buffer;
+    private final boolean callerSequences;
+    private final AtomicBoolean closed = new AtomicBoolean();
+
+    private BufferedEventWriter(ClientLoop loop, StreamWriter writer, WriterOptions options) {
+        this.loop = loop;
+        this.writer = writer;
+        this.buffer = loop.createAppendBuffer(writer, options);
+        this.callerSequences = options.callerSequences();
+    }
+
+    static EventWriter open(ClientLoop loop, String streamName, WriterOptions options) {
+        return loop.runOperation(
+                () -> loop.getWriterFactory().openWriter(streamName, options).thenApply(writer -> {
+                    loop.registerResource(writer::abort, writer.getTermination());
+                    return new BufferedEventWriter(loop, writer, options);
+                }),
+                abandoned -> abandoned.writer.close());
+    }
+
+    @Override
+    public void append(
+            byte @Nullable [] key,
+            byte @Nullable [] value,
+            long eventTimeMicros,
+            List<Header> headers,
+            AppendCallback callback,
+            long context) {
+        if (callerSequences) {
+            throw OptionChecks.createError("a writer with callerSequences=true needs appendWithSequence");
+        }
+        buffer.append(0, EventRecord.encode(key, value, eventTimeMicros, headers), callback, context);
+    }
+
+    @Override
+    public void appendWithSequence(
+            long sequence,
+            byte @Nullable [] key,
+            byte @Nullable [] value,
+            long eventTimeMicros,
+            List<Header> headers,
+            AppendCallback callback,
+            long context) {
+        if (!callerSequences) {
+            throw OptionChecks.createError("appendWithSequence needs a writer with callerSequences=true");
+        }
+        buffer.append(sequence, EventRecord.encode(key, value, eventTimeMicros, headers), callback, context);
+    }
+
+    @Override
+    public void flush() {
+        loop.runOperation(() -> {
+            buffer.drainEvents(loop.getLoop().getNanos());
+            return writer.flush();
+        });
+    }
+
+    @Override
+    public long getDuplicateCount() {
+        return writer.getDuplicateCount();
+    }
+
+    @Override
+    public void close() {
+        loop.checkMayBlock();
+        if (closed.getAndSet(true)) {
+            return;
+        }
+        buffer.rejectAppends(new TierstreamException(ErrorCode.CLOSED, "the writer is closed"));
+        try {
+            flush();
+        } finally {
+            loop.getLoop().execute(writer::close);
+        }
+    }
+}

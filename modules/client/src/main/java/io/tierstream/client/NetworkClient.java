@@ -1,0 +1,110 @@
+package io.tierstream.client;
+
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.tierstream.protocol.model.Address;
+import io.tierstream.protocol.model.ClusterView;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.netty.NettyRuntime;
+import io.tierstream.protocol.runtime.EventLoop;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The {@link TierstreamClient} on real threads and sockets. A defect on one of its loops fails the whole client. */
+final class NetworkClient implements TierstreamClient {
+    private static final Logger LOGGER = LoggerFactory.getLogger(NetworkClient.class);
+    private static final int MAX_DECODER_THREAD_COUNT = 8;
+    private static final int DECODER_IDLE_TIMEOUT_SECONDS = 10;
+
+    private final NettyRuntime runtime = new NettyRuntime(this::handleFatalError);
+    private final List<ClientLoop> loops = new CopyOnWriteArrayList<>();
+    private final ThreadPoolExecutor decoders;
+    private final Admin admin;
+    private final AtomicInteger writerCount = new AtomicInteger();
+    private final AtomicInteger readerCount = new AtomicInteger();
+
+    private NetworkClient(List<Address> endpoints, ClientOptions options) {
+        for (int index = 0; index < options.threadCount(); index++) {
+            EventLoop loop = runtime.createLoop("tierstream-client-" + index);
+            loops.add(new ClientLoop(loop, endpoints, options, () -> !runtime.isLoopThread()));
+        }
+        int decoderCount = Math.min(Runtime.getRuntime().availableProcessors(), MAX_DECODER_THREAD_COUNT);
+        decoders = new ThreadPoolExecutor(
+                decoderCount,
+                decoderCount,
+                DECODER_IDLE_TIMEOUT_SECONDS,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                new DefaultThreadFactory("tierstream-decoder", true),
+                (task, executor) -> task.run()); // After a shutdown, a late task must still release its buffer.
+        decoders.allowCoreThreadTimeOut(true);
+        admin = new BlockingAdmin(loops.get(0));
+    }
+
+    static NetworkClient connect(String endpoints, ClientOptions options) {
+        var client = new NetworkClient(parseEndpoints(endpoints), options);
+        try {
+            ClientLoop firstLoop = client.loops.get(0);
+            ClusterView view =
+                    firstLoop.runOperation(() -> firstLoop.getCluster().fetchView(options.connectTimeout()));
+            for (ClientLoop loop : client.loops) {
+                loop.getLoop().execute(() -> loop.getCluster().getViewTracker().offerView(view));
+            }
+            return client;
+        } catch (TierstreamException exception) {
+            client.close();
+            throw exception;
+        }
+    }
+
+    @Override
+    public EventWriter createWriter(String streamName, WriterOptions options) {
+        return BufferedEventWriter.open(
+                loops.get(Math.floorMod(writerCount.getAndIncrement(), loops.size())), streamName, options);
+    }
+
+    /** Assigns loops in descending order, so that the first reader does not share a thread with the first writer. */
+    @Override
+    public EventReader createReader(String streamName, ReaderOptions options) {
+        ClientLoop loop = loops.get(Math.floorMod(-readerCount.incrementAndGet(), loops.size()));
+        return QueuedEventReader.open(loop, decoders, streamName, options);
+    }
+
+    @Override
+    public Admin getAdmin() {
+        return admin;
+    }
+
+    @Override
+    public void close() {
+        abortLoops(new TierstreamException(ErrorCode.CLOSED, "the client is closed"));
+        runtime.close();
+        decoders.shutdown();
+    }
+
+    private void handleFatalError(Throwable error) {
+        LOGGER.error("The client has failed", error);
+        abortLoops(new TierstreamException(ErrorCode.INTERNAL, "the client has failed: " + error, error));
+    }
+
+    private void abortLoops(TierstreamException error) {
+        loops.forEach(loop -> loop.abort(error));
+    }
+
+    private static List<Address> parseEndpoints(String endpoints) {
+        try {
+            List<Address> addresses = Address.parseList(endpoints);
+            OptionChecks.checkRange("endpoint count", addresses.size(), 1, Integer.MAX_VALUE);
+            return addresses;
+        } catch (IllegalArgumentException exception) {
+            throw OptionChecks.createError(
+                    "endpoints='%s' is invalid: %s".formatted(endpoints, exception.getMessage()));
+        }
+    }
+}

@@ -1,0 +1,155 @@
+package io.tierstream.client;
+
+import io.tierstream.client.cluster.Failures;
+import io.tierstream.client.reader.EventBatch;
+import io.tierstream.client.reader.StreamReader;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.TierstreamException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@link EventReader} that queues the batches of a {@link StreamReader} for a polling thread. The queue is bounded by
+ * the reader's flow control, since a batch is released only when it is polled.
+ */
+final class QueuedEventReader implements EventReader, StreamReader.Listener {
+    /** One poll merges queued batches until it has this many bytes. */
+    private static final int POLL_TARGET_BYTES = 1 << 20;
+
+    private final ClientLoop loop;
+    private final CompletableFuture<Void> termination = new CompletableFuture<>();
+    private final ReentrantLock lock = new ReentrantLock();
+    private final Condition stateChanged = lock.newCondition();
+
+    // Guarded by the lock.
+    private final Deque<EventBatch> batches = new ArrayDeque<>();
+    private boolean ended;
+    private @Nullable TierstreamException failure;
+
+    private QueuedEventReader(ClientLoop loop) {
+        this.loop = loop;
+    }
+
+    static EventReader open(ClientLoop loop, Executor decoders, String streamName, ReaderOptions options) {
+        var queue = new QueuedEventReader(loop);
+        return loop.runOperation(
+                () -> StreamReader.open(loop.getCluster(), decoders, streamName, options, queue)
+                        .thenApply(reader -> {
+                            queue.termination.thenRun(reader::close);
+                            loop.registerResource(queue::abort, queue.termination);
+                            return queue;
+                        }),
+                QueuedEventReader::close);
+    }
+
+    @Override
+    public List<Event> poll(Duration timeout) {
+        if (timeout.compareTo(Duration.ZERO) > 0) {
+            loop.checkMayBlock();
+        }
+        List<EventBatch> polledBatches = takeBatches(TimeUnit.NANOSECONDS.convert(timeout));
+        if (polledBatches.isEmpty()) {
+            return List.of();
+        }
+        List<Runnable> releaseActions =
+                polledBatches.stream().map(EventBatch::releaseAction).toList();
+        loop.getLoop().execute(() -> releaseActions.forEach(Runnable::run));
+        if (polledBatches.size() == 1) {
+            return polledBatches.get(0).events();
+        }
+        List<Event> events = new ArrayList<>();
+        polledBatches.forEach(batch -> events.addAll(batch.events()));
+        return events;
+    }
+
+    @Override
+    public boolean isEndOfStream() {
+        lock.lock();
+        try {
+            return ended && batches.isEmpty();
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    @Override
+    public void close() {
+        discardBatches(new TierstreamException(ErrorCode.CLOSED, "the reader is closed"));
+        loop.getLoop().execute(() -> termination.complete(null));
+    }
+
+    @Override
+    public void onEvents(EventBatch batch) {
+        updateState(() -> {
+            if (failure == null) {
+                batches.add(batch);
+            }
+        });
+    }
+
+    @Override
+    public void onEnd() {
+        updateState(() -> ended = failure == null);
+    }
+
+    @Override
+    public void onFailure(TierstreamException error) {
+        updateState(() -> failure = failure == null ? error : failure);
+    }
+
+    private void abort(TierstreamException error) {
+        discardBatches(error);
+        termination.complete(null);
+    }
+
+    private void discardBatches(TierstreamException error) {
+        updateState(() -> {
+            ended &= batches.isEmpty(); // Discarded events must not look like the end of the stream.
+            batches.clear();
+            failure = error;
+        });
+    }
+
+    private void updateState(Runnable update) {
+        lock.lock();
+        try {
+            update.run();
+            stateChanged.signalAll();
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private List<EventBatch> takeBatches(long timeoutNanos) {
+        lock.lock();
+        try {
+            long remainingNanos = timeoutNanos;
+            while (batches.isEmpty() && !ended && failure == null && remainingNanos > 0) {
+                remainingNanos = stateChanged.awaitNanos(remainingNanos);
+            }
+            if (batches.isEmpty() && failure != null) {
+                throw Failures.copyError(failure);
+            }
+            List<EventBatch> taken = new ArrayList<>();
+            long byteCount = 0;
+            while (!batches.isEmpty() && byteCount < POLL_TARGET_BYTES) {
+                byteCount += batches.element().byteCount();
+                taken.add(batches.remove());
+            }
+            return taken;
+        } catch (InterruptedException interrupt) {
+            throw Failures.convertInterrupt(interrupt);
+        } finally {
+            lock.unlock();
+        }
+    }
+}

@@ -1,0 +1,165 @@
+package io.tierstream.client.admin;
+
+import io.tierstream.client.Admin;
+import io.tierstream.client.StreamDescription;
+import io.tierstream.client.StreamUpdate;
+import io.tierstream.client.cluster.ClusterClient;
+import io.tierstream.client.cluster.Futures;
+import io.tierstream.client.cluster.TimeBounds;
+import io.tierstream.protocol.message.ControllerMessage.ClusterStatus;
+import io.tierstream.protocol.message.ControllerMessage.ConfigureStream;
+import io.tierstream.protocol.message.ControllerMessage.CreateStream;
+import io.tierstream.protocol.message.ControllerMessage.DeclareNodeLost;
+import io.tierstream.protocol.message.ControllerMessage.GetClusterStatus;
+import io.tierstream.protocol.message.ControllerMessage.Layout;
+import io.tierstream.protocol.message.ControllerMessage.ListStreams;
+import io.tierstream.protocol.message.ControllerMessage.ScaleStream;
+import io.tierstream.protocol.message.ControllerMessage.Streams;
+import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.message.Message.Success;
+import io.tierstream.protocol.message.SegmentMessage.AwaitTiered;
+import io.tierstream.protocol.message.SegmentMessage.ChunkUrls;
+import io.tierstream.protocol.message.SegmentMessage.FlushStarted;
+import io.tierstream.protocol.message.SegmentMessage.FlushStream;
+import io.tierstream.protocol.message.SegmentMessage.GetStreamTotals;
+import io.tierstream.protocol.message.SegmentMessage.ListChunks;
+import io.tierstream.protocol.message.SegmentMessage.StreamTotals;
+import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.KeyRange;
+import io.tierstream.protocol.model.Routing;
+import io.tierstream.protocol.model.StreamConfig;
+import io.tierstream.protocol.model.StreamInfo;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The non-blocking form of {@link Admin}, which documents the operations. Confined to its cluster client's loop. */
+public final class AdminOperations {
+    private final ClusterClient cluster;
+
+    public AdminOperations(ClusterClient cluster) {
+        this.cluster = cluster;
+    }
+
+    public CompletableFuture<Layout> createStream(String name, StreamConfig config, List<Bytes> splitKeys) {
+        var request = new CreateStream(createToken(), name, config, convertKeys(config.routing(), splitKeys));
+        return cluster.callController(request, Layout.class);
+    }
+
+    public CompletableFuture<Layout> updateStream(String name, StreamUpdate update) {
+        var request = new ConfigureStream(
+                name, update.segmentTargetBytesPerSecond(), update.retentionMillis(), update.priority());
+        return cluster.callController(request, Layout.class);
+    }
+
+    public CompletableFuture<List<StreamInfo>> listStreams() {
+        return collectStreams(new ArrayList<>());
+    }
+
+    public CompletableFuture<Layout> getLayout(String name) {
+        return cluster.fetchLayout(name, false);
+    }
+
+    public CompletableFuture<StreamDescription> describeStream(String name) {
+        return getLayout(name)
+                .thenCompose(layout -> callContainers(
+                                layout, new GetStreamTotals(layout.stream().streamId()), StreamTotals.class)
+                        .thenApply(totals -> new StreamDescription(
+                                layout.stream(),
+                                layout.epoch(),
+                                layout.segments(),
+                                totals.stream()
+                                        .mapToLong(StreamTotals::eventCount)
+                                        .sum(),
+                                totals.stream()
+                                        .mapToLong(StreamTotals::appendedBytes)
+                                        .sum(),
+                                totals.stream()
+                                        .mapToLong(StreamTotals::untieredBytes)
+                                        .sum(),
+                                totals.stream()
+                                        .mapToLong(StreamTotals::storedBytes)
+                                        .sum())));
+    }
+
+    public CompletableFuture<Layout> scaleStream(String name, List<Bytes> splitKeys, List<Bytes> mergeKeys) {
+        return getLayout(name).thenCompose(layout -> {
+            Routing routing = layout.stream().config().routing();
+            var request = new ScaleStream(
+                    createToken(), name, convertKeys(routing, splitKeys), convertKeys(routing, mergeKeys));
+            return cluster.callController(request, Layout.class);
+        });
+    }
+
+    public CompletableFuture<Void> flushStream(String name) {
+        return getLayout(name)
+                .thenCompose(layout -> Futures.collectResults(layout.containerIds().stream()
+                        .map(containerId ->
+                                flushContainer(containerId, layout.stream().streamId()))
+                        .toList()))
+                .thenRun(() -> {});
+    }
+
+    public CompletableFuture<List<String>> listChunkUrls(
+            String name, Bytes keyPrefix, @Nullable Instant fromTime, @Nullable Instant toTime) {
+        TimeBounds times = TimeBounds.of(fromTime, toTime);
+        return getLayout(name)
+                .thenCompose(layout -> {
+                    KeyRange range = layout.stream().config().routing().getPrefixRange(keyPrefix);
+                    var request =
+                            new ListChunks(layout.stream().streamId(), range, times.fromMicros(), times.toMicros());
+                    return callContainers(layout, request, ChunkUrls.class);
+                })
+                .thenApply(results -> results.stream()
+                        .flatMap(result -> result.urls().stream())
+                        .sorted()
+                        .distinct()
+                        .toList());
+    }
+
+    public CompletableFuture<ClusterStatus> getClusterStatus() {
+        return cluster.callController(new GetClusterStatus(), ClusterStatus.class);
+    }
+
+    public CompletableFuture<Void> declareNodeLost(int nodeId) {
+        return cluster.callController(new DeclareNodeLost(nodeId), Success.class)
+                .thenRun(() -> {});
+    }
+
+    private CompletableFuture<List<StreamInfo>> collectStreams(List<StreamInfo> streams) {
+        String afterName =
+                streams.isEmpty() ? "" : streams.get(streams.size() - 1).name();
+        return cluster.callController(new ListStreams(afterName), Streams.class)
+                .thenCompose(page -> streams.addAll(page.streams())
+                        ? collectStreams(streams)
+                        : CompletableFuture.completedFuture(streams));
+    }
+
+    private <T extends Message> CompletableFuture<List<T>> callContainers(
+            Layout layout, Message request, Class<T> resultType) {
+        return Futures.collectResults(layout.containerIds().stream()
+                .map(containerId -> cluster.callContainer(containerId, request, resultType))
+                .toList());
+    }
+
+    private CompletableFuture<Success> flushContainer(int containerId, long streamId) {
+        return cluster.callContainer(containerId, new FlushStream(streamId), FlushStarted.class)
+                .thenCompose(started ->
+                        cluster.callContainer(containerId, new AwaitTiered(started.endIndex()), Success.class));
+    }
+
+    private long createToken() {
+        return cluster.getLoop().getRandom().nextLong();
+    }
+
+    /** Maps event keys to sorted, distinct routing bytes. The controller checks their limits. */
+    private static List<Bytes> convertKeys(Routing routing, List<Bytes> keys) {
+        return keys.stream()
+                .map(key -> routing.getRoutingBytes(key.getArray()))
+                .sorted()
+                .distinct()
+                .toList();
+    }
+}

@@ -1,0 +1,122 @@
+package io.tierstream.client.cluster;
+
+import io.tierstream.protocol.message.ControllerMessage.GetLayout;
+import io.tierstream.protocol.message.ControllerMessage.GetView;
+import io.tierstream.protocol.message.ControllerMessage.Layout;
+import io.tierstream.protocol.message.ControllerMessage.View;
+import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.model.Address;
+import io.tierstream.protocol.model.ClusterView;
+import io.tierstream.protocol.rpc.ContainerClient;
+import io.tierstream.protocol.rpc.ControllerClient;
+import io.tierstream.protocol.runtime.EventLoop;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * One event loop's access to a cluster: its view, and retried requests to the controller and to containers. All writers,
+ * readers and admin operations of the loop share it. Confined to the loop, on which its futures complete.
+ */
+public final class ClusterClient {
+    private static final long STALL_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private final EventLoop loop;
+    private final long requestTimeoutNanos;
+    private final ViewTracker viewTracker;
+    private final ControllerClient controllerClient;
+    private final ContainerClient containerClient;
+    private int containerRequestCount;
+    private boolean stallCheckScheduled;
+    private boolean closed;
+
+    /** Creates a client that starts from {@code endpoints}, which may be any nodes. It connects on first use. */
+    public ClusterClient(EventLoop loop, List<Address> endpoints, Duration requestTimeout) {
+        this.loop = loop;
+        this.requestTimeoutNanos = requestTimeout.toNanos();
+        this.viewTracker = new ViewTracker(loop, endpoints);
+        this.controllerClient = new ControllerClient(loop, endpoints);
+        this.containerClient = new ContainerClient(loop, viewTracker.getView());
+        viewTracker.addListener(view -> {
+            controllerClient.addEndpoints(view.voters());
+            containerClient.onViewChanged(view);
+        });
+    }
+
+    public EventLoop getLoop() {
+        return loop;
+    }
+
+    public ViewTracker getViewTracker() {
+        return viewTracker;
+    }
+
+    /** Asks the nodes for their view until one answers. */
+    public CompletableFuture<ClusterView> fetchView(Duration timeout) {
+        var result = new CompletableFuture<View>();
+        controllerClient.sendRequest(
+                new GetView(), timeout.toNanos(), message -> complete(result, View.class, message));
+        return result.thenApply(answer -> {
+            viewTracker.offerView(answer.view());
+            return answer.view();
+        });
+    }
+
+    /** Returns the latest segments of a stream, or with {@code initial} those with which it was created. */
+    public CompletableFuture<Layout> fetchLayout(String streamName, boolean initial) {
+        return callController(new GetLayout(streamName, initial), Layout.class);
+    }
+
+    public <T extends Message> CompletableFuture<T> callController(Message request, Class<T> resultType) {
+        var result = new CompletableFuture<T>();
+        controllerClient.sendRequest(request, requestTimeoutNanos, message -> complete(result, resultType, message));
+        return result;
+    }
+
+    /** Sends {@code request} to a container, and follows its ownership until there is a result. */
+    public <T extends Message> CompletableFuture<T> callContainer(
+            int containerId, Message request, Class<T> resultType) {
+        var result = new CompletableFuture<T>();
+        containerRequestCount++;
+        scheduleStallCheck();
+        if (viewTracker.getView().findOwnerAddress(containerId) == null) {
+            viewTracker.reportStall();
+        }
+        containerClient.sendRequest(containerId, request, requestTimeoutNanos, message -> {
+            containerRequestCount--;
+            complete(result, resultType, message);
+        });
+        return result;
+    }
+
+    /** Closes the shared connections. Pending futures never complete. Writers and readers are closed separately. */
+    public void close() {
+        closed = true;
+        viewTracker.close();
+        controllerClient.close();
+        containerClient.close();
+    }
+
+    private void scheduleStallCheck() {
+        if (stallCheckScheduled) {
+            return;
+        }
+        stallCheckScheduled = true;
+        loop.schedule(STALL_CHECK_INTERVAL_NANOS, () -> {
+            stallCheckScheduled = false;
+            if (containerRequestCount > 0 && !closed) {
+                viewTracker.reportStall();
+                scheduleStallCheck();
+            }
+        });
+    }
+
+    private static <T> void complete(CompletableFuture<T> future, Class<T> resultType, Message result) {
+        if (resultType.isInstance(result)) {
+            future.complete(resultType.cast(result));
+        } else {
+            future.completeExceptionally(Failures.convertResult(result, resultType));
+        }
+    }
+}

@@ -1,0 +1,214 @@
+package io.tierstream.client.cluster;
+
+import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.message.Message.Failure;
+import io.tierstream.protocol.model.Address;
+import io.tierstream.protocol.model.ClusterView;
+import io.tierstream.protocol.model.ClusterView.Ownership;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.rpc.Backoff;
+import io.tierstream.protocol.runtime.Connection;
+import io.tierstream.protocol.runtime.ConnectionHandler;
+import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.protocol.runtime.Service;
+import io.tierstream.protocol.runtime.Timer;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A connection that follows the owner of one container. While its listener is waiting for the container, it reconnects
+ * after the connection closes, after the view names a new owner epoch, and after a long silence; and it has the view polled.
+ * An unused one has no timer. Confined to its event loop.
+ */
+public final class OwnerConnection implements ConnectionHandler, ViewTracker.Listener {
+    private static final Logger LOGGER = LoggerFactory.getLogger(OwnerConnection.class);
+    private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long INITIAL_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+    private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final long INITIAL_SILENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
+    private static final long MAX_SILENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(16);
+
+    private final EventLoop loop;
+    private final ViewTracker viewTracker;
+    private final int containerId;
+    private final boolean silenceIsStall;
+    private final Listener listener;
+    private final Backoff backoff;
+    private @Nullable Ownership ownership;
+    private @Nullable Connection connection;
+    private @Nullable Timer retryTimer;
+    private boolean checkScheduled;
+    private long silenceStartNanos;
+    private long silenceTimeoutNanos = INITIAL_SILENCE_TIMEOUT_NANOS;
+    private boolean closed;
+
+    /** The protocol that runs on the connection. */
+    public interface Listener {
+        /** Returns whether there is something to send to the container, or to receive from it. */
+        boolean isWaiting();
+
+        /** Called when a new connection accepts messages; it may not be established yet. */
+        void onConnected();
+
+        /** Takes ownership of {@code message}. */
+        void onMessage(Message message);
+
+        /** Called when the connection is gone, and with it all state that the container kept for it. */
+        void onDisconnected();
+
+        /** Called before {@link #onDisconnected} when the container gave a reason that a retry cannot remove. */
+        void onRejected(TierstreamException error);
+    }
+
+    /**
+     * Creates an unconnected instance.
+     *
+     * @param silenceIsStall true if a healthy container answers promptly, so that a short silence starts fast view polls
+     */
+    public OwnerConnection(ClusterClient cluster, int containerId, boolean silenceIsStall, Listener listener) {
+        this.loop = cluster.getLoop();
+        this.viewTracker = cluster.getViewTracker();
+        this.containerId = containerId;
+        this.silenceIsStall = silenceIsStall;
+        this.listener = listener;
+        this.backoff = new Backoff(loop, INITIAL_RETRY_DELAY_NANOS, MAX_RETRY_DELAY_NANOS);
+        this.ownership = findOwnership(viewTracker.getView());
+        viewTracker.addListener(this);
+    }
+
+    public boolean isConnected() {
+        return connection != null;
+    }
+
+    /** Starts to connect and to measure silence. Called whenever the listener changes from not waiting to waiting. */
+    public void startWaiting() {
+        silenceStartNanos = loop.getNanos();
+        scheduleCheck();
+        if (retryTimer == null) {
+            connect();
+        }
+    }
+
+    /** Sends {@code message} on the current connection, which must exist. */
+    public void send(Message message) {
+        Objects.requireNonNull(connection).send(message);
+    }
+
+    /** Closes the connection for good. The listener receives no further callback. */
+    public void close() {
+        closed = true;
+        viewTracker.removeListener(this);
+        if (connection != null) {
+            connection.close();
+            connection = null;
+        }
+    }
+
+    @Override
+    public void onMessage(Connection source, Message message) {
+        if (message instanceof Failure failure) {
+            if (!failure.code().isRetryable() && failure.code() != ErrorCode.FENCED) {
+                listener.onRejected(failure.toException());
+            }
+            retryLater(failure.message());
+            return;
+        }
+        silenceStartNanos = loop.getNanos();
+        silenceTimeoutNanos = INITIAL_SILENCE_TIMEOUT_NANOS;
+        backoff.reset();
+        listener.onMessage(message);
+    }
+
+    @Override
+    public void onClosed(Connection source) {
+        retryLater("the connection was closed");
+    }
+
+    @Override
+    public void onViewChanged(ClusterView view) {
+        Ownership newOwnership = findOwnership(view);
+        if (Objects.equals(newOwnership, ownership)) {
+            return;
+        }
+        ownership = newOwnership;
+        silenceTimeoutNanos = INITIAL_SILENCE_TIMEOUT_NANOS;
+        backoff.reset();
+        if (retryTimer != null) {
+            retryTimer.cancel();
+            retryTimer = null;
+        }
+        disconnect("the owner changed");
+        connect();
+    }
+
+    private @Nullable Ownership findOwnership(ClusterView view) {
+        return containerId < view.containers().size() ? view.containers().get(containerId) : null;
+    }
+
+    private void connect() {
+        if (closed || connection != null || !listener.isWaiting()) {
+            return;
+        }
+        Address address = viewTracker.getView().findOwnerAddress(containerId);
+        if (address == null) {
+            viewTracker.reportStall();
+            return;
+        }
+        connection = loop.connect(address, Service.ofContainer(containerId), this);
+        silenceStartNanos = loop.getNanos();
+        listener.onConnected();
+    }
+
+    private void disconnect(String reason) {
+        if (connection != null) {
+            LOGGER.debug("Disconnecting from containerId={}: {}", containerId, reason);
+            connection.close();
+            connection = null;
+            listener.onDisconnected();
+        }
+    }
+
+    private void retryLater(String reason) {
+        disconnect(reason);
+        if (closed) {
+            return;
+        }
+        if (listener.isWaiting()) {
+            viewTracker.reportStall();
+        }
+        retryTimer = backoff.scheduleRetry(() -> {
+            retryTimer = null;
+            connect();
+        });
+    }
+
+    private void scheduleCheck() {
+        if (!checkScheduled) {
+            checkScheduled = true;
+            loop.schedule(CHECK_INTERVAL_NANOS, this::checkSilence);
+        }
+    }
+
+    private void checkSilence() {
+        checkScheduled = false;
+        if (closed || !listener.isWaiting()) {
+            return;
+        }
+        scheduleCheck();
+        long silenceNanos = loop.getNanos() - silenceStartNanos;
+        if (connection == null || (silenceIsStall && silenceNanos >= CHECK_INTERVAL_NANOS)) {
+            viewTracker.reportStall();
+        } else if (!silenceIsStall) {
+            viewTracker.requestPoll();
+        }
+        if (connection != null && silenceNanos >= silenceTimeoutNanos) {
+            silenceTimeoutNanos = Math.min(2 * silenceTimeoutNanos, MAX_SILENCE_TIMEOUT_NANOS);
+            disconnect("the container was silent");
+            connect();
+        }
+    }
+}

@@ -1,0 +1,137 @@
+package io.tierstream.client.cluster;
+
+import io.tierstream.protocol.message.ControllerMessage.GetView;
+import io.tierstream.protocol.message.ControllerMessage.View;
+import io.tierstream.protocol.model.Address;
+import io.tierstream.protocol.model.ClusterView;
+import io.tierstream.protocol.rpc.RequestChannel;
+import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.protocol.runtime.Service;
+import io.tierstream.protocol.runtime.Timer;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The newest known {@link ClusterView}, shared by everything on one event loop and confined to it. It polls only on
+ * demand. Polls rotate over all known nodes and do not wait for each other, so a paused node delays none but its own.
+ */
+public final class ViewTracker {
+    private static final long FAST_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final long FAST_POLL_DURATION_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+    private static final long SLOW_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(180);
+    private static final long POLL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private final EventLoop loop;
+    private final List<Source> sources = new ArrayList<>();
+    private final Set<Listener> listeners = new LinkedHashSet<>();
+    private ClusterView view = new ClusterView("", -1, List.of(), List.of(), List.of());
+    private int nextSourceIndex;
+    private long lastPollNanos;
+    private long lastStallNanos;
+    private @Nullable Timer fastPollTimer;
+    private boolean closed;
+
+    /** Receives each view that is newer than the previous one. */
+    public interface Listener {
+        void onViewChanged(ClusterView view);
+    }
+
+    private static final class Source {
+        final RequestChannel channel;
+        boolean polling;
+
+        Source(RequestChannel channel) {
+            this.channel = channel;
+        }
+    }
+
+    ViewTracker(EventLoop loop, List<Address> endpoints) {
+        this.loop = loop;
+        this.lastPollNanos = loop.getNanos() - SLOW_POLL_INTERVAL_NANOS;
+        endpoints.forEach(this::addSource);
+    }
+
+    /** Returns the newest view, which has no members before the first answer. */
+    public ClusterView getView() {
+        return view;
+    }
+
+    public void addListener(Listener listener) {
+        listeners.add(listener);
+    }
+
+    public void removeListener(Listener listener) {
+        listeners.remove(listener);
+    }
+
+    /** Polls once, unless a poll was sent recently. Called periodically by anything that may be idle on a stale owner. */
+    public void requestPoll() {
+        if (loop.getNanos() - lastPollNanos >= SLOW_POLL_INTERVAL_NANOS) {
+            pollNextSource();
+        }
+    }
+
+    /** Polls quickly for the next 150 ms. Called periodically by anything that waits for an owner. */
+    public void reportStall() {
+        lastStallNanos = loop.getNanos();
+        if (fastPollTimer == null) {
+            pollQuickly();
+        }
+    }
+
+    /** Adopts {@code newView} if it is newer than the current one. */
+    public void offerView(ClusterView newView) {
+        if (newView.version() <= view.version()) {
+            return;
+        }
+        view = newView;
+        newView.members().forEach(member -> addSource(member.node().address()));
+        for (Listener listener : List.copyOf(listeners)) {
+            if (listeners.contains(listener)) {
+                listener.onViewChanged(newView);
+            }
+        }
+    }
+
+    void close() {
+        closed = true;
+        sources.forEach(source -> source.channel.close());
+    }
+
+    private void addSource(Address address) {
+        if (sources.stream().noneMatch(source -> source.channel.getAddress().equals(address))) {
+            sources.add(new Source(new RequestChannel(loop, address, Service.CONTROLLER)));
+        }
+    }
+
+    private void pollQuickly() {
+        fastPollTimer = null;
+        if (!closed && loop.getNanos() - lastStallNanos < FAST_POLL_DURATION_NANOS) {
+            pollNextSource();
+            fastPollTimer = loop.schedule(FAST_POLL_INTERVAL_NANOS, this::pollQuickly);
+        }
+    }
+
+    private void pollNextSource() {
+        for (int count = 0; count < sources.size() && !closed; count++) {
+            Source source = sources.get(nextSourceIndex);
+            nextSourceIndex = (nextSourceIndex + 1) % sources.size();
+            if (!source.polling) {
+                source.polling = true;
+                lastPollNanos = loop.getNanos();
+                source.channel.sendRequest(new GetView(), POLL_TIMEOUT_NANOS, result -> {
+                    source.polling = false;
+                    if (result instanceof View answer) {
+                        offerView(answer.view());
+                    }
+                    result.release();
+                });
+                return;
+            }
+        }
+    }
+}

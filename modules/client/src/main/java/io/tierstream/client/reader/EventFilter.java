@@ -1,0 +1,44 @@
+package io.tierstream.client.reader;
+
+import io.tierstream.client.ReaderOptions;
+import io.tierstream.client.cluster.TimeBounds;
+import io.tierstream.protocol.model.KeyRange;
+import io.tierstream.protocol.model.Routing;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** The keys and append times that a reader selects. Immutable. */
+final class EventFilter {
+    private final byte[] keyPrefix;
+    private final boolean exactKey;
+    private final KeyRange routingRange;
+    private final TimeBounds times;
+
+    EventFilter(ReaderOptions options, Routing routing) {
+        this.keyPrefix = options.keyPrefix().getArray();
+        this.exactKey = options.exactKey();
+        this.routingRange = exactKey
+                ? KeyRange.ofKey(routing.getRoutingBytes(keyPrefix))
+                : routing.getPrefixRange(options.keyPrefix());
+        this.times = TimeBounds.of(options.fromTime(), options.toTime());
+    }
+
+    /** Returns a range that holds the routing bytes of every selected key. */
+    KeyRange getRoutingRange() {
+        return routingRange;
+    }
+
+    TimeBounds getTimes() {
+        return times;
+    }
+
+    /** Tests {@code key}, which counts as empty when it is null. */
+    boolean matchesKey(byte @Nullable [] key) {
+        int length = keyPrefix.length;
+        if (key == null) {
+            return length == 0;
+        }
+        return (exactKey ? key.length == length : key.length >= length)
+                && Arrays.equals(key, 0, length, keyPrefix, 0, length);
+    }
+}

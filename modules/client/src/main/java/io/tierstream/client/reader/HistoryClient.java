@@ -1,0 +1,182 @@
+package io.tierstream.client.reader;
+
+import io.tierstream.client.cluster.ClusterClient;
+import io.tierstream.client.cluster.ViewTracker;
+import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.message.Message.Failure;
+import io.tierstream.protocol.message.ReadMessage.FetchSlice;
+import io.tierstream.protocol.message.ReadMessage.SliceData;
+import io.tierstream.protocol.model.Address;
+import io.tierstream.protocol.model.ClusterView;
+import io.tierstream.protocol.model.ClusterView.Member;
+import io.tierstream.protocol.model.ClusterView.NodeState;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.NodeInfo.Role;
+import io.tierstream.protocol.model.Slice;
+import io.tierstream.protocol.rpc.Backoff;
+import io.tierstream.protocol.rpc.RequestChannel;
+import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.protocol.runtime.Service;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fetches slices from the history services of the store nodes, on one reader's own connections. It prefers the node with the
+ * fewest of its requests, and moves a request when its node fails, is declared down or stays silent. Retryable failures are
+ * retried without limit. Confined to its event loop.
+ */
+final class HistoryClient implements ViewTracker.Listener {
+    private static final long MIN_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+    private static final long MAX_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
+    private static final long AVOIDANCE_NANOS = TimeUnit.SECONDS.toNanos(10);
+    private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final long INITIAL_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+    private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    /** A permanent failure may be one node's own, so it counts only when it has been repeated this often. */
+    private static final int MAX_PERMANENT_FAILURE_COUNT = 3;
+
+    private final EventLoop loop;
+    private final ViewTracker viewTracker;
+    private final Map<Address, Source> sources = new LinkedHashMap<>();
+    private int fetchCount;
+    private boolean pollScheduled;
+    /** A slowly decaying maximum of response times, so that a busy service is not mistaken for a paused one. */
+    private long peakLatencyNanos;
+
+    private boolean closed;
+
+    private static final class Source {
+        final RequestChannel channel;
+        int requestCount;
+        long lastFailureNanos;
+
+        Source(RequestChannel channel, long nowNanos) {
+            this.channel = channel;
+            this.lastFailureNanos = nowNanos - AVOIDANCE_NANOS;
+        }
+    }
+
+    HistoryClient(ClusterClient cluster) {
+        this.loop = cluster.getLoop();
+        this.viewTracker = cluster.getViewTracker();
+        viewTracker.addListener(this);
+    }
+
+    /** Unless the client is closed first, passes {@code callback} the {@link SliceData}, or a permanent failure. */
+    void fetchSlice(Slice slice, Consumer<Message> callback) {
+        fetchCount++;
+        schedulePoll();
+        new Fetch(slice, callback).sendAttempt();
+    }
+
+    void close() {
+        closed = true;
+        viewTracker.removeListener(this);
+        sources.values().forEach(source -> source.channel.close());
+    }
+
+    @Override
+    public void onViewChanged(ClusterView view) {
+        List<Address> addresses = findAddresses(view);
+        for (Source source : List.copyOf(sources.values())) {
+            if (!addresses.contains(source.channel.getAddress())) {
+                sources.remove(source.channel.getAddress());
+                source.channel.failRequests();
+            }
+        }
+    }
+
+    /** Returns the store nodes that are up; or, if the view has none, all of them, since it may be stale. */
+    private static List<Address> findAddresses(ClusterView view) {
+        List<Member> stores = view.members().stream()
+                .filter(member -> member.node().roles().contains(Role.STORE))
+                .toList();
+        boolean anyUp = stores.stream().anyMatch(member -> member.state() == NodeState.UP);
+        return stores.stream()
+                .filter(member -> member.state() == NodeState.UP || !anyUp)
+                .map(member -> member.node().address())
+                .toList();
+    }
+
+    /** Prefers nodes without a recent failure, then the longest time since one, then the fewest requests. */
+    private @Nullable Source selectSource() {
+        long nowNanos = loop.getNanos();
+        List<Source> candidates = new ArrayList<>();
+        for (Address address : findAddresses(viewTracker.getView())) {
+            candidates.add(sources.computeIfAbsent(
+                    address, key -> new Source(new RequestChannel(loop, key, Service.HISTORY), nowNanos)));
+        }
+        Collections.rotate(candidates, loop.getRandom().nextInt(Integer.MAX_VALUE));
+        return candidates.stream()
+                .min(Comparator.comparingLong(
+                                (Source source) -> Math.max(source.lastFailureNanos + AVOIDANCE_NANOS - nowNanos, 0))
+                        .thenComparingInt(source -> source.requestCount))
+                .orElse(null);
+    }
+
+    private void schedulePoll() {
+        if (pollScheduled) {
+            return;
+        }
+        pollScheduled = true;
+        loop.schedule(POLL_INTERVAL_NANOS, () -> {
+            pollScheduled = false;
+            if (fetchCount > 0 && !closed) {
+                viewTracker.requestPoll();
+                schedulePoll();
+            }
+        });
+    }
+
+    private final class Fetch {
+        private final Slice slice;
+        private final Consumer<Message> callback;
+        private final Backoff backoff = new Backoff(loop, INITIAL_RETRY_DELAY_NANOS, MAX_RETRY_DELAY_NANOS);
+        private long timeoutNanos = Math.max(MIN_TIMEOUT_NANOS, 3 * peakLatencyNanos);
+        private int permanentFailureCount;
+
+        Fetch(Slice slice, Consumer<Message> callback) {
+            this.slice = slice;
+            this.callback = callback;
+        }
+
+        void sendAttempt() {
+            if (closed) {
+                return;
+            }
+            Source source = selectSource();
+            if (source == null) {
+                backoff.scheduleRetry(this::sendAttempt);
+                return;
+            }
+            long startNanos = loop.getNanos();
+            source.requestCount++;
+            source.channel.sendRequest(
+                    new FetchSlice(slice), timeoutNanos, result -> handleResult(source, startNanos, result));
+        }
+
+        private void handleResult(Source source, long startNanos, Message result) {
+            source.requestCount--;
+            if (result instanceof Failure failure && failure.code() != ErrorCode.OBJECT_NOT_FOUND) {
+                source.lastFailureNanos = loop.getNanos();
+                if (failure.code() == ErrorCode.TIMEOUT) {
+                    timeoutNanos = Math.min(2 * timeoutNanos, MAX_TIMEOUT_NANOS);
+                }
+                if (failure.code().isRetryable() || ++permanentFailureCount < MAX_PERMANENT_FAILURE_COUNT) {
+                    backoff.scheduleRetry(this::sendAttempt);
+                    return;
+                }
+            }
+            peakLatencyNanos = Math.max(loop.getNanos() - startNanos, peakLatencyNanos - peakLatencyNanos / 8);
+            fetchCount--;
+            callback.accept(result);
+        }
+    }
+}

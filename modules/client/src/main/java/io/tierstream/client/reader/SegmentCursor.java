@@ -1,0 +1,108 @@
+package io.tierstream.client.reader;
+
+import io.tierstream.client.cluster.TimeBounds;
+import io.tierstream.protocol.message.ReadMessage.Subscribe;
+import io.tierstream.protocol.message.SegmentMessage.SegmentTail;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.model.TierstreamException;
+
+/**
+ * A reader's position in one started segment, and the check that it never skips an event. The only gaps that it accepts
+ * come before the segment's first event at or after the reader's start time. Confined to its event loop.
+ */
+final class SegmentCursor {
+    private final SegmentInfo segment;
+    private final TimeBounds times;
+    private long offset;
+    private long endOffset = Long.MAX_VALUE;
+    private boolean seeking;
+    private int missingSliceCount;
+
+    SegmentCursor(SegmentInfo segment, long offset, TimeBounds times) {
+        this.segment = segment;
+        this.offset = offset;
+        this.times = times;
+        this.seeking = times.fromMicros() != Long.MIN_VALUE;
+    }
+
+    SegmentInfo getSegment() {
+        return segment;
+    }
+
+    long getSegmentId() {
+        return segment.segmentId();
+    }
+
+    /** Returns the offset of the first event that has not been consumed. */
+    long getOffset() {
+        return offset;
+    }
+
+    /** Returns the offset at which the reader stops, or {@link Long#MAX_VALUE} to read until the segment is sealed. */
+    long getEndOffset() {
+        return endOffset;
+    }
+
+    /** Returns whether the reader has reached its end within this segment, so that it needs no successor. */
+    boolean isAtEnd() {
+        return offset >= endOffset;
+    }
+
+    Subscribe createSubscription() {
+        return new Subscribe(segment.segmentId(), offset, seeking ? times.fromMicros() : Long.MIN_VALUE);
+    }
+
+    /** Stops the cursor at {@code endCut}. An ancestor of the cut's members is still read until it is sealed. */
+    void limitTo(StreamCut endCut) {
+        SegmentTail tail = endCut.findTail(segment);
+        if (tail != null) {
+            // If even the last event is too old, the container would skip everything and stay silent.
+            endOffset = Math.min(endOffset, tail.lastAppendTimeMicros() < times.fromMicros() ? 0 : tail.endOffset());
+        } else if (!endCut.isAfter(segment)) {
+            endOffset = 0;
+        }
+    }
+
+    /**
+     * Moves past a block or slice that covers [{@code firstOffset}, {@code nextOffset}).
+     *
+     * @throws TierstreamException if it would skip events
+     */
+    void advance(long firstOffset, long nextOffset, long lastAppendTimeMicros) {
+        checkNoGap(firstOffset);
+        if (nextOffset > offset) {
+            offset = nextOffset;
+            missingSliceCount = 0;
+        }
+        seeking &= lastAppendTimeMicros < times.fromMicros();
+        if (lastAppendTimeMicros >= times.toMicros()) {
+            endOffset = Math.min(endOffset, offset);
+        }
+    }
+
+    /** Checks that the segment's sealed length is the position, and throws otherwise. */
+    void checkSealedLength(long sealedLength) {
+        checkNoGap(sealedLength);
+        if (sealedLength < offset) {
+            throw new TierstreamException(
+                    ErrorCode.DATA_CORRUPT,
+                    "segmentId=%d is sealed at endOffset=%d, before the reader's offset=%d"
+                            .formatted(segment.segmentId(), sealedLength, offset));
+        }
+    }
+
+    /** Counts a slice that was not found, and returns how many there were in succession at this position. */
+    int countMissingSlice() {
+        return ++missingSliceCount;
+    }
+
+    private void checkNoGap(long nextOffset) {
+        if (nextOffset > offset && !seeking) {
+            throw new TierstreamException(
+                    ErrorCode.DATA_CORRUPT,
+                    "segmentId=%d has a gap: the server continued at offset=%d, expected offset=%d"
+                            .formatted(segment.segmentId(), nextOffset, offset));
+        }
+    }
+}

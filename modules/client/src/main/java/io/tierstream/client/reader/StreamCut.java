@@ -1,0 +1,81 @@
+package io.tierstream.client.reader;
+
+import io.tierstream.client.cluster.ClusterClient;
+import io.tierstream.client.cluster.Futures;
+import io.tierstream.client.cluster.SegmentMap;
+import io.tierstream.protocol.message.SegmentMessage.GetSegmentTails;
+import io.tierstream.protocol.message.SegmentMessage.SegmentTail;
+import io.tierstream.protocol.message.SegmentMessage.SegmentTails;
+import io.tierstream.protocol.model.KeyRange;
+import io.tierstream.protocol.model.SegmentInfo;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The tail of a range of a stream: one position for each key, at or after every event that was acknowledged before the
+ * resolution began. No member is an ancestor of another. Immutable.
+ *
+ * @param tails the position of each member, by segment id
+ */
+record StreamCut(SegmentMap segments, KeyRange range, Map<Long, SegmentTail> tails) {
+    /** Resolves the tail, starting from {@code segments}, which may be stale. It needs no controller. */
+    static CompletableFuture<StreamCut> resolveTail(ClusterClient cluster, SegmentMap segments, KeyRange range) {
+        return new StreamCut(segments, range, Map.of()).resolveMissingTails(cluster);
+    }
+
+    List<SegmentInfo> getMembers() {
+        return segments.findSegments(range);
+    }
+
+    /** Returns the position of a member, or null for any other segment. */
+    @Nullable
+    SegmentTail findTail(SegmentInfo segment) {
+        return segments.isCurrent(segment) ? tails.get(segment.segmentId()) : null;
+    }
+
+    /** Returns whether {@code segment}, which overlaps the range, is an ancestor of a member. */
+    boolean isAfter(SegmentInfo segment) {
+        KeyRange overlap = Objects.requireNonNull(segment.range().intersect(range));
+        return segments.findSegment(overlap.start()).segmentId() > segment.segmentId();
+    }
+
+    /** Asks for the members that have no tail yet, and again for those that a descendant has shown to be sealed since. */
+    private CompletableFuture<StreamCut> resolveMissingTails(ClusterClient cluster) {
+        Map<Integer, List<Long>> segmentIdsByContainer = new TreeMap<>();
+        for (SegmentInfo segment : getMembers()) {
+            if (findTail(segment) == null) {
+                segmentIdsByContainer
+                        .computeIfAbsent(segment.containerId(), containerId -> new ArrayList<>())
+                        .add(segment.segmentId());
+            }
+        }
+        if (segmentIdsByContainer.isEmpty()) {
+            return CompletableFuture.completedFuture(this);
+        }
+        List<CompletableFuture<SegmentTails>> calls = new ArrayList<>();
+        segmentIdsByContainer.forEach((containerId, segmentIds) ->
+                calls.add(cluster.callContainer(containerId, new GetSegmentTails(segmentIds), SegmentTails.class)));
+        return Futures.collectResults(calls)
+                .thenCompose(results -> addResults(results).resolveMissingTails(cluster));
+    }
+
+    private StreamCut addResults(List<SegmentTails> results) {
+        Map<Long, SegmentTail> newTails = new HashMap<>(tails);
+        Set<SegmentInfo> successors = new LinkedHashSet<>();
+        for (SegmentTails result : results) {
+            for (SegmentTail tail : result.tails()) {
+                newTails.put(tail.segmentId(), tail);
+                successors.addAll(tail.successors());
+            }
+        }
+        return new StreamCut(segments.overlaySegments(List.copyOf(successors)), range, newTails);
+    }
+}

@@ -1,0 +1,165 @@
+package io.tierstream.client.reader;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.util.collection.LongObjectHashMap;
+import io.netty.util.collection.LongObjectMap;
+import io.tierstream.client.cluster.ClusterClient;
+import io.tierstream.client.cluster.Failures;
+import io.tierstream.client.cluster.OwnerConnection;
+import io.tierstream.protocol.event.EventBlock;
+import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.message.ReadMessage;
+import io.tierstream.protocol.message.ReadMessage.Events;
+import io.tierstream.protocol.message.ReadMessage.GrantCredit;
+import io.tierstream.protocol.message.ReadMessage.SegmentEnd;
+import io.tierstream.protocol.message.ReadMessage.TieredSlices;
+import io.tierstream.protocol.message.ReadMessage.Unsubscribe;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.TierstreamException;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One reader's subscriptions at one container. After a reconnection it subscribes again at each cursor's position. The
+ * credit at the container and the bytes queued for the consumer together stay within one window, whatever the number of
+ * segments. Confined to its event loop.
+ */
+final class TailChannel implements OwnerConnection.Listener {
+    private final StreamReader reader;
+    private final EventFilter filter;
+    private final OwnerConnection connection;
+    private final LongObjectMap<SegmentCursor> cursors = new LongObjectHashMap<>();
+    /** Granted and not yet received. Negative after the container has overdrawn it. */
+    private long creditBytes;
+
+    private long queuedBytes;
+
+    TailChannel(ClusterClient cluster, int containerId, StreamReader reader, EventFilter filter) {
+        this.reader = reader;
+        this.filter = filter;
+        this.connection = new OwnerConnection(cluster, containerId, false, this);
+    }
+
+    void subscribe(SegmentCursor cursor) {
+        boolean wasWaiting = isWaiting();
+        cursors.put(cursor.getSegmentId(), cursor);
+        if (connection.isConnected()) {
+            connection.send(cursor.createSubscription());
+            grantCredit();
+        }
+        if (!wasWaiting) {
+            connection.startWaiting();
+        }
+    }
+
+    /** Ends the subscription of {@code cursor}, if it has one. */
+    void unsubscribe(SegmentCursor cursor) {
+        if (cursors.remove(cursor.getSegmentId()) != null && connection.isConnected()) {
+            connection.send(new Unsubscribe(cursor.getSegmentId()));
+        }
+    }
+
+    void close() {
+        cursors.clear();
+        connection.close();
+    }
+
+    @Override
+    public boolean isWaiting() {
+        return !cursors.isEmpty();
+    }
+
+    @Override
+    public void onConnected() {
+        creditBytes = 0;
+        cursors.values().forEach(cursor -> connection.send(cursor.createSubscription()));
+        grantCredit();
+    }
+
+    @Override
+    public void onMessage(Message message) {
+        if (message instanceof Events events) {
+            try {
+                handleBlocks(events.blocks());
+            } finally {
+                events.release();
+            }
+        } else if (message instanceof TieredSlices tiered) {
+            SegmentCursor cursor = cursors.remove(tiered.segmentId());
+            if (cursor != null) {
+                reader.readSlices(cursor, tiered.slices());
+            }
+        } else if (message instanceof SegmentEnd end) {
+            SegmentCursor cursor = cursors.remove(end.segmentId());
+            if (cursor != null) {
+                reader.handleSegmentEnd(cursor, end);
+            }
+        } else {
+            onRejected(Failures.convertResult(message, ReadMessage.class));
+        }
+    }
+
+    @Override
+    public void onDisconnected() {}
+
+    @Override
+    public void onRejected(TierstreamException error) {
+        reader.fail(error);
+    }
+
+    private void handleBlocks(ByteBuf blocks) {
+        creditBytes -= blocks.readableBytes();
+        var decoder = new BlockDecoder(filter);
+        List<SegmentCursor> endedCursors = new ArrayList<>();
+        TierstreamException failure = null;
+        try {
+            decodeBlocks(blocks, decoder, endedCursors);
+        } catch (TierstreamException exception) {
+            failure = exception;
+        }
+        long byteCount = decoder.getByteCount();
+        queuedBytes += byteCount;
+        reader.deliverEvents(decoder.getEvents(), byteCount, () -> {
+            queuedBytes -= byteCount;
+            grantCredit();
+        });
+        if (failure == null) {
+            endedCursors.forEach(reader::continueSegment);
+        } else {
+            reader.fail(failure);
+        }
+    }
+
+    private void decodeBlocks(ByteBuf blocks, BlockDecoder decoder, List<SegmentCursor> endedCursors) {
+        int index = blocks.readerIndex();
+        while (index < blocks.writerIndex()) {
+            int remainingBytes = blocks.writerIndex() - index;
+            int length = remainingBytes < EventBlock.HEADER_BYTES ? 0 : EventBlock.getLength(blocks, index);
+            if (length < EventBlock.HEADER_BYTES || length > remainingBytes) {
+                throw new TierstreamException(
+                        ErrorCode.DATA_CORRUPT,
+                        "event block length=%d is outside the range [%d, %d]"
+                                .formatted(length, EventBlock.HEADER_BYTES, remainingBytes));
+            }
+            SegmentCursor cursor = cursors.get(EventBlock.getSegmentId(blocks, index));
+            if (cursor != null) {
+                decoder.decodeBlock(blocks, index, cursor);
+                if (cursor.isAtEnd()) {
+                    unsubscribe(cursor);
+                    endedCursors.add(cursor);
+                }
+            }
+            index += length;
+        }
+    }
+
+    /** Refills the window in steps of at least a quarter, so that grants are rare. */
+    private void grantCredit() {
+        long windowBytes = reader.getWindowBytes();
+        long grantBytes = windowBytes - queuedBytes - creditBytes;
+        if (grantBytes > windowBytes / 4 && connection.isConnected()) {
+            creditBytes += grantBytes;
+            connection.send(new GrantCredit(grantBytes));
+        }
+    }
+}

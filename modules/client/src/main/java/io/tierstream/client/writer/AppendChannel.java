@@ -1,0 +1,313 @@
+package io.tierstream.client.writer;
+
+import io.netty.buffer.ByteBuf;
+import io.tierstream.client.cluster.ClusterClient;
+import io.tierstream.client.cluster.Failures;
+import io.tierstream.client.cluster.OwnerConnection;
+import io.tierstream.protocol.message.AppendMessage.Append;
+import io.tierstream.protocol.message.AppendMessage.AppendResult;
+import io.tierstream.protocol.message.AppendMessage.CloseWriter;
+import io.tierstream.protocol.message.AppendMessage.Duplicates;
+import io.tierstream.protocol.message.AppendMessage.OpenWriter;
+import io.tierstream.protocol.message.AppendMessage.Refusal;
+import io.tierstream.protocol.message.AppendMessage.SegmentReady;
+import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.message.Message.Failure;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.protocol.runtime.Timer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The append protocol towards one container, for one or many writers. It packs batches of its segment queues into requests,
+ * round-robin, and routes the results back. After a lost connection it sends one small request and waits for the result, so
+ * that an unreachable owner does not cost a resend of the backlog on every retry. Confined to its event loop.
+ */
+final class AppendChannel implements OwnerConnection.Listener {
+    private static final int MAX_REQUEST_BYTES = 1 << 20;
+    private static final int MAX_REQUESTS_IN_FLIGHT = 4;
+    /** The request size from which more batching saves too little to justify a delay. */
+    private static final int EFFICIENT_REQUEST_BYTES = 256 << 10;
+
+    private final EventLoop loop;
+    private final OwnerConnection connection;
+    private final RequestPacer pacer;
+    private final Runnable sendTask = this::sendRequests;
+    private final Deque<SegmentQueue> sendOrder = new ArrayDeque<>(4);
+    private final List<SegmentQueue> selectedQueues = new ArrayList<>();
+    /** For each request in flight, the number that follows its last batch. */
+    private final Deque<Long> requestEndNumbers = new ArrayDeque<>(MAX_REQUESTS_IN_FLIGHT);
+
+    private final BitSet openHandles = new BitSet();
+    private final Map<Long, Set<SegmentQueue>> queuesAwaitingReady = new HashMap<>();
+    /** Queues whose segment was announced as ready while a batch, which may have been refused before, was in flight. */
+    private final Set<SegmentQueue> queuesWithEarlyReady = new HashSet<>();
+
+    private SentBatches sentBatches = new SentBatches();
+    private long unsentBytes;
+    private boolean urgent;
+    private boolean probing;
+    private boolean sendTaskQueued;
+    private @Nullable Timer pacingTimer;
+
+    AppendChannel(ClusterClient cluster, int containerId, long maxBatchDelayNanos) {
+        this.loop = cluster.getLoop();
+        this.pacer = new RequestPacer(maxBatchDelayNanos, loop.getNanos());
+        this.connection = new OwnerConnection(cluster, containerId, true, this);
+    }
+
+    /** Notes that {@code queue} has {@code addedBytes} more to send. */
+    void scheduleQueue(SegmentQueue queue, int addedBytes) {
+        unsentBytes += addedBytes;
+        if (!queue.scheduled) {
+            boolean wasWaiting = isWaiting();
+            queue.scheduled = true;
+            sendOrder.add(queue);
+            if (!wasWaiting) {
+                connection.startWaiting();
+            }
+        }
+        if (pacingTimer == null || unsentBytes >= EFFICIENT_REQUEST_BYTES) {
+            queueSendTask();
+        }
+    }
+
+    /** Notes that {@code queue} has events that should not wait for more. */
+    void scheduleQueueUrgently(SegmentQueue queue) {
+        urgent = true;
+        scheduleQueue(queue, 0);
+        queueSendTask();
+    }
+
+    void cancelReadyWait(SegmentQueue queue) {
+        queuesWithEarlyReady.remove(queue);
+        queuesAwaitingReady.computeIfPresent(queue.getSegment().segmentId(), (segmentId, queues) -> {
+            queues.remove(queue);
+            return queues.isEmpty() ? null : queues;
+        });
+    }
+
+    /** Frees the handle of a writer that has ended. */
+    void closeHandle(int handle) {
+        if (openHandles.get(handle)) {
+            openHandles.clear(handle);
+            connection.send(new CloseWriter(handle));
+        }
+    }
+
+    /** Closes the connection. All its writers must have ended. */
+    void close() {
+        connection.close();
+        openHandles.clear();
+    }
+
+    @Override
+    public boolean isWaiting() {
+        return !sendOrder.isEmpty() || !sentBatches.isEmpty();
+    }
+
+    @Override
+    public void onConnected() {
+        queueSendTask();
+    }
+
+    @Override
+    public void onMessage(Message message) {
+        if (message instanceof AppendResult result && result.batchCount() <= sentBatches.getEndNumber()) {
+            handleResult(result);
+        } else if (message instanceof SegmentReady ready) {
+            handleSegmentReady(ready.segmentId());
+        } else {
+            onRejected(Failures.convertResult(message, AppendResult.class));
+        }
+    }
+
+    @Override
+    public void onDisconnected() {
+        openHandles.clear();
+        requestEndNumbers.clear();
+        queuesWithEarlyReady.clear();
+        probing = true;
+        forEachQueueInFlight(SegmentQueue::onDisconnected);
+        sentBatches = new SentBatches();
+    }
+
+    @Override
+    public void onRejected(TierstreamException error) {
+        forEachQueueInFlight(queue -> queue.getWriter().abort(error));
+    }
+
+    private void forEachQueueInFlight(Consumer<SegmentQueue> action) {
+        for (long number = sentBatches.getFirstNumber(); number < sentBatches.getEndNumber(); number++) {
+            SegmentQueue queue = sentBatches.findCurrentQueue(number);
+            if (queue != null) {
+                action.accept(queue);
+            }
+        }
+    }
+
+    private boolean canSend() {
+        return !sendOrder.isEmpty()
+                && requestEndNumbers.size() < (probing ? 1 : MAX_REQUESTS_IN_FLIGHT)
+                && connection.isConnected();
+    }
+
+    private void queueSendTask() {
+        if (!sendTaskQueued && canSend()) {
+            sendTaskQueued = true;
+            loop.execute(sendTask);
+        }
+    }
+
+    private void sendRequests() {
+        sendTaskQueued = false;
+        while (canSend()) {
+            long nowNanos = loop.getNanos();
+            long delayNanos = urgent || unsentBytes >= EFFICIENT_REQUEST_BYTES
+                    ? 0
+                    : pacer.getDelayNanos(nowNanos, !requestEndNumbers.isEmpty());
+            if (delayNanos > 0) {
+                if (pacingTimer == null) {
+                    pacingTimer = loop.schedule(delayNanos, this::handlePacingTimeout);
+                }
+                return;
+            }
+            if (pacingTimer != null) {
+                pacingTimer.cancel();
+                pacingTimer = null;
+            }
+            int requestBytes = selectBatches(probing ? SegmentQueue.PROBE_BYTES : MAX_REQUEST_BYTES);
+            if (requestBytes > 0) {
+                sendSelectedBatches(requestBytes, nowNanos);
+            }
+            unsentBytes = 0;
+            urgent = !sendOrder.isEmpty(); // What did not fit has already waited.
+        }
+    }
+
+    private void handlePacingTimeout() {
+        pacingTimer = null;
+        urgent = !sendOrder.isEmpty();
+        sendRequests();
+    }
+
+    /** Moves queues from the send order to {@code selectedQueues}, and returns the length of their batches. */
+    private int selectBatches(int maxBytes) {
+        int requestBytes = 0;
+        for (SegmentQueue queue = sendOrder.peek(); queue != null; queue = sendOrder.peek()) {
+            if (queue.hasSendableEvents()) {
+                int batchBytes = queue.selectBatch(maxBytes - requestBytes);
+                if (requestBytes > 0 && requestBytes + batchBytes > maxBytes) {
+                    break;
+                }
+                requestBytes += batchBytes;
+                selectedQueues.add(queue);
+            } else {
+                queue.scheduled = false;
+            }
+            sendOrder.remove();
+        }
+        return requestBytes;
+    }
+
+    private void sendSelectedBatches(int requestBytes, long nowNanos) {
+        ByteBuf batches = loop.getAllocator().ioBuffer(requestBytes, requestBytes);
+        int requestEventCount = 0;
+        for (SegmentQueue queue : selectedQueues) {
+            StreamWriter writer = queue.getWriter();
+            if (!openHandles.get(writer.getHandle())) {
+                openHandles.set(writer.getHandle());
+                connection.send(new OpenWriter(writer.getHandle(), writer.getSession()));
+            }
+            int eventCount = queue.writeBatch(batches, nowNanos);
+            sentBatches.addBatch(queue, eventCount);
+            requestEventCount += eventCount;
+            queue.scheduled = queue.hasSendableEvents();
+            if (queue.scheduled) {
+                sendOrder.add(queue);
+            }
+        }
+        selectedQueues.clear();
+        requestEndNumbers.add(sentBatches.getEndNumber());
+        pacer.recordRequest(nowNanos, requestEventCount);
+        connection.send(new Append(batches));
+    }
+
+    private void handleResult(AppendResult result) {
+        probing = false;
+        while (!requestEndNumbers.isEmpty() && requestEndNumbers.element() <= result.batchCount()) {
+            requestEndNumbers.remove();
+        }
+        List<Refusal> refusals = result.refusals();
+        List<Duplicates> duplicates = result.duplicates();
+        int refusalIndex = 0;
+        int duplicatesIndex = 0;
+        for (long number = sentBatches.getFirstNumber(); number < result.batchCount(); number++) {
+            Refusal refusal = null;
+            if (refusalIndex < refusals.size() && refusals.get(refusalIndex).batchNumber() == number) {
+                refusal = refusals.get(refusalIndex++);
+            }
+            int duplicateCount = 0;
+            if (duplicatesIndex < duplicates.size()
+                    && duplicates.get(duplicatesIndex).batchNumber() == number) {
+                duplicateCount = duplicates.get(duplicatesIndex++).eventCount();
+            }
+            SegmentQueue queue = sentBatches.findCurrentQueue(number);
+            int eventCount = sentBatches.removeFirst();
+            if (queue == null) {
+                continue;
+            }
+            if (refusal == null) {
+                queue.onAcknowledged(eventCount, duplicateCount);
+            } else {
+                handleRefusal(queue, refusal);
+            }
+        }
+        if (sentBatches.isEmpty()) {
+            queuesWithEarlyReady.clear();
+        }
+        queueSendTask();
+    }
+
+    private void handleRefusal(SegmentQueue queue, Refusal refusal) {
+        Failure failure = refusal.failure();
+        if (failure.code() == ErrorCode.SEGMENT_SEALED) {
+            queue.getWriter().handleSealedSegment(queue, refusal.successors());
+        } else if (!failure.code().isRetryable()) {
+            queue.getWriter().abort(failure.toException());
+        } else {
+            queue.onRefused(failure);
+            if (queuesWithEarlyReady.remove(queue)) {
+                queue.resume();
+            } else if (failure.code() == ErrorCode.SEGMENT_NOT_READY) {
+                queuesAwaitingReady
+                        .computeIfAbsent(queue.getSegment().segmentId(), segmentId -> new LinkedHashSet<>())
+                        .add(queue);
+            }
+        }
+    }
+
+    private void handleSegmentReady(long segmentId) {
+        Set<SegmentQueue> waitingQueues = queuesAwaitingReady.remove(segmentId);
+        forEachQueueInFlight(queue -> {
+            if (queue.getSegment().segmentId() == segmentId) {
+                queuesWithEarlyReady.add(queue);
+            }
+        });
+        if (waitingQueues != null) {
+            waitingQueues.forEach(SegmentQueue::resume);
+        }
+    }
+}

@@ -1,0 +1,53 @@
+package io.tierstream.client.writer;
+
+import io.tierstream.client.AppendCallback;
+import io.tierstream.client.WriterOptions;
+import io.tierstream.protocol.event.AppendBatch;
+import io.tierstream.protocol.model.TierstreamException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** An accepted, unacknowledged event. It is in one linked list at a time: the append buffer's, then a segment queue's. */
+final class PendingEvent {
+    /** An estimate of the memory that an event occupies besides its record. */
+    private static final int OVERHEAD_BYTES = 72;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(PendingEvent.class);
+
+    final byte[] record;
+    private final AppendCallback callback;
+    private final long context;
+    long sequence;
+    /** When the event reached the event loop, which is no later than when it was first sent. */
+    long startNanos;
+
+    @Nullable
+    PendingEvent next;
+
+    PendingEvent(byte[] record, AppendCallback callback, long context) {
+        this.record = record;
+        this.callback = callback;
+        this.context = context;
+    }
+
+    /** Returns the bytes that the event occupies in an {@link AppendBatch}. */
+    int getBatchBytes() {
+        return Long.BYTES + record.length;
+    }
+
+    /** Returns the bytes that count against {@link WriterOptions#bufferBytes}. */
+    int getBufferBytes() {
+        return OVERHEAD_BYTES + record.length;
+    }
+
+    /** Runs the caller's callback, whose failure must not affect other events. */
+    void complete(@Nullable TierstreamException error) {
+        next = null; // A dead event in the old generation would otherwise keep all later ones alive.
+        try {
+            callback.onComplete(context, error);
+        } catch (RuntimeException exception) {
+            LOGGER.warn("The append callback for sequence={} threw an exception", sequence, exception);
+        }
+    }
+}

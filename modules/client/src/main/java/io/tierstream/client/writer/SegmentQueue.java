@@ -1,0 +1,250 @@
+package io.tierstream.client.writer;
+
+import io.netty.buffer.ByteBuf;
+import io.tierstream.protocol.event.AppendBatch;
+import io.tierstream.protocol.message.Message.Failure;
+import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.rpc.Backoff;
+import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.protocol.runtime.Timer;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One writer's unacknowledged events for one segment, in sequence order, and its current attempt. A prefix of the events
+ * is in flight. Every resend starts a new attempt at the oldest event, and results of earlier attempts are ignored.
+ * Confined to its event loop.
+ *
+ * <pre>
+ * OPEN, PROBE_SENT --refusal--> BLOCKED --backoff--> PROBE_DUE --send--> PROBE_SENT --acknowledgement--> OPEN
+ * BLOCKED, PROBE_DUE --SegmentReady--> OPEN
+ * any --a successor is known--> SUPERSEDED (final; never sends)
+ * </pre>
+ */
+final class SegmentQueue {
+    /** The size of a batch that tests whether a segment or an owner accepts appends. It holds at least one event. */
+    static final int PROBE_BYTES = 4 << 10;
+
+    private static final long INITIAL_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
+    private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    private enum State {
+        OPEN,
+        BLOCKED,
+        PROBE_DUE,
+        PROBE_SENT,
+        SUPERSEDED
+    }
+
+    private final EventLoop loop;
+    private final StreamWriter writer;
+    private final SegmentInfo segment;
+    private final AppendChannel channel;
+    private State state = State.OPEN;
+    private @Nullable PendingEvent head;
+    private @Nullable PendingEvent tail;
+    private @Nullable PendingEvent firstUnsent;
+    private int attempt = 1;
+    private int counter;
+    private int selectedEventCount;
+    private int selectedBytes;
+    private @Nullable Backoff backoff;
+    private @Nullable Timer retryTimer;
+    private @Nullable Failure lastRefusal;
+
+    /** Whether the queue is in its channel's send order. Owned by the channel. */
+    boolean scheduled;
+
+    SegmentQueue(EventLoop loop, StreamWriter writer, SegmentInfo segment, AppendChannel channel) {
+        this.loop = loop;
+        this.writer = writer;
+        this.segment = segment;
+        this.channel = channel;
+    }
+
+    StreamWriter getWriter() {
+        return writer;
+    }
+
+    SegmentInfo getSegment() {
+        return segment;
+    }
+
+    int getAttempt() {
+        return attempt;
+    }
+
+    @Nullable
+    PendingEvent getOldestEvent() {
+        return head;
+    }
+
+    /** Describes why the oldest event is not acknowledged. */
+    String describeDelay() {
+        return lastRefusal == null
+                ? "containerId=%d did not answer".formatted(segment.containerId())
+                : "the last refusal was %s: %s".formatted(lastRefusal.code(), lastRefusal.message());
+    }
+
+    boolean isSuperseded() {
+        return state == State.SUPERSEDED;
+    }
+
+    boolean hasSendableEvents() {
+        return firstUnsent != null && (state == State.OPEN || state == State.PROBE_DUE);
+    }
+
+    /** Adds an event whose sequence is greater than all in the queue. */
+    void addEvent(PendingEvent event) {
+        event.next = null;
+        if (tail == null) {
+            head = event;
+        } else {
+            tail.next = event;
+        }
+        tail = event;
+        if (firstUnsent == null) {
+            firstUnsent = event;
+        }
+        if (hasSendableEvents()) {
+            channel.scheduleQueue(this, event.getBatchBytes());
+        }
+    }
+
+    /** Sends the unsent events without a batching delay. */
+    void expediteEvents() {
+        if (hasSendableEvents()) {
+            channel.scheduleQueueUrgently(this);
+        }
+    }
+
+    /**
+     * Selects the events of the next batch, and returns its encoded length. The batch exceeds {@code maxBytes} only if its
+     * first event does. The selection has no effect until {@link #writeBatch}.
+     */
+    int selectBatch(int maxBytes) {
+        if (counter == Integer.MAX_VALUE) {
+            startAttempt();
+        }
+        int limitBytes = state == State.PROBE_DUE ? Math.min(maxBytes, PROBE_BYTES) : maxBytes;
+        selectedEventCount = 0;
+        selectedBytes = AppendBatch.HEADER_BYTES;
+        for (PendingEvent event = firstUnsent; event != null; event = event.next) {
+            if (selectedEventCount > 0 && selectedBytes + event.getBatchBytes() > limitBytes) {
+                break;
+            }
+            selectedEventCount++;
+            selectedBytes += event.getBatchBytes();
+        }
+        return selectedBytes;
+    }
+
+    /** Writes the selected batch, and returns its event count. */
+    int writeBatch(ByteBuf output, long nowNanos) {
+        PendingEvent first = Objects.requireNonNull(firstUnsent);
+        AppendBatch.writeHeader(
+                output,
+                segment.segmentId(),
+                writer.getHandle(),
+                attempt,
+                counter++,
+                (int) TimeUnit.NANOSECONDS.toSeconds(nowNanos - first.startNanos),
+                selectedEventCount,
+                selectedBytes - AppendBatch.HEADER_BYTES - selectedEventCount * Long.BYTES);
+        int sequencesIndex = output.writerIndex();
+        output.writerIndex(sequencesIndex + selectedEventCount * Long.BYTES);
+        for (int eventIndex = 0; eventIndex < selectedEventCount; eventIndex++) {
+            PendingEvent event = Objects.requireNonNull(firstUnsent);
+            output.setLong(sequencesIndex + eventIndex * Long.BYTES, event.sequence);
+            output.writeBytes(event.record);
+            firstUnsent = event.next;
+        }
+        if (state == State.PROBE_DUE) {
+            state = State.PROBE_SENT;
+        }
+        return selectedEventCount;
+    }
+
+    /** Handles the acknowledgement of the current attempt's oldest batch in flight. */
+    void onAcknowledged(int eventCount, int duplicateCount) {
+        PendingEvent first = Objects.requireNonNull(head);
+        PendingEvent last = first;
+        long bufferBytes = first.getBufferBytes();
+        for (int count = 1; count < eventCount; count++) {
+            last = Objects.requireNonNull(last.next);
+            bufferBytes += last.getBufferBytes();
+        }
+        head = last.next;
+        last.next = null;
+        if (head == null) {
+            tail = null;
+        }
+        backoff = null;
+        lastRefusal = null;
+        if (state == State.PROBE_SENT) {
+            resume();
+        }
+        writer.completeEvents(first, bufferBytes, duplicateCount);
+    }
+
+    /** Handles a retryable refusal of the current attempt: waits, and then probes with one small batch. */
+    void onRefused(Failure refusal) {
+        lastRefusal = refusal;
+        startAttempt();
+        state = State.BLOCKED;
+        if (backoff == null) {
+            backoff = new Backoff(loop, INITIAL_RETRY_DELAY_NANOS, MAX_RETRY_DELAY_NANOS);
+        }
+        retryTimer = backoff.scheduleRetry(() -> {
+            state = State.PROBE_DUE;
+            expediteEvents();
+        });
+    }
+
+    /** Ends a wait or a probe. */
+    void resume() {
+        if (state != State.SUPERSEDED) {
+            cancelRetry();
+            state = State.OPEN;
+            expediteEvents();
+        }
+    }
+
+    /** Handles the loss of a connection on which the current attempt had a batch in flight. */
+    void onDisconnected() {
+        startAttempt();
+        if (state == State.PROBE_SENT) {
+            state = State.PROBE_DUE;
+        }
+        expediteEvents();
+    }
+
+    /** Starts a new attempt at the oldest event. */
+    void startAttempt() {
+        attempt++;
+        counter = 0;
+        firstUnsent = head;
+    }
+
+    /** Stops sending for good, and moves all events to {@code destination}. */
+    void supersede(List<PendingEvent> destination) {
+        for (PendingEvent event = head; event != null; event = event.next) {
+            destination.add(event);
+        }
+        head = null;
+        tail = null;
+        startAttempt();
+        cancelRetry();
+        state = State.SUPERSEDED;
+        channel.cancelReadyWait(this);
+    }
+
+    private void cancelRetry() {
+        if (retryTimer != null) {
+            retryTimer.cancel();
+            retryTimer = null;
+        }
+    }
+}

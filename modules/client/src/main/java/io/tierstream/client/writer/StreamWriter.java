@@ -1,0 +1,360 @@
+package io.tierstream.client.writer;
+
+import io.netty.util.collection.LongObjectHashMap;
+import io.netty.util.collection.LongObjectMap;
+import io.tierstream.client.AppendCallback;
+import io.tierstream.client.cluster.ClusterClient;
+import io.tierstream.client.cluster.Futures;
+import io.tierstream.client.cluster.SegmentMap;
+import io.tierstream.protocol.event.EventRecord;
+import io.tierstream.protocol.message.ControllerMessage.Layout;
+import io.tierstream.protocol.message.Message.Failure;
+import io.tierstream.protocol.message.SegmentMessage.GetSegmentTails;
+import io.tierstream.protocol.message.SegmentMessage.SegmentTails;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.model.StreamInfo;
+import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.model.WriterSession;
+import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.protocol.runtime.Timer;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state machine of one writer session. It routes events to segment queues, and reroutes them when it learns of
+ * successors. Confined to its event loop; no method blocks, and it does not bound its buffer.
+ *
+ * <p>A segment takes an event for a duplicate when the session has stored a later sequence in a key range that covers it.
+ * So the writer must never send a segment an event while withholding an earlier, unacknowledged one in that segment's
+ * range. Hence a successor's queue starts with the unacknowledged events of <i>all</i> its parents, in sequence order; a
+ * superseded segment is never sent to again; and an error for one accepted event ends the whole session.
+ */
+public final class StreamWriter {
+    private static final long LOOKUP_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private final ClusterClient cluster;
+    private final EventLoop loop;
+    private final ChannelPool channels;
+    private final StreamInfo stream;
+    private final WriterSession session;
+    private final long deliveryTimeoutNanos;
+    private final int handle;
+    private final EventRouter router;
+    private final LongObjectMap<SegmentQueue> queues = new LongObjectHashMap<>();
+    private final Deque<FlushRequest> flushRequests = new ArrayDeque<>(1);
+    private final CompletableFuture<TierstreamException> termination = new CompletableFuture<>();
+    private LongConsumer releaseListener = byteCount -> {};
+    private SegmentMap segments;
+    private long lastSequence = -1;
+    private long pendingEventCount;
+    private volatile long duplicateCount;
+    private @Nullable Timer deliveryTimer;
+    private boolean lookupRunning;
+    private @Nullable TierstreamException failure;
+
+    /** Waits for the {@code remainingEventCount} pending events that have a sequence up to {@code lastSequence}. */
+    private static final class FlushRequest {
+        final CompletableFuture<Void> future = new CompletableFuture<>();
+        final long lastSequence;
+        long remainingEventCount;
+
+        FlushRequest(long lastSequence, long remainingEventCount) {
+            this.lastSequence = lastSequence;
+            this.remainingEventCount = remainingEventCount;
+        }
+    }
+
+    StreamWriter(
+            ClusterClient cluster,
+            ChannelPool channels,
+            EventRouter router,
+            StreamInfo stream,
+            SegmentMap segments,
+            WriterSession session,
+            Duration deliveryTimeout) {
+        this.cluster = cluster;
+        this.loop = cluster.getLoop();
+        this.channels = channels;
+        this.router = router;
+        this.stream = stream;
+        this.segments = segments;
+        this.session = session;
+        this.deliveryTimeoutNanos = deliveryTimeout.toNanos();
+        this.handle = channels.acquireHandle();
+    }
+
+    public WriterSession getSession() {
+        return session;
+    }
+
+    /** Returns the acknowledged events that an earlier session had stored. May be called from any thread. */
+    public long getDuplicateCount() {
+        return duplicateCount;
+    }
+
+    /** Returns a future that completes with the cause when the session has ended and its pending events have failed. */
+    public CompletableFuture<TierstreamException> getTermination() {
+        return termination;
+    }
+
+    /**
+     * Appends an event. If the session has ended, {@code callback} receives the cause before this method returns.
+     *
+     * @param sequence greater than the previous one, and not negative
+     * @param record from {@link EventRecord#encode}; the caller must not modify it afterwards
+     */
+    public void append(long sequence, byte[] record, AppendCallback callback, long context) {
+        checkSequence(sequence, lastSequence);
+        var event = new PendingEvent(record, callback, context);
+        event.sequence = sequence;
+        addEvent(event, loop.getNanos());
+    }
+
+    /** Returns a future that completes after the callbacks of all events appended so far, or fails with the session. */
+    public CompletableFuture<Void> flush() {
+        if (failure != null) {
+            return CompletableFuture.failedFuture(failure);
+        }
+        var request = new FlushRequest(lastSequence, pendingEventCount);
+        flushRequests.add(request);
+        queues.values().forEach(SegmentQueue::expediteEvents);
+        completeFlushRequests();
+        return request.future;
+    }
+
+    /** Ends the session without flushing: pending events fail with {@code CLOSED}. */
+    public void close() {
+        abort(new TierstreamException(
+                ErrorCode.CLOSED, "the writer of stream='%s' is closed".formatted(stream.name())));
+    }
+
+    /** Ends the session and fails its pending events with {@code error}. Has no effect on an ended session. */
+    public void abort(TierstreamException error) {
+        if (failure != null) {
+            return;
+        }
+        failure = error;
+        if (deliveryTimer != null) {
+            deliveryTimer.cancel();
+        }
+        List<PendingEvent> events = removeQueues(List.copyOf(queues.values()));
+        channels.releaseHandle(handle);
+        events.forEach(event -> event.complete(error));
+        termination.complete(error);
+        while (!flushRequests.isEmpty()) {
+            flushRequests.remove().future.completeExceptionally(error);
+        }
+    }
+
+    static void checkSequence(long sequence, long previousSequence) {
+        if (sequence <= previousSequence) {
+            throw new TierstreamException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    sequence < 0
+                            ? "sequence=%d must not be negative".formatted(sequence)
+                            : "sequence=%d must be greater than the previous sequence=%d"
+                                    .formatted(sequence, previousSequence));
+        }
+    }
+
+    int getHandle() {
+        return handle;
+    }
+
+    /** Sets the listener that receives the buffer bytes of acknowledged events, before their callbacks run. */
+    void setReleaseListener(LongConsumer listener) {
+        releaseListener = listener;
+    }
+
+    void addEvent(PendingEvent event, long nowNanos) {
+        if (failure != null) {
+            event.complete(failure);
+            return;
+        }
+        lastSequence = event.sequence;
+        event.startNanos = nowNanos;
+        pendingEventCount++;
+        if (deliveryTimer == null) {
+            deliveryTimer = loop.schedule(deliveryTimeoutNanos, this::checkDeliveryTimeout);
+        }
+        routeEvent(event);
+    }
+
+    /** Completes the acknowledged events that are linked from {@code first}. */
+    void completeEvents(PendingEvent first, long bufferBytes, int newDuplicateCount) {
+        if (newDuplicateCount > 0) {
+            duplicateCount = getDuplicateCount() + newDuplicateCount; // Only the loop writes it.
+        }
+        releaseListener.accept(bufferBytes);
+        PendingEvent event = first;
+        while (event != null) {
+            PendingEvent next = event.next;
+            pendingEventCount--;
+            if (!flushRequests.isEmpty()) {
+                for (FlushRequest request : flushRequests) {
+                    request.remainingEventCount -= event.sequence <= request.lastSequence ? 1 : 0;
+                }
+            }
+            event.complete(null);
+            event = next;
+        }
+        completeFlushRequests();
+    }
+
+    /** Moves the events of a segment that refused them as sealed, and those of its fellow parents, to the successors. */
+    void handleSealedSegment(SegmentQueue queue, List<SegmentInfo> successors) {
+        learnSegments(successors);
+        if (!queue.isSuperseded()) {
+            queue.onRefused(new Failure(ErrorCode.SEGMENT_SEALED, "the container did not name the successors"));
+            startLookup(() -> cluster.fetchLayout(stream.name(), false).thenApply(this::getOwnSegments));
+        }
+    }
+
+    private void completeFlushRequests() {
+        while (failure == null && !flushRequests.isEmpty() && flushRequests.element().remainingEventCount == 0) {
+            flushRequests.remove().future.complete(null);
+        }
+    }
+
+    private void routeEvent(PendingEvent event) {
+        SegmentInfo segment = router.findSegment(segments, stream.config().routing(), event.record);
+        SegmentQueue queue = queues.get(segment.segmentId());
+        if (queue == null) {
+            queue = new SegmentQueue(loop, this, segment, channels.getChannel(segment.containerId()));
+            queues.put(segment.segmentId(), queue);
+            if (!segments.isCurrent(segment)) {
+                queue.supersede(new ArrayList<>());
+                findMissingSuccessors();
+            }
+        }
+        queue.addEvent(event);
+    }
+
+    private void learnSegments(List<SegmentInfo> learned) {
+        SegmentMap previousSegments = segments;
+        segments = segments.overlaySegments(learned);
+        if (segments == previousSegments) {
+            return;
+        }
+        Set<SegmentQueue> supersededQueues = new LinkedHashSet<>();
+        for (SegmentInfo segment : learned) {
+            for (SegmentInfo previous : previousSegments.findSegments(segment.range())) {
+                SegmentQueue queue = queues.get(previous.segmentId());
+                if (queue != null && !segments.isCurrent(previous)) {
+                    supersededQueues.add(queue);
+                }
+            }
+        }
+        removeQueues(supersededQueues).forEach(this::routeEvent);
+        for (SegmentInfo segment : learned) {
+            SegmentQueue queue = queues.get(segment.segmentId());
+            if (queue != null) {
+                queue.expediteEvents();
+            }
+        }
+    }
+
+    /** Discards queues, and returns their events in sequence order. */
+    private List<PendingEvent> removeQueues(Collection<SegmentQueue> removedQueues) {
+        List<PendingEvent> events = new ArrayList<>();
+        for (SegmentQueue queue : removedQueues) {
+            queues.remove(queue.getSegment().segmentId());
+            queue.supersede(events);
+        }
+        events.sort(Comparator.comparingLong(event -> event.sequence));
+        return events;
+    }
+
+    /**
+     * Asks for the successors of a superseded segment that still holds events, which happens when a merge reveals one of
+     * its descendants before the others. Its container knows them, so this needs no controller.
+     */
+    private void findMissingSuccessors() {
+        queues.values().stream()
+                .filter(SegmentQueue::isSuperseded)
+                .map(SegmentQueue::getSegment)
+                .findFirst()
+                .ifPresent(segment -> startLookup(() -> fetchSuccessors(segment)));
+    }
+
+    private CompletableFuture<List<SegmentInfo>> fetchSuccessors(SegmentInfo segment) {
+        var request = new GetSegmentTails(List.of(segment.segmentId()));
+        return cluster.callContainer(segment.containerId(), request, SegmentTails.class)
+                .thenApply(result -> result.tails().get(0).successors());
+    }
+
+    private List<SegmentInfo> getOwnSegments(Layout layout) {
+        if (layout.stream().streamId() != stream.streamId()) {
+            throw new TierstreamException(
+                    ErrorCode.STREAM_NOT_FOUND,
+                    "stream='%s' with streamId=%d no longer exists".formatted(stream.name(), stream.streamId()));
+        }
+        return layout.segments();
+    }
+
+    /** Runs at most one lookup at a time, and leaves a delay after one that taught nothing. */
+    private void startLookup(Supplier<CompletableFuture<List<SegmentInfo>>> lookup) {
+        if (lookupRunning) {
+            return;
+        }
+        lookupRunning = true;
+        Futures.handleOutcome(loop, lookup.get(), this::finishLookup, error -> {
+            if (error.isRetryable()) {
+                finishLookup(List.of());
+            } else {
+                abort(error);
+            }
+        });
+    }
+
+    private void finishLookup(List<SegmentInfo> learned) {
+        SegmentMap previousSegments = segments;
+        learnSegments(learned);
+        loop.schedule(segments == previousSegments ? LOOKUP_RETRY_DELAY_NANOS : 0, () -> {
+            lookupRunning = false;
+            findMissingSuccessors();
+        });
+    }
+
+    private void checkDeliveryTimeout() {
+        deliveryTimer = null;
+        long nowNanos = loop.getNanos();
+        SegmentQueue oldestQueue = null;
+        long maxAgeNanos = -1;
+        for (SegmentQueue queue : queues.values()) {
+            PendingEvent event = queue.getOldestEvent();
+            if (event != null && nowNanos - event.startNanos > maxAgeNanos) {
+                maxAgeNanos = nowNanos - event.startNanos;
+                oldestQueue = queue;
+            }
+        }
+        if (oldestQueue == null) {
+            return;
+        }
+        if (maxAgeNanos < deliveryTimeoutNanos) {
+            deliveryTimer = loop.schedule(deliveryTimeoutNanos - maxAgeNanos, this::checkDeliveryTimeout);
+            return;
+        }
+        abort(new TierstreamException(
+                ErrorCode.TIMEOUT,
+                "an append to stream='%s', segmentId=%d was not acknowledged within deliveryTimeout=%d ms; %s"
+                        .formatted(
+                                stream.name(),
+                                oldestQueue.getSegment().segmentId(),
+                                TimeUnit.NANOSECONDS.toMillis(deliveryTimeoutNanos),
+                                oldestQueue.describeDelay())));
+    }
+}

@@ -1,0 +1,70 @@
+package io.tierstream.client.writer;
+
+import io.tierstream.client.ClientOptions;
+import io.tierstream.client.WriterOptions;
+import io.tierstream.client.cluster.ClusterClient;
+import io.tierstream.client.cluster.SegmentMap;
+import io.tierstream.protocol.message.ControllerMessage.AllocateSessionEpoch;
+import io.tierstream.protocol.message.ControllerMessage.Layout;
+import io.tierstream.protocol.message.ControllerMessage.SessionEpoch;
+import io.tierstream.protocol.model.WriterSession;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Opens the writers of one event loop, and holds what they share. Confined to that loop. */
+public final class WriterFactory {
+    private final ClusterClient cluster;
+    private final long maxBatchDelayNanos;
+    private final ChannelPool sharedChannels;
+    private final EventRouter router = new EventRouter();
+    private @Nullable CachedLayout lastLayout;
+
+    /** Lets many writers of one stream share one map until they learn of successors. */
+    private record CachedLayout(long streamId, long epoch, SegmentMap segments) {}
+
+    /** Creates a factory whose writers batch as {@link ClientOptions#maxBatchDelay} describes. */
+    public WriterFactory(ClusterClient cluster, Duration maxBatchDelay) {
+        this.cluster = cluster;
+        this.maxBatchDelayNanos = maxBatchDelay.toNanos();
+        this.sharedChannels = new ChannelPool(cluster, maxBatchDelayNanos);
+    }
+
+    /** Opens a session. The buffer settings of {@code options} are applied by {@link AppendBuffer}, not here. */
+    public CompletableFuture<StreamWriter> openWriter(String streamName, WriterOptions options) {
+        return cluster.fetchLayout(streamName, false)
+                .thenCompose(layout -> createSession(options).thenApply(session -> {
+                    ChannelPool channels = options.dedicatedConnections()
+                            ? new ChannelPool(cluster, maxBatchDelayNanos)
+                            : sharedChannels;
+                    return new StreamWriter(
+                            cluster,
+                            channels,
+                            router,
+                            layout.stream(),
+                            getSegmentMap(layout),
+                            session,
+                            options.deliveryTimeout());
+                }));
+    }
+
+    private CompletableFuture<WriterSession> createSession(WriterOptions options) {
+        String writerId = options.writerId();
+        if (writerId != null) {
+            return cluster.callController(new AllocateSessionEpoch(), SessionEpoch.class)
+                    .thenApply(result -> new WriterSession(writerId, result.epoch(), options.callerSequences()));
+        }
+        RandomGenerator random = cluster.getLoop().getRandom();
+        String randomId = "%016x%016x".formatted(random.nextLong(), random.nextLong());
+        return CompletableFuture.completedFuture(new WriterSession(randomId, 0, false));
+    }
+
+    private SegmentMap getSegmentMap(Layout layout) {
+        long streamId = layout.stream().streamId();
+        if (lastLayout == null || lastLayout.streamId != streamId || lastLayout.epoch != layout.epoch()) {
+            lastLayout = new CachedLayout(streamId, layout.epoch(), SegmentMap.of(layout.segments()));
+        }
+        return lastLayout.segments;
+    }
+}
