@@ -5,7 +5,7 @@
     Format one module:          mvn -q -pl modules/store spotless:apply
     Compile without lint:       mvn -q -Dquick -pl modules/store -am test-compile
     Run one test class:         mvn -q -Dquick -pl modules/store -am test -Dtest=SegmentTest
-    Lint and test one module:   mvn -q -pl modules/store -am test
+    Lint and test one module:   mvn -pl modules/store -am test     (-q would hide the lint warnings that fail it)
     Run one multi-process test: mvn -q -Dquick -pl modules/cli -am verify -Dtest=None -Dit.test=ClusterIT
 -->
 <project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"

@@ -1,0 +1,219 @@
+package io.tierstream.server.objectstore;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.timeout.TimeoutException;
+import io.netty.util.ReferenceCountUtil;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.netty.NettyRuntime;
+import io.tierstream.protocol.runtime.ObjectStore;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import software.amazon.awssdk.core.exception.ApiCallTimeoutException;
+import software.amazon.awssdk.services.s3.S3AsyncClient;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.services.s3.model.S3Object;
+
+/**
+ * An existing bucket of an S3-compatible service. Construction starts no thread and makes no request.
+ *
+ * <p>Each call makes one attempt and fails only with a {@link TierstreamException}: {@code OBJECT_NOT_FOUND},
+ * {@code DATA_CORRUPT} for a range that ends after the object, {@code TIMEOUT}, {@code CLOSED}, and otherwise
+ * {@code UNAVAILABLE}. Checksums and signatures are computed on this store's threads, never on the caller's.
+ */
+public final class S3ObjectStore implements ObjectStore, AutoCloseable {
+    private static final int RANGE_NOT_SATISFIABLE = 416;
+
+    private final String bucket;
+    private final ByteBufAllocator allocator;
+    private final ExecutorService workers;
+    private final S3Transport transport;
+    private final Set<CompletableFuture<?>> pendingRequests = ConcurrentHashMap.newKeySet();
+
+    public S3ObjectStore(S3Settings settings) {
+        this(settings, NettyRuntime.getAllocator());
+    }
+
+    S3ObjectStore(S3Settings settings, ByteBufAllocator allocator) {
+        int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+        this.bucket = settings.bucket();
+        this.allocator = allocator;
+        workers = Executors.newFixedThreadPool(threadCount, new DefaultThreadFactory("object-store-worker", true));
+        transport = new S3Transport(settings, allocator, threadCount, this::runCompletion);
+    }
+
+    @Override
+    public CompletableFuture<Void> putObject(String key, ByteBuf content) {
+        var body = new UploadBody(content);
+        return submitRequest(
+                "PUT",
+                key,
+                client -> client.putObject(
+                                request -> request.bucket(bucket).key(key).checksumCRC32C(body.computeChecksum()), body)
+                        .thenAccept(_ -> {}),
+                succeeded -> {
+                    if (succeeded) {
+                        content.release();
+                    } else {
+                        // The SDK can report a failure while a connection is still writing from the buffer.
+                        body.stopPublishing();
+                        transport.runAfterPendingWrites(content::release);
+                    }
+                });
+    }
+
+    @Override
+    public CompletableFuture<ByteBuf> getRange(String key, long offset, int length) {
+        if (offset < 0 || length < 0) {
+            return CompletableFuture.failedFuture(new TierstreamException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "offset=%d and length=%d must be at least 0".formatted(offset, length)));
+        }
+        if (length == 0) {
+            // HTTP cannot express an empty range.
+            return submitRequest(
+                    "HEAD",
+                    key,
+                    client -> client.headObject(
+                                    request -> request.bucket(bucket).key(key))
+                            .thenApply(_ -> Unpooled.EMPTY_BUFFER),
+                    _ -> {});
+        }
+        var download = new RangeDownload(allocator, offset, length);
+        return submitRequest(
+                "GET",
+                key,
+                client -> client.getObject(
+                        request -> request.bucket(bucket).key(key).range(download.getRangeHeader()), download),
+                succeeded -> {
+                    if (!succeeded) {
+                        download.discardContent();
+                    }
+                });
+    }
+
+    @Override
+    public CompletableFuture<Void> deleteObject(String key) {
+        return submitRequest(
+                "DELETE",
+                key,
+                client -> client.deleteObject(request -> request.bucket(bucket).key(key))
+                        .thenAccept(_ -> {}),
+                _ -> {});
+    }
+
+    @Override
+    public CompletableFuture<List<String>> listKeys(String prefix, String startAfter) {
+        return submitRequest("LIST", prefix, client -> listPage(client, prefix, startAfter, ""), _ -> {});
+    }
+
+    /** S3 may return an empty page before the end, which the caller would take for the end. */
+    private CompletableFuture<List<String>> listPage(
+            S3AsyncClient client, String prefix, String startAfter, String continuationToken) {
+        return client.listObjectsV2(request -> request.bucket(bucket)
+                        .prefix(prefix)
+                        .startAfter(startAfter.isEmpty() ? null : startAfter)
+                        .continuationToken(continuationToken.isEmpty() ? null : continuationToken))
+                .thenCompose(page -> page.contents().isEmpty() && page.nextContinuationToken() != null
+                        ? listPage(client, prefix, startAfter, page.nextContinuationToken())
+                        : CompletableFuture.completedFuture(
+                                page.contents().stream().map(S3Object::key).toList()));
+    }
+
+    @Override
+    public String getUrl(String key) {
+        return "s3://" + bucket + "/" + key;
+    }
+
+    /**
+     * Starts {@code request} on a worker. {@code cleanup} is called exactly once, before the returned future completes,
+     * with whether the request succeeded. Cancelling the returned future does not affect the request.
+     */
+    private <T> CompletableFuture<T> submitRequest(
+            String method,
+            String key,
+            Function<S3AsyncClient, CompletableFuture<T>> request,
+            Consumer<Boolean> cleanup) {
+        var outcome = new CompletableFuture<T>();
+        var result = new CompletableFuture<T>();
+        outcome.whenComplete((value, failure) -> {
+            pendingRequests.remove(outcome);
+            cleanup.accept(failure == null);
+            if (failure != null) {
+                result.completeExceptionally(translateFailure(method + " " + getUrl(key), failure));
+            } else if (!result.complete(value)) {
+                ReferenceCountUtil.release(value);
+            }
+        });
+        pendingRequests.add(outcome);
+        try {
+            workers.execute(() -> startRequest(request, outcome));
+        } catch (RejectedExecutionException e) {
+            outcome.completeExceptionally(createClosedError());
+        }
+        return result;
+    }
+
+    private <T> void startRequest(Function<S3AsyncClient, CompletableFuture<T>> request, CompletableFuture<T> outcome) {
+        // thenCompose turns anything that the SDK throws into a failed future.
+        CompletableFuture.completedFuture(transport)
+                .thenCompose(_ -> request.apply(transport.getClient()))
+                .whenComplete((value, failure) -> {
+                    if (failure == null) {
+                        outcome.complete(value);
+                    } else {
+                        outcome.completeExceptionally(failure);
+                    }
+                });
+    }
+
+    /** Keeps the callbacks of callers off the I/O threads, except while this store closes. */
+    private void runCompletion(Runnable completion) {
+        try {
+            workers.execute(completion);
+        } catch (RejectedExecutionException e) {
+            completion.run();
+        }
+    }
+
+    private TierstreamException translateFailure(String description, Throwable failure) {
+        Throwable cause =
+                failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
+        ErrorCode code = workers.isShutdown() ? ErrorCode.CLOSED : getErrorCode(cause);
+        return new TierstreamException(code, description + " failed: " + cause.getMessage(), cause);
+    }
+
+    private static ErrorCode getErrorCode(Throwable failure) {
+        return switch (failure) {
+            case TierstreamException e -> e.getCode();
+            case NoSuchKeyException _ -> ErrorCode.OBJECT_NOT_FOUND;
+            case S3Exception e when e.statusCode() == RANGE_NOT_SATISFIABLE -> ErrorCode.DATA_CORRUPT;
+            case ApiCallTimeoutException _, TimeoutException _ -> ErrorCode.TIMEOUT;
+            default -> failure.getCause() == null ? ErrorCode.UNAVAILABLE : getErrorCode(failure.getCause());
+        };
+    }
+
+    private static TierstreamException createClosedError() {
+        return new TierstreamException(ErrorCode.CLOSED, "the object store client is closed");
+    }
+
+    /** Fails the pending requests and releases their buffers. Must not be called from the callback of a request. */
+    @Override
+    public void close() {
+        workers.close();
+        transport.close();
+        pendingRequests.forEach(outcome -> outcome.completeExceptionally(createClosedError()));
+    }
+}

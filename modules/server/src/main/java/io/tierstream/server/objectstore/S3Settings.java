@@ -1,0 +1,63 @@
+package io.tierstream.server.objectstore;
+
+import java.net.URI;
+import java.time.Duration;
+
+/**
+ * How to reach one bucket. Nothing is taken from the environment, from profile files or from instance metadata.
+ *
+ * @param endpoint the URL of the service; buckets are addressed by path
+ * @param maxConnectionCount the limit on parallel requests; further requests wait for a connection
+ * @param idleTimeout fails a request that makes no progress for this long
+ * @param requestTimeout fails a request that is not complete after this long, including its wait for a connection
+ */
+public record S3Settings(
+        URI endpoint,
+        String region,
+        String bucket,
+        String accessKey,
+        String secretKey,
+        int maxConnectionCount,
+        Duration idleTimeout,
+        Duration requestTimeout) {
+    public S3Settings {
+        if (!("http".equals(endpoint.getScheme()) || "https".equals(endpoint.getScheme()))
+                || endpoint.getHost() == null) {
+            throw new IllegalArgumentException(
+                    "endpoint=%s must be an http or https URL with a host".formatted(endpoint));
+        }
+        checkNotBlank("region", region);
+        checkNotBlank("bucket", bucket);
+        checkNotBlank("accessKey", accessKey);
+        checkNotBlank("secretKey", secretKey);
+        if (maxConnectionCount < 1) {
+            throw new IllegalArgumentException(
+                    "maxConnectionCount=%d must be at least 1".formatted(maxConnectionCount));
+        }
+        checkTimeout("idleTimeout", idleTimeout);
+        checkTimeout("requestTimeout", requestTimeout);
+    }
+
+    /** Uses default limits. The request timeout is long, so that a slow upload is not restarted while it progresses. */
+    public S3Settings(URI endpoint, String region, String bucket, String accessKey, String secretKey) {
+        this(endpoint, region, bucket, accessKey, secretKey, 128, Duration.ofSeconds(30), Duration.ofMinutes(10));
+    }
+
+    private static void checkNotBlank(String name, String value) {
+        if (value.isBlank()) {
+            throw new IllegalArgumentException(name + " must not be blank");
+        }
+    }
+
+    private static void checkTimeout(String name, Duration timeout) {
+        if (timeout.toMillis() < 1) {
+            throw new IllegalArgumentException("%s=%s must be at least 1 ms".formatted(name, timeout));
+        }
+    }
+
+    /** Omits the credentials, so that the settings can be logged. */
+    @Override
+    public String toString() {
+        return "S3Settings[endpoint=%s, region=%s, bucket=%s]".formatted(endpoint, region, bucket);
+    }
+}

@@ -1,0 +1,68 @@
+package io.tierstream.server.objectstore;
+
+import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.zip.CRC32C;
+import org.reactivestreams.Subscriber;
+import software.amazon.awssdk.core.async.AsyncRequestBody;
+import software.amazon.awssdk.core.async.SdkPublisher;
+
+/**
+ * Publishes the readable bytes of a buffer as views, which the socket reads without a copy.
+ *
+ * <p>The views hold no reference count. The buffer must stay allocated until the upload has succeeded, or until
+ * {@link #stopPublishing} has been called and the pending writes have ended.
+ */
+final class UploadBody implements AsyncRequestBody {
+    /** The idle timeout applies to each write, so a write must be small. */
+    private static final int MAX_PART_BYTES = 256 * 1024;
+
+    private final List<ByteBuffer> parts = new ArrayList<>();
+    private final long sizeBytes;
+    private volatile boolean stopped;
+
+    UploadBody(ByteBuf content) {
+        sizeBytes = content.readableBytes();
+        for (ByteBuffer component : content.nioBuffers()) {
+            for (int index = component.position(); index < component.limit(); index += MAX_PART_BYTES) {
+                parts.add(component.slice(index, Math.min(MAX_PART_BYTES, component.limit() - index)));
+            }
+        }
+    }
+
+    /** Returns the value of the {@code x-amz-checksum-crc32c} header. Reads the whole content. */
+    String computeChecksum() {
+        var checksum = new CRC32C();
+        parts.forEach(part -> checksum.update(part.duplicate()));
+        byte[] bytes = ByteBuffer.allocate(Integer.BYTES)
+                .putInt((int) checksum.getValue())
+                .array();
+        return Base64.getEncoder().encodeToString(bytes);
+    }
+
+    void stopPublishing() {
+        stopped = true;
+    }
+
+    @Override
+    public Optional<Long> contentLength() {
+        return Optional.of(sizeBytes);
+    }
+
+    @Override
+    public void subscribe(Subscriber<? super ByteBuffer> subscriber) {
+        SdkPublisher.fromIterable(parts).map(this::createView).subscribe(subscriber);
+    }
+
+    private ByteBuffer createView(ByteBuffer part) {
+        if (stopped) {
+            throw new CancellationException("the upload has already failed");
+        }
+        return part.duplicate();
+    }
+}
