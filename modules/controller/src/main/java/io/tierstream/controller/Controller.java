@@ -1,30 +1,304 @@
 package io.tierstream.controller;
 
+import io.tierstream.controller.membership.FailureDetector;
+import io.tierstream.controller.scaling.OperationDriver;
+import io.tierstream.controller.state.Command;
+import io.tierstream.controller.state.MetadataFormat;
+import io.tierstream.controller.state.MetadataState;
+import io.tierstream.controller.state.Operation;
+import io.tierstream.controller.state.StreamState;
+import io.tierstream.protocol.codec.RecordCodec;
+import io.tierstream.protocol.message.ControllerMessage.DeclareNodeLost;
+import io.tierstream.protocol.message.ControllerMessage.GetClusterStatus;
+import io.tierstream.protocol.message.ControllerMessage.GetExtents;
+import io.tierstream.protocol.message.ControllerMessage.GetLayout;
+import io.tierstream.protocol.message.ControllerMessage.GetView;
+import io.tierstream.protocol.message.ControllerMessage.Heartbeat;
 import io.tierstream.protocol.message.ControllerMessage.Redirect;
+import io.tierstream.protocol.message.ControllerMessage.View;
+import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.message.Message.Failure;
+import io.tierstream.protocol.message.Message.Success;
+import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.ClusterView;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.rpc.ContainerClient;
+import io.tierstream.protocol.runtime.Connection;
 import io.tierstream.protocol.runtime.ConsensusLog;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.ServiceRegistry;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** One voter. Confined to the event loop of its node's agent, construction included. */
-@SuppressWarnings("UnusedVariable")
+/**
+ * One voter. It applies the consensus log, tracks heartbeats, and gives the answers that are safe from a stale state;
+ * while it leads, a {@link Leader} does the rest. Confined to the event loop of its node's agent, construction included.
+ */
 public final class Controller {
-    private final RequestServer server;
+    private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
 
+    /** The time without a leader after which an election is no longer expected to resolve it. */
+    private static final long QUORUM_LOSS_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    private static final long FINISH_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private final EventLoop loop;
+    private final ControllerConfig config;
+    private final NodeAgent agent;
+    private final MetadataState state;
+    private final FailureDetector detector;
+    private final ContainerClient containers;
+    private final OperationDriver driver;
+    private final ConsensusLog log;
+    private final RequestServer server;
+    private final Set<Integer> votersDeclaredLost = new HashSet<>();
+    private ClusterView latestView;
+    private @Nullable Leader leader;
+    private int leaderNodeId = ConsensusLog.NO_LEADER;
+    private long leaderChangeNanos;
+    private boolean closed;
+
+    /** Opens the log and starts to serve {@code Service.CONTROLLER}. */
     public Controller(
             EventLoop loop,
             ControllerConfig config,
             ServiceRegistry registry,
             NodeAgent agent,
             ConsensusLog.Factory logFactory) {
-        server = new RequestServer(
-                loop, registry, (request, reply) -> reply.accept(new Redirect(config.getVoterAddresses(), -1)));
+        this.loop = loop;
+        this.config = config;
+        this.agent = agent;
+        this.state = new MetadataState(config.getVoterAddresses(), new StateObserver());
+        this.detector = new FailureDetector(config, loop.getNanos());
+        this.latestView = state.getView();
+        this.containers = new ContainerClient(loop, latestView);
+        this.driver = new OperationDriver(loop, state, containers, this::submitFinishedPhase);
+        this.log = logFactory.openLog(loop, new LogListener());
+        this.server = new RequestServer(loop, registry, new RequestHandler());
+        loop.execute(this::runTick);
     }
 
+    /** Returns whether this voter believes that it leads. */
     public boolean isLeader() {
-        return false;
+        return leader != null;
     }
 
     public void close() {
+        closed = true;
+        endLeadership();
         server.close();
+        containers.close();
+        log.close();
+    }
+
+    private void runTick() {
+        if (!closed) {
+            detector.advanceClock(loop.getNanos());
+            distributeView();
+            reconcileView();
+            loop.schedule(config.heartbeatInterval().toNanos(), this::runTick);
+        }
+    }
+
+    private void reconcileView() {
+        if (leader != null) {
+            leader.reconcileView();
+        }
+    }
+
+    /** A voter without a leader may hold another cluster's data, and must not offer its view to a new node. */
+    private void distributeView() {
+        refreshLatestView();
+        if (leaderNodeId != ConsensusLog.NO_LEADER) {
+            detector.publishView(state.getView());
+        }
+    }
+
+    /** The leader pushes a view to this node's agent sooner than a follower applies it. */
+    private void refreshLatestView() {
+        ClusterView view = agent.getView();
+        if (view == null || view.version() < state.getView().version()) {
+            view = state.getView();
+        }
+        if (view.version() > latestView.version()) {
+            latestView = view;
+            containers.onViewChanged(view);
+        }
+    }
+
+    private void onViewApplied() {
+        log.bindClusterId(state.getView().clusterId());
+        distributeView();
+    }
+
+    private void submitFinishedPhase(Command.FinishPhase command) {
+        if (leader != null) {
+            leader.submitCommand(command, result -> {
+                if (result instanceof Failure failure && failure.code() == ErrorCode.THROTTLED) {
+                    loop.schedule(FINISH_RETRY_DELAY_NANOS, () -> submitFinishedPhase(command));
+                }
+            });
+        }
+    }
+
+    private void endLeadership() {
+        Leader ended = leader;
+        leader = null;
+        if (ended != null) {
+            ended.close();
+        }
+    }
+
+    /** Returns an answer that is correct however stale this voter's state is, or null when there is none. */
+    private @Nullable Message findLocalAnswer(Message request) {
+        if (request instanceof GetView) {
+            refreshLatestView();
+            return latestView.version() > 0 ? new View(latestView) : createRedirect();
+        }
+        if (request instanceof GetExtents(int containerId, long ownerEpoch)
+                && state.getCluster().isGranted(containerId, ownerEpoch)) {
+            return state.getCluster().getExtents(containerId, ownerEpoch);
+        }
+        if (request instanceof GetLayout(String name, boolean initial)
+                && (leader != null
+                        || (leaderNodeId == ConsensusLog.NO_LEADER
+                                && log.getAwaitedCondition().isEmpty()))) {
+            StreamState stream = state.getStreams().findStream(name);
+            return stream == null ? null : stream.getLayout(initial);
+        }
+        if (request instanceof DeclareNodeLost(int nodeId)
+                && leader != null
+                && votersDeclaredLost.remove(nodeId)
+                && detector.isAlive(state.getView(), nodeId)) {
+            return new Success(); // The declaration was about a running voter's empty disk, and has had its effect.
+        }
+        return null;
+    }
+
+    private Message answerWithoutLeadership(Message request) {
+        boolean quorumLost = leaderNodeId == ConsensusLog.NO_LEADER
+                && detector.getClockNanos() - leaderChangeNanos >= QUORUM_LOSS_NANOS;
+        if (quorumLost && request instanceof GetClusterStatus) {
+            String awaited = log.getAwaitedCondition();
+            if (awaited.isEmpty()) {
+                awaited = "the controller has no leader; a majority of the voters %s must run and reach each other"
+                        .formatted(config.getVoterIds());
+            }
+            return Leader.createStatus(state, detector, ConsensusLog.NO_LEADER, awaited);
+        }
+        if (quorumLost
+                && request instanceof DeclareNodeLost(int nodeId)
+                && config.getVoterIds().contains(nodeId)) {
+            // The redirect makes the client repeat the request on each voter, and then on the elected leader.
+            votersDeclaredLost.add(nodeId);
+            log.declareVoterLost(nodeId);
+        }
+        return createRedirect();
+    }
+
+    private Redirect createRedirect() {
+        return new Redirect(config.getVoterAddresses(), config.getVoterIds().indexOf(leaderNodeId));
+    }
+
+    private final class RequestHandler implements RequestServer.Handler {
+        @Override
+        public void handleRequest(Message request, Consumer<Message> reply) {
+            Replies.runOrFail(reply, () -> {
+                Message answer = findLocalAnswer(request);
+                if (answer != null) {
+                    reply.accept(answer);
+                } else if (leader != null) {
+                    leader.handleRequest(request, reply);
+                } else {
+                    reply.accept(answerWithoutLeadership(request));
+                }
+            });
+        }
+
+        @Override
+        public void onMessage(Connection connection, Message message) {
+            if (message instanceof Heartbeat heartbeat && detector.recordHeartbeat(connection, heartbeat)) {
+                distributeView();
+                reconcileView();
+            }
+        }
+
+        @Override
+        public void onClosed(Connection connection) {
+            if (detector.removeConnection(connection)) {
+                reconcileView();
+            }
+        }
+    }
+
+    private final class LogListener implements ConsensusLog.Listener {
+        @Override
+        public void applyEntry(byte[] bytes) {
+            MetadataFormat.Entry entry = MetadataFormat.decode(MetadataFormat.Entry.class, bytes);
+            List<Message> results = new ArrayList<>();
+            for (Bytes command : entry.commands()) {
+                results.add(state.applyCommand(RecordCodec.decode(Command.class, command.getArray())));
+            }
+            if (leader != null) {
+                leader.onEntryApplied(entry.entryId(), results);
+            }
+        }
+
+        @Override
+        public void onLeaderChanged(int newLeaderNodeId) {
+            endLeadership();
+            leaderNodeId = newLeaderNodeId;
+            leaderChangeNanos = detector.getClockNanos();
+            distributeView();
+            if (newLeaderNodeId == agent.getNodeId()) {
+                LOG.info("nodeId={} leads the controller", newLeaderNodeId);
+                leader = new Leader(loop, config, newLeaderNodeId, state, detector, log, containers);
+                leader.reconcileView();
+                state.getStreams().getOperations().forEach(driver::startPhase);
+            }
+        }
+
+        @Override
+        public Supplier<byte[]> captureSnapshot() {
+            return state.captureSnapshot();
+        }
+
+        @Override
+        public void restoreSnapshot(byte[] snapshot) {
+            state.restoreSnapshot(snapshot);
+            if (state.getView().version() > 0) {
+                onViewApplied();
+            }
+        }
+    }
+
+    private final class StateObserver implements MetadataState.Observer {
+        @Override
+        public void onViewChanged() {
+            onViewApplied();
+        }
+
+        @Override
+        public void onOperationStarted(Operation operation) {
+            if (leader != null) {
+                leader.onOperationStarted(operation);
+                driver.startPhase(operation);
+            }
+        }
+
+        @Override
+        public void onSegmentsActivated(long streamId) {
+            if (leader != null) {
+                leader.onSegmentsActivated(streamId);
+            }
+        }
     }
 }

@@ -1,5 +1,6 @@
 package io.tierstream.controller;
 
+import io.tierstream.controller.membership.FailureDetector;
 import io.tierstream.protocol.message.ControllerMessage.GetView;
 import io.tierstream.protocol.message.ControllerMessage.Heartbeat;
 import io.tierstream.protocol.message.ControllerMessage.Redirect;
@@ -27,8 +28,8 @@ import org.jspecify.annotations.Nullable;
  * a voter, it also serves {@link Service#CONTROLLER}. Confined to its event loop, construction included.
  */
 public final class NodeAgent {
-    /** A voter that accepts no bytes is reconnected to, because its connection may be dead without having been reset. */
-    private static final long MAX_QUEUED_BYTES = 64 << 10;
+    /** After this many, the connection may be dead without having been reset, or in a long retransmission backoff. */
+    private static final int MAX_UNACKNOWLEDGED_HEARTBEATS = 4 * FailureDetector.HEARTBEATS_PER_ACKNOWLEDGEMENT;
 
     private final EventLoop loop;
     private final ControllerConfig config;
@@ -164,23 +165,34 @@ public final class NodeAgent {
                 && member.state() == NodeState.DRAINING;
     }
 
-    /** The connection to one voter, reopened by the next heartbeat after it closes. */
+    /**
+     * The connection to one voter. A silent connection stays open until its replacement is acknowledged, because a voter
+     * that was only paused would take the close for this node's failure.
+     */
     private final class VoterLink implements ConnectionHandler {
         private final Address address;
         private @Nullable Connection connection;
+        private @Nullable Connection silentConnection;
         private @Nullable List<ContainerStatus> sentStatuses;
+        private int unacknowledgedCount;
 
         VoterLink(Address address) {
             this.address = address;
         }
 
         void sendHeartbeat(List<ContainerStatus> statuses) {
-            if (connection != null && connection.getQueuedBytes() > MAX_QUEUED_BYTES) {
-                disconnect();
+            if (connection != null && ++unacknowledgedCount > MAX_UNACKNOWLEDGED_HEARTBEATS) {
+                if (silentConnection == null) {
+                    silentConnection = connection;
+                } else {
+                    connection.close();
+                }
+                connection = null;
             }
             if (connection == null) {
                 connection = loop.connect(address, Service.CONTROLLER, this);
                 sentStatuses = null;
+                unacknowledgedCount = 0;
             }
             long viewVersion = view == null ? 0 : view.version();
             connection.send(new Heartbeat(
@@ -189,6 +201,7 @@ public final class NodeAgent {
         }
 
         void disconnect() {
+            closeSilentConnection();
             if (connection != null) {
                 connection.close();
                 connection = null;
@@ -197,19 +210,33 @@ public final class NodeAgent {
 
         @Override
         public void onMessage(Connection source, Message message) {
+            message.release();
+            if (source.equals(connection)) {
+                unacknowledgedCount = 0;
+                closeSilentConnection();
+            }
             if (message instanceof View(ClusterView newView)) {
                 acceptView(newView);
             } else if (message instanceof Failure failure) {
                 close();
                 listener.onRefused(failure.toException());
-            } else {
-                message.release();
             }
         }
 
         @Override
         public void onClosed(Connection source) {
-            connection = null;
+            if (source.equals(connection)) {
+                connection = null;
+            } else {
+                silentConnection = null;
+            }
+        }
+
+        private void closeSilentConnection() {
+            if (silentConnection != null) {
+                silentConnection.close();
+                silentConnection = null;
+            }
         }
     }
 }

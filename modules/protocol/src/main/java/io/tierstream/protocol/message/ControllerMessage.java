@@ -35,8 +35,8 @@ public sealed interface ControllerMessage extends Message {
     }
 
     /**
-     * Sent by every node to every voter, outside a request. A voter with a newer view replies with {@link View}. The leader
-     * refuses a node with a {@code Failure}.
+     * Sent by every node to every voter, outside a request. A voter with a newer view replies with {@link View}. Some
+     * heartbeats are acknowledged with {@code Success}. The leader refuses a node with a {@code Failure}.
      *
      * @param clusterId the cluster that the node's data belongs to, or empty when it has none
      * @param containers null when unchanged since the previous heartbeat on this connection

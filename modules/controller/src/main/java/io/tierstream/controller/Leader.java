@@ -1,0 +1,179 @@
+package io.tierstream.controller;
+
+import io.tierstream.controller.membership.FailureDetector;
+import io.tierstream.controller.membership.MembershipManager;
+import io.tierstream.controller.scaling.AutoScaler;
+import io.tierstream.controller.scaling.Placement;
+import io.tierstream.controller.state.Command;
+import io.tierstream.controller.state.MetadataState;
+import io.tierstream.controller.state.Operation;
+import io.tierstream.controller.state.Proposer;
+import io.tierstream.controller.state.StreamState;
+import io.tierstream.controller.state.Validation;
+import io.tierstream.protocol.message.ControllerMessage.AllocateSessionEpoch;
+import io.tierstream.protocol.message.ControllerMessage.ClusterStatus;
+import io.tierstream.protocol.message.ControllerMessage.ConfigureStream;
+import io.tierstream.protocol.message.ControllerMessage.CreateStream;
+import io.tierstream.protocol.message.ControllerMessage.DeclareNodeLost;
+import io.tierstream.protocol.message.ControllerMessage.Extents;
+import io.tierstream.protocol.message.ControllerMessage.GetClusterStatus;
+import io.tierstream.protocol.message.ControllerMessage.GetExtents;
+import io.tierstream.protocol.message.ControllerMessage.GetLayout;
+import io.tierstream.protocol.message.ControllerMessage.ListStreams;
+import io.tierstream.protocol.message.ControllerMessage.ScaleStream;
+import io.tierstream.protocol.message.ControllerMessage.Streams;
+import io.tierstream.protocol.message.ControllerMessage.UpdateExtents;
+import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.message.Message.Failure;
+import io.tierstream.protocol.model.ClusterView;
+import io.tierstream.protocol.model.ClusterView.Member;
+import io.tierstream.protocol.model.ClusterView.NodeState;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.Priority;
+import io.tierstream.protocol.model.StreamInfo;
+import io.tierstream.protocol.rpc.ContainerClient;
+import io.tierstream.protocol.runtime.ConsensusLog;
+import io.tierstream.protocol.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * Everything that exists for one leadership of one voter. The voter may have been replaced without knowing it, so each
+ * answer here is the result of a committed command, or is read after a barrier has committed. Confined to its event loop.
+ */
+final class Leader {
+    private static final int STREAMS_PER_PAGE = 1000;
+
+    private final int nodeId;
+    private final MetadataState state;
+    private final FailureDetector detector;
+    private final Proposer proposer;
+    private final MembershipManager membership;
+    private final StreamRequests streamRequests;
+    private final AutoScaler autoScaler;
+
+    Leader(
+            EventLoop loop,
+            ControllerConfig config,
+            int nodeId,
+            MetadataState state,
+            FailureDetector detector,
+            ConsensusLog log,
+            ContainerClient containers) {
+        this.nodeId = nodeId;
+        this.state = state;
+        this.detector = detector;
+        this.proposer = new Proposer(loop, log);
+        this.membership = new MembershipManager(config, state.getCluster(), detector, proposer, loop.getRandom());
+        var placement = new Placement(state);
+        this.streamRequests = new StreamRequests(state.getStreams(), placement, proposer);
+        this.autoScaler =
+                new AutoScaler(loop, config.scaling(), state, placement, containers, this::submitAutomaticEpoch);
+    }
+
+    /** Answers {@code request}, or throws a {@link TierstreamException} when it is invalid. */
+    void handleRequest(Message request, Consumer<Message> reply) {
+        switch (request) {
+            case GetClusterStatus _ -> answerAfterBarrier(reply, () -> createStatus(state, detector, nodeId, ""));
+            case ListStreams list -> answerAfterBarrier(reply, () -> listStreams(list.afterName()));
+            case GetLayout get -> {
+                Validation.checkStreamName(get.name());
+                answerAfterBarrier(
+                        reply, () -> state.getStreams().getStream(get.name()).getLayout(get.initial()));
+            }
+            case GetExtents get ->
+                answerAfterBarrier(reply, () -> state.getCluster().getExtents(get.containerId(), get.ownerEpoch()));
+            case CreateStream create -> streamRequests.createStream(create, reply);
+            case ScaleStream scale -> {
+                Validation.checkStreamName(scale.name());
+                runAfterBarrier(reply, () -> streamRequests.scaleStream(scale, reply));
+            }
+            case ConfigureStream(String name, Long target, Long retentionMillis, Priority priority) -> {
+                Validation.checkStreamName(name);
+                proposer.submitCommand(new Command.ChangeStreamConfig(name, target, retentionMillis, priority), reply);
+            }
+            case AllocateSessionEpoch _ -> proposer.submitCommand(new Command.IncrementSessionEpoch(), reply);
+            case UpdateExtents(int containerId, long ownerEpoch, Extents extents) ->
+                proposer.submitCommand(new Command.ReplaceExtents(containerId, ownerEpoch, extents), reply);
+            case DeclareNodeLost(int lostNodeId) -> declareNodeLost(lostNodeId, reply);
+            default ->
+                throw Validation.createError("type=%s is not a controller request"
+                        .formatted(request.getClass().getSimpleName()));
+        }
+    }
+
+    static ClusterStatus createStatus(MetadataState state, FailureDetector detector, int leaderNodeId, String awaited) {
+        ClusterView view = state.getView();
+        return new ClusterStatus(
+                view,
+                leaderNodeId,
+                detector.getContainerStatuses(view),
+                state.getCluster().countUnderReplicatedExtents(),
+                awaited);
+    }
+
+    void reconcileView() {
+        membership.reconcileView();
+    }
+
+    void onEntryApplied(long entryId, List<Message> results) {
+        proposer.onEntryApplied(entryId, results);
+    }
+
+    void onOperationStarted(Operation operation) {
+        autoScaler.onOperationStarted(operation);
+    }
+
+    void onSegmentsActivated(long streamId) {
+        streamRequests.onSegmentsActivated(streamId);
+    }
+
+    void submitCommand(Command command, Consumer<Message> callback) {
+        proposer.submitCommand(command, callback);
+    }
+
+    void close() {
+        autoScaler.close();
+        proposer.close();
+        streamRequests.close();
+    }
+
+    private void submitAutomaticEpoch(Command.StartEpoch epoch) {
+        if (!streamRequests.hasBlockedRequest(epoch.streamId())) {
+            proposer.submitCommand(epoch, _ -> {}); // The policy decides again from the next reports.
+        }
+    }
+
+    private void declareNodeLost(int lostNodeId, Consumer<Message> reply) {
+        ClusterView view = state.getView();
+        Member member = view.findMember(lostNodeId);
+        boolean running = member != null && (member.state() == NodeState.UP || member.state() == NodeState.DRAINING);
+        if (running && !detector.isAlive(view, lostNodeId)) {
+            reply.accept(new Failure(ErrorCode.UNAVAILABLE, "nodeId=%d is not yet DOWN".formatted(lostNodeId)));
+        } else {
+            proposer.submitCommand(new Command.MarkNodeLost(lostNodeId), reply);
+        }
+    }
+
+    private Streams listStreams(String afterName) {
+        List<StreamInfo> page = new ArrayList<>();
+        // A java.util.stream over this view would first count all its elements.
+        Iterator<StreamState> streams =
+                state.getStreams().getStreamsAfter(afterName).iterator();
+        while (streams.hasNext() && page.size() < STREAMS_PER_PAGE) {
+            page.add(streams.next().getInfo());
+        }
+        return new Streams(page);
+    }
+
+    private void answerAfterBarrier(Consumer<Message> reply, Supplier<Message> query) {
+        runAfterBarrier(reply, () -> reply.accept(query.get()));
+    }
+
+    private void runAfterBarrier(Consumer<Message> reply, Runnable step) {
+        proposer.submitCommand(new Command.Barrier(), Replies.continueOnSuccess(reply, step));
+    }
+}

@@ -1,0 +1,107 @@
+package io.tierstream.controller;
+
+import io.tierstream.controller.scaling.ManualScalePlanner;
+import io.tierstream.controller.scaling.Placement;
+import io.tierstream.controller.scaling.ScalingPolicy;
+import io.tierstream.controller.state.Command;
+import io.tierstream.controller.state.Command.NewSegment;
+import io.tierstream.controller.state.Command.StartEpoch;
+import io.tierstream.controller.state.Proposer;
+import io.tierstream.controller.state.StreamCatalog;
+import io.tierstream.controller.state.StreamState;
+import io.tierstream.controller.state.StreamState.ScaleRecord;
+import io.tierstream.controller.state.Validation;
+import io.tierstream.protocol.message.ControllerMessage.CreateStream;
+import io.tierstream.protocol.message.ControllerMessage.ScaleStream;
+import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.model.Bytes;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * Runs the requests that wait for containers, {@link CreateStream} and {@link ScaleStream}, for one leadership. A
+ * request's progress is read from the committed state under its token, so a repeat on any leader continues it. Confined
+ * to its event loop.
+ */
+final class StreamRequests {
+    private final StreamCatalog catalog;
+    private final Placement placement;
+    private final Proposer proposer;
+
+    /** Waiting requests by stream id and request token. A repeat replaces the attempt that its client has abandoned. */
+    private final Map<Long, Map<Long, Waiter>> waiters = new TreeMap<>();
+
+    private record Waiter(Runnable continuation, Consumer<Message> reply, boolean blocked) {}
+
+    StreamRequests(StreamCatalog catalog, Placement placement, Proposer proposer) {
+        this.catalog = catalog;
+        this.placement = placement;
+        this.proposer = proposer;
+    }
+
+    void createStream(CreateStream request, Consumer<Message> reply) {
+        Validation.checkStreamName(request.name());
+        NavigableSet<Bytes> starts = Validation.normalizeBoundaries(request.boundaries());
+        starts.add(Bytes.EMPTY);
+        // The command ignores its segments when the stream exists.
+        List<NewSegment> segments = catalog.findStream(request.name()) != null
+                ? List.of()
+                : placement.placeSegments(starts, ScalingPolicy.getPreferredLoad(request.config()));
+        var command = new Command.AddStream(request.requestToken(), request.name(), request.config(), segments);
+        proposer.submitCommand(command, Replies.continueOnSuccess(reply, () -> awaitCreation(request, reply)));
+    }
+
+    /** Starts or continues a manual scale. The caller has confirmed that the state is current. */
+    void scaleStream(ScaleStream request, Consumer<Message> reply) {
+        StreamState stream = catalog.getStream(request.name());
+        Runnable continuation = () -> scaleStream(request, reply);
+        ScaleRecord record = stream.findScaleRecord(request.requestToken());
+        if (record != null && catalog.isComplete(record)) {
+            reply.accept(stream.getLayout(false));
+            return;
+        }
+        StartEpoch epoch = record == null ? ManualScalePlanner.planEpoch(request, catalog, placement) : null;
+        if (epoch == null) {
+            addWaiter(stream, request.requestToken(), new Waiter(continuation, reply, record == null));
+        } else {
+            proposer.submitCommand(epoch, Replies.continueOnSuccess(reply, continuation));
+        }
+    }
+
+    /** Returns whether a manual scale is waiting for pending segments, and automatic scaling could starve it. */
+    boolean hasBlockedRequest(long streamId) {
+        return waiters.getOrDefault(streamId, Map.of()).values().stream().anyMatch(Waiter::blocked);
+    }
+
+    void onSegmentsActivated(long streamId) {
+        Map<Long, Waiter> streamWaiters = waiters.remove(streamId);
+        if (streamWaiters != null) {
+            streamWaiters.values().forEach(waiter -> Replies.runOrFail(waiter.reply, waiter.continuation));
+        }
+    }
+
+    void close() {
+        for (Map<Long, Waiter> streamWaiters : waiters.values()) {
+            streamWaiters.values().forEach(waiter -> waiter.reply.accept(Proposer.createNotLeaderFailure()));
+        }
+        waiters.clear();
+    }
+
+    private void awaitCreation(CreateStream request, Consumer<Message> reply) {
+        StreamState stream = catalog.getStream(request.name());
+        if (catalog.isCreated(stream)) {
+            reply.accept(stream.getLayout(false));
+        } else {
+            addWaiter(stream, request.requestToken(), new Waiter(() -> awaitCreation(request, reply), reply, false));
+        }
+    }
+
+    private void addWaiter(StreamState stream, long requestToken, Waiter waiter) {
+        waiters.computeIfAbsent(stream.getInfo().streamId(), _ -> new LinkedHashMap<>())
+                .put(requestToken, waiter);
+    }
+}

@@ -1,0 +1,90 @@
+package io.tierstream.controller.membership;
+
+import io.tierstream.controller.state.Command.Assignment;
+import io.tierstream.protocol.model.ClusterView.Member;
+import io.tierstream.protocol.model.ClusterView.NodeState;
+import io.tierstream.protocol.model.ClusterView.Ownership;
+import io.tierstream.protocol.model.NodeInfo;
+import io.tierstream.protocol.model.NodeInfo.Role;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses container owners for one set of members, in proportion to the capacity of the stores that are up. */
+final class ContainerPlanner {
+    private final Collection<Member> members;
+    private final List<Ownership> containers;
+    private final Map<Integer, Store> stores = new TreeMap<>();
+
+    private record Store(NodeInfo node, List<Integer> containerIds) {
+        /** Returns the containers per unit of capacity after adding {@code delta} containers. */
+        double getUtilization(int delta) {
+            return (double) (containerIds.size() + delta) / node.containerCapacity();
+        }
+    }
+
+    ContainerPlanner(Collection<Member> members, List<Ownership> containers) {
+        this.members = members;
+        this.containers = containers;
+        for (Member member : members) {
+            if (member.state() == NodeState.UP && member.node().roles().contains(Role.STORE)) {
+                stores.put(member.node().nodeId(), new Store(member.node(), new ArrayList<>()));
+            }
+        }
+        for (Ownership container : containers) {
+            Store owner = stores.get(container.nodeId());
+            if (owner != null) {
+                owner.containerIds.add(container.containerId());
+            }
+        }
+    }
+
+    /**
+     * Assigns the containers that are new or have lost their owner. A store that restarted before its failure was noticed
+     * keeps its containers, under new epochs. With no store up nothing changes, since the last owner may still run.
+     */
+    List<Assignment> planRequiredAssignments() {
+        int totalCapacity = members.stream()
+                .filter(member -> member.state() != NodeState.LOST
+                        && member.node().roles().contains(Role.STORE))
+                .mapToInt(member -> member.node().containerCapacity())
+                .sum();
+        int containerCount = stores.isEmpty() ? 0 : Math.max(containers.size(), totalCapacity);
+        List<Assignment> assignments = new ArrayList<>();
+        for (int containerId = 0; containerId < containerCount; containerId++) {
+            Store owner = containerId < containers.size()
+                    ? stores.get(containers.get(containerId).nodeId())
+                    : null;
+            if (owner == null) {
+                owner = Collections.min(stores.values(), Comparator.comparingDouble(store -> store.getUtilization(1)));
+                owner.containerIds.add(containerId);
+            } else if (owner.node.incarnation() == containers.get(containerId).incarnation()) {
+                continue;
+            }
+            assignments.add(new Assignment(containerId, owner.node.nodeId()));
+        }
+        return assignments;
+    }
+
+    /** Returns one move to a store that satisfies {@code isStable}, or null when no move improves the balance. */
+    @Nullable
+    Assignment planBalancingMove(Predicate<NodeInfo> isStable) {
+        Store target = stores.values().stream()
+                .filter(store -> isStable.test(store.node))
+                .min(Comparator.comparingDouble(store -> store.getUtilization(1)))
+                .orElse(null);
+        if (target == null) {
+            return null;
+        }
+        Store source = Collections.max(stores.values(), Comparator.comparingDouble(store -> store.getUtilization(0)));
+        return target.getUtilization(1) < source.getUtilization(0)
+                ? new Assignment(source.containerIds.getLast(), target.node.nodeId())
+                : null;
+    }
+}

@@ -1,0 +1,197 @@
+package io.tierstream.controller.membership;
+
+import io.tierstream.controller.ControllerConfig;
+import io.tierstream.controller.state.Validation;
+import io.tierstream.protocol.message.ControllerMessage.Heartbeat;
+import io.tierstream.protocol.message.ControllerMessage.View;
+import io.tierstream.protocol.message.Message.Failure;
+import io.tierstream.protocol.message.Message.Success;
+import io.tierstream.protocol.model.ClusterView;
+import io.tierstream.protocol.model.ClusterView.Member;
+import io.tierstream.protocol.model.ClusterView.NodeState;
+import io.tierstream.protocol.model.ClusterView.Ownership;
+import io.tierstream.protocol.model.ContainerStatus;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.NodeInfo;
+import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.runtime.Connection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tracks heartbeats on every voter, so that a new leader already knows which nodes are alive. A node is alive while it
+ * has an open connection that is not silent. Silence is measured on a clock that advances only while this voter's loop
+ * runs, so the voter's own pause makes it suspect nobody. Confined to its event loop.
+ */
+public final class FailureDetector {
+    /** A voter acknowledges the first heartbeat of a connection, and then one in this many. */
+    public static final int HEARTBEATS_PER_ACKNOWLEDGEMENT = 10;
+
+    private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
+
+    private final ControllerConfig config;
+    private final Map<Connection, NodeSession> sessions = new LinkedHashMap<>();
+    private final Set<Integer> contactedNodeIds = new HashSet<>();
+    private long clockNanos;
+    private long lastTickNanos;
+
+    public FailureDetector(ControllerConfig config, long nowNanos) {
+        this.config = config;
+        this.lastTickNanos = nowNanos;
+    }
+
+    /** Advances the clock. Called once per heartbeat interval. */
+    public void advanceClock(long nowNanos) {
+        clockNanos +=
+                Math.min(nowNanos - lastTickNanos, config.heartbeatInterval().toNanos() * 3 / 2);
+        lastTickNanos = nowNanos;
+    }
+
+    /** Records a heartbeat, and returns whether it says anything new about membership. */
+    public boolean recordHeartbeat(Connection connection, Heartbeat heartbeat) {
+        NodeSession session = sessions.get(connection);
+        boolean changed = session == null
+                || !session.getNode().equals(heartbeat.node())
+                || session.heartbeat.draining() != heartbeat.draining();
+        if (changed) {
+            try {
+                Validation.checkNode(heartbeat.node());
+            } catch (TierstreamException exception) {
+                connection.send(Failure.of(exception));
+                return false;
+            }
+        }
+        if (session == null) {
+            session = new NodeSession(connection, heartbeat, clockNanos);
+            sessions.put(connection, session);
+            contactedNodeIds.add(heartbeat.node().nodeId());
+        }
+        session.heartbeat = heartbeat;
+        session.lastHeardNanos = clockNanos;
+        session.viewVersion = Math.max(session.viewVersion, heartbeat.viewVersion());
+        session.statuses = Objects.requireNonNullElse(heartbeat.containers(), session.statuses);
+        if (session.heartbeatCount++ % HEARTBEATS_PER_ACKNOWLEDGEMENT == 0) {
+            connection.send(new Success());
+        }
+        return changed;
+    }
+
+    /** Forgets a connection, and returns whether it carried heartbeats. */
+    public boolean removeConnection(Connection connection) {
+        return sessions.remove(connection) != null;
+    }
+
+    /** Sends {@code view} to each node of its cluster that has an older one. */
+    public void publishView(ClusterView view) {
+        for (NodeSession session : sessions.values()) {
+            if (session.viewVersion < view.version() && session.belongsTo(view)) {
+                session.viewVersion = view.version();
+                session.connection.send(new View(view));
+            }
+        }
+    }
+
+    /** Returns the latest status from the current owner of each container, where there is one, in container order. */
+    public List<ContainerStatus> getContainerStatuses(ClusterView view) {
+        Map<Integer, ContainerStatus> statuses = new TreeMap<>();
+        for (NodeSession session : selectLiveSessions(view).values()) {
+            for (ContainerStatus status : session.statuses) {
+                if (status.containerId() >= 0
+                        && status.containerId() < view.containers().size()) {
+                    NodeInfo node = session.getNode();
+                    var claim = new Ownership(status.containerId(), status.epoch(), node.nodeId(), node.incarnation());
+                    if (claim.equals(view.containers().get(status.containerId()))) {
+                        statuses.put(status.containerId(), status);
+                    }
+                }
+            }
+        }
+        return List.copyOf(statuses.values());
+    }
+
+    public boolean isAlive(ClusterView view, int nodeId) {
+        return selectLiveSessions(view).containsKey(nodeId);
+    }
+
+    public long getClockNanos() {
+        return clockNanos;
+    }
+
+    /** Returns whether this voter has just started, and some voter or member that was up has not contacted it yet. */
+    boolean isAwaitingNodes(ClusterView view) {
+        return clockNanos < config.startupTimeout().toNanos()
+                && !(contactedNodeIds.containsAll(config.getVoterIds())
+                        && view.members().stream()
+                                .filter(member -> member.state() == NodeState.UP)
+                                .allMatch(member ->
+                                        contactedNodeIds.contains(member.node().nodeId())));
+    }
+
+    /**
+     * Returns the session that represents each live node. Incarnations have no order, so the registered one is kept for as
+     * long as it is alive. A delayed heartbeat of an ended process can therefore win only until it falls silent.
+     */
+    Map<Integer, NodeSession> selectLiveSessions(ClusterView view) {
+        Map<Integer, NodeSession> selected = new TreeMap<>();
+        for (NodeSession session : sessions.values()) {
+            if (isLive(session) && session.belongsTo(view)) {
+                selected.merge(session.getNode().nodeId(), session, (older, newer) -> {
+                    boolean reconnected =
+                            older.getNode().incarnation() == newer.getNode().incarnation();
+                    return reconnected || isRegistered(view, newer) ? newer : older;
+                });
+            }
+        }
+        return selected;
+    }
+
+    /** Refuses the nodes of other clusters, and each process that has run beside the registered holder of its id. */
+    void refuseConflictingNodes(ClusterView view, Map<Integer, NodeSession> liveSessions) {
+        for (NodeSession session : sessions.values()) {
+            NodeInfo node = session.getNode();
+            NodeSession holder = liveSessions.get(node.nodeId());
+            if (view.version() > 0 && !session.belongsTo(view)) {
+                refuseNode(
+                        session,
+                        "the data of nodeId=%d belongs to clusterId=%s, but its controller has clusterId=%s"
+                                .formatted(node.nodeId(), session.heartbeat.clusterId(), view.clusterId()));
+            } else if (holder != null && isDuplicate(session, holder) && isRegistered(view, holder)) {
+                refuseNode(
+                        session,
+                        "nodeId=%d is in use by the running node at address=%s"
+                                .formatted(node.nodeId(), holder.getNode().address()));
+            }
+        }
+    }
+
+    private void refuseNode(NodeSession session, String reason) {
+        if (isLive(session)) {
+            LOG.warn("Refusing the node at address={}: {}", session.getNode().address(), reason);
+            session.connection.send(new Failure(ErrorCode.INVALID_ARGUMENT, reason));
+        }
+    }
+
+    private boolean isDuplicate(NodeSession session, NodeSession holder) {
+        long overlapNanos = Math.min(session.lastHeardNanos, holder.lastHeardNanos)
+                - Math.max(session.firstHeardNanos, holder.firstHeardNanos);
+        return overlapNanos > config.failureTimeout().toNanos()
+                && !session.getNode().address().equals(holder.getNode().address());
+    }
+
+    private boolean isLive(NodeSession session) {
+        return clockNanos - session.lastHeardNanos <= config.failureTimeout().toNanos();
+    }
+
+    private static boolean isRegistered(ClusterView view, NodeSession session) {
+        Member member = view.findMember(session.getNode().nodeId());
+        return member != null
+                && member.node().incarnation() == session.getNode().incarnation();
+    }
+}

@@ -1,0 +1,128 @@
+package io.tierstream.controller.membership;
+
+import io.tierstream.controller.ControllerConfig;
+import io.tierstream.controller.state.ClusterState;
+import io.tierstream.controller.state.Command.Assignment;
+import io.tierstream.controller.state.Command.UpdateCluster;
+import io.tierstream.controller.state.Proposer;
+import io.tierstream.protocol.message.Message.Success;
+import io.tierstream.protocol.model.ClusterView;
+import io.tierstream.protocol.model.ClusterView.Member;
+import io.tierstream.protocol.model.ClusterView.NodeState;
+import io.tierstream.protocol.model.ContainerStatus;
+import io.tierstream.protocol.model.NodeInfo;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Brings the committed view in line with the failure detector, for one leadership. A change of a node's state and the
+ * resulting container moves commit as one command. Confined to its event loop.
+ */
+public final class MembershipManager {
+    private static final Logger LOG = LoggerFactory.getLogger(MembershipManager.class);
+
+    private final ControllerConfig config;
+    private final ClusterState cluster;
+    private final FailureDetector detector;
+    private final Proposer proposer;
+    private final String newClusterId;
+    private final long startNanos;
+    private final Map<Integer, Long> lastChangeNanosByNode = new HashMap<>();
+    private boolean updating;
+
+    public MembershipManager(
+            ControllerConfig config,
+            ClusterState cluster,
+            FailureDetector detector,
+            Proposer proposer,
+            RandomGenerator random) {
+        this.config = config;
+        this.cluster = cluster;
+        this.detector = detector;
+        this.proposer = proposer;
+        this.newClusterId = "%016x".formatted(random.nextLong());
+        this.startNanos = detector.getClockNanos();
+    }
+
+    /** Proposes the next update, if one is needed and none is in flight. */
+    public void reconcileView() {
+        ClusterView view = cluster.getView();
+        if (updating || detector.isAwaitingNodes(view)) {
+            return;
+        }
+        Map<Integer, NodeSession> liveSessions = detector.selectLiveSessions(view);
+        detector.refuseConflictingNodes(view, liveSessions);
+
+        Map<Integer, Member> members = new TreeMap<>();
+        view.members().forEach(member -> members.put(member.node().nodeId(), member));
+        List<Member> changedMembers = findChangedMembers(members, liveSessions);
+        for (Member member : changedMembers) {
+            members.put(member.node().nodeId(), member);
+            lastChangeNanosByNode.put(member.node().nodeId(), detector.getClockNanos());
+        }
+
+        var planner = new ContainerPlanner(members.values(), view.containers());
+        List<Assignment> assignments = planner.planRequiredAssignments();
+        if (changedMembers.isEmpty() && assignments.isEmpty()) {
+            Assignment move = planner.planBalancingMove(this::isStable);
+            if (move == null || !areAllContainersReady(view)) {
+                return;
+            }
+            assignments = List.of(move);
+        }
+        submitUpdate(new UpdateCluster(newClusterId, view.version(), changedMembers, assignments));
+    }
+
+    private static List<Member> findChangedMembers(Map<Integer, Member> members, Map<Integer, NodeSession> sessions) {
+        List<Member> changedMembers = new ArrayList<>();
+        sessions.forEach((nodeId, session) -> {
+            var member =
+                    new Member(session.getNode(), session.heartbeat.draining() ? NodeState.DRAINING : NodeState.UP);
+            if (!member.equals(members.get(nodeId))) {
+                changedMembers.add(member);
+            }
+        });
+        members.forEach((nodeId, member) -> {
+            boolean running = member.state() == NodeState.UP || member.state() == NodeState.DRAINING;
+            if (running && !sessions.containsKey(nodeId)) {
+                changedMembers.add(new Member(member.node(), NodeState.DOWN));
+            }
+        });
+        return changedMembers;
+    }
+
+    private boolean isStable(NodeInfo node) {
+        long upNanos = detector.getClockNanos() - lastChangeNanosByNode.getOrDefault(node.nodeId(), startNanos);
+        return upNanos >= config.rebalanceDelay().toNanos();
+    }
+
+    /** A moved container is not ready in its new epoch at first, so balancing moves happen one at a time. */
+    private boolean areAllContainersReady(ClusterView view) {
+        long readyCount = detector.getContainerStatuses(view).stream()
+                .filter(ContainerStatus::ready)
+                .count();
+        return readyCount == view.containers().size();
+    }
+
+    private void submitUpdate(UpdateCluster update) {
+        updating = true;
+        proposer.submitCommand(update, result -> {
+            updating = false;
+            if (result instanceof Success) {
+                for (Member member : update.members()) {
+                    LOG.info("nodeId={} is {}", member.node().nodeId(), member.state());
+                }
+                if (!update.assignments().isEmpty()) {
+                    LOG.info("Assigned containers: {}", update.assignments());
+                }
+                reconcileView();
+            }
+        });
+    }
+}

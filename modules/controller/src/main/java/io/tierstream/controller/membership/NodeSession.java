@@ -1,0 +1,35 @@
+package io.tierstream.controller.membership;
+
+import io.tierstream.protocol.message.ControllerMessage.Heartbeat;
+import io.tierstream.protocol.model.ClusterView;
+import io.tierstream.protocol.model.ContainerStatus;
+import io.tierstream.protocol.model.NodeInfo;
+import io.tierstream.protocol.runtime.Connection;
+import java.util.List;
+
+/** What one voter knows from one heartbeat connection. Times are on the clock of the {@link FailureDetector}. */
+final class NodeSession {
+    final Connection connection;
+    final long firstHeardNanos;
+    Heartbeat heartbeat;
+    List<ContainerStatus> statuses = List.of();
+    long lastHeardNanos;
+    long heartbeatCount;
+
+    /** The greatest view version that the node has reported or has been sent. */
+    long viewVersion;
+
+    NodeSession(Connection connection, Heartbeat heartbeat, long nowNanos) {
+        this.connection = connection;
+        this.heartbeat = heartbeat;
+        this.firstHeardNanos = nowNanos;
+    }
+
+    NodeInfo getNode() {
+        return heartbeat.node();
+    }
+
+    boolean belongsTo(ClusterView view) {
+        return heartbeat.clusterId().isEmpty() || heartbeat.clusterId().equals(view.clusterId());
+    }
+}

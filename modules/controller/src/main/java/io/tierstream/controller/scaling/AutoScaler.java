@@ -1,0 +1,84 @@
+package io.tierstream.controller.scaling;
+
+import io.tierstream.controller.ControllerConfig;
+import io.tierstream.controller.state.Command.StartEpoch;
+import io.tierstream.controller.state.MetadataState;
+import io.tierstream.controller.state.Operation;
+import io.tierstream.protocol.message.SegmentMessage.GetLoad;
+import io.tierstream.protocol.message.SegmentMessage.LoadReport;
+import io.tierstream.protocol.model.ClusterView.Ownership;
+import io.tierstream.protocol.rpc.ContainerClient;
+import io.tierstream.protocol.runtime.EventLoop;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Polls every container for its load and submits the decisions of the {@link ScalingPolicy}, for one leadership. With
+ * automatic scaling off, the polls still inform placement. Confined to its event loop.
+ */
+public final class AutoScaler {
+    private final EventLoop loop;
+    private final ControllerConfig.Scaling config;
+    private final MetadataState state;
+    private final ContainerClient containers;
+    private final ScalingPolicy policy;
+    private final Consumer<StartEpoch> submitter;
+    private final Set<Integer> pollingContainerIds = new HashSet<>();
+    private boolean closed;
+
+    public AutoScaler(
+            EventLoop loop,
+            ControllerConfig.Scaling config,
+            MetadataState state,
+            Placement placement,
+            ContainerClient containers,
+            Consumer<StartEpoch> submitter) {
+        this.loop = loop;
+        this.config = config;
+        this.state = state;
+        this.containers = containers;
+        this.policy = new ScalingPolicy(config, state, placement, loop.getNanos());
+        this.submitter = submitter;
+        loop.execute(this::runRound);
+    }
+
+    public void onOperationStarted(Operation operation) {
+        if (operation.phase() == Operation.Phase.ACTIVATE) {
+            policy.onSegmentsReplaced(operation, loop.getNanos());
+        }
+    }
+
+    public void close() {
+        closed = true;
+    }
+
+    private void runRound() {
+        if (closed) {
+            return;
+        }
+        submitEpochs(policy.planMergesAndMoves(loop.getNanos()));
+        for (Ownership container : state.getView().containers()) {
+            if (pollingContainerIds.add(container.containerId())) {
+                pollContainer(container.containerId());
+            }
+        }
+        loop.schedule(config.pollInterval().toNanos(), this::runRound);
+    }
+
+    private void pollContainer(int containerId) {
+        containers.sendRequest(containerId, new GetLoad(), config.pollInterval().toNanos() * 2, result -> {
+            pollingContainerIds.remove(containerId);
+            if (!closed && result instanceof LoadReport report) {
+                submitEpochs(policy.planSplits(containerId, report, loop.getNanos()));
+            }
+        });
+    }
+
+    private void submitEpochs(List<StartEpoch> epochs) {
+        if (config.enabled()) {
+            epochs.forEach(submitter);
+        }
+    }
+}

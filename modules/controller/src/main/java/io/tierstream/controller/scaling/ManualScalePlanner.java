@@ -1,0 +1,85 @@
+package io.tierstream.controller.scaling;
+
+import io.tierstream.controller.state.Command.Replacement;
+import io.tierstream.controller.state.Command.StartEpoch;
+import io.tierstream.controller.state.Command.UserRequest;
+import io.tierstream.controller.state.Segment;
+import io.tierstream.controller.state.StreamCatalog;
+import io.tierstream.controller.state.StreamState;
+import io.tierstream.controller.state.Validation;
+import io.tierstream.protocol.message.ControllerMessage.ScaleStream;
+import io.tierstream.protocol.model.Bytes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Turns a user's boundary changes into the smallest disjoint replacements of segments. */
+public final class ManualScalePlanner {
+    private ManualScalePlanner() {}
+
+    /**
+     * Plans {@code request} against the latest layout.
+     *
+     * @return null while a segment that the request touches is pending
+     * @throws TierstreamException when the request is invalid, or no store is up
+     */
+    public static @Nullable StartEpoch planEpoch(ScaleStream request, StreamCatalog catalog, Placement placement) {
+        StreamState stream = catalog.getStream(request.name());
+        NavigableSet<Bytes> splits = Validation.normalizeBoundaries(request.splitBoundaries());
+        NavigableSet<Bytes> merges = Validation.normalizeBoundaries(request.mergeBoundaries());
+
+        Map<Bytes, Segment> parentsByStart = new TreeMap<>();
+        for (Bytes boundary : merges) {
+            Segment segment = stream.getSegmentAt(boundary);
+            if (splits.contains(boundary)) {
+                throw Validation.createError("boundary='%s' is both added and removed".formatted(boundary));
+            } else if (!segment.getStart().equals(boundary)) {
+                throw Validation.createError("stream name='%s' has no boundary='%s'; that key is inside the segment %s"
+                        .formatted(request.name(), boundary, segment.info().range()));
+            }
+            Segment previous = Objects.requireNonNull(stream.findPreviousSegment(segment));
+            parentsByStart.put(previous.getStart(), previous);
+            parentsByStart.put(boundary, segment);
+        }
+        for (Bytes boundary : splits) {
+            Segment segment = stream.getSegmentAt(boundary);
+            if (catalog.isPending(segment)) {
+                return null;
+            } else if (!segment.getStart().equals(boundary)) {
+                parentsByStart.put(segment.getStart(), segment);
+            }
+        }
+        if (parentsByStart.values().stream().anyMatch(catalog::isPending)) {
+            return null;
+        }
+
+        List<Replacement> replacements = new ArrayList<>();
+        List<Long> parentIds = new ArrayList<>();
+        List<Bytes> starts = new ArrayList<>();
+        double assumedLoad = ScalingPolicy.getPreferredLoad(stream.getInfo().config());
+        for (Segment parent : parentsByStart.values()) {
+            Bytes end = parent.info().range().end();
+            if (parentIds.isEmpty()) {
+                starts.add(parent.getStart());
+            }
+            parentIds.add(parent.getId());
+            starts.addAll(
+                    end == null
+                            ? splits.tailSet(parent.getStart(), false)
+                            : splits.subSet(parent.getStart(), false, end, false));
+            if (end == null || !merges.contains(end)) {
+                replacements.add(new Replacement(List.copyOf(parentIds), placement.placeSegments(starts, assumedLoad)));
+                parentIds.clear();
+                starts.clear();
+            }
+        }
+        return new StartEpoch(
+                stream.getInfo().streamId(),
+                replacements,
+                new UserRequest(request.requestToken(), List.copyOf(splits)));
+    }
+}

@@ -1,0 +1,178 @@
+package io.tierstream.controller.scaling;
+
+import io.tierstream.controller.state.Command;
+import io.tierstream.controller.state.MetadataState;
+import io.tierstream.controller.state.Operation;
+import io.tierstream.controller.state.Operation.Phase;
+import io.tierstream.controller.state.StreamState;
+import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.message.Message.Success;
+import io.tierstream.protocol.message.SegmentMessage.ActivateSegment;
+import io.tierstream.protocol.message.SegmentMessage.CreateSegments;
+import io.tierstream.protocol.message.SegmentMessage.ReleaseHandoff;
+import io.tierstream.protocol.message.SegmentMessage.SealSegment;
+import io.tierstream.protocol.message.SegmentMessage.SegmentSealed;
+import io.tierstream.protocol.message.SegmentMessage.UpdateStream;
+import io.tierstream.protocol.model.Handoff;
+import io.tierstream.protocol.model.KeyRange;
+import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.model.StreamInfo;
+import io.tierstream.protocol.model.WriterEntry;
+import io.tierstream.protocol.rpc.ContainerClient;
+import io.tierstream.protocol.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sends the steps of committed operations to containers. Every step is idempotent and needs no leadership, so a phase
+ * that has started runs on after this voter stops leading, and several voters may drive one operation at once. A phase
+ * ends when all its steps are confirmed, or when the state shows that another voter has finished it. Confined to its
+ * event loop.
+ */
+public final class OperationDriver {
+    private static final Logger LOG = LoggerFactory.getLogger(OperationDriver.class);
+    private static final long REQUEST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+    private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    private final EventLoop loop;
+    private final MetadataState state;
+    private final ContainerClient containers;
+    private final Consumer<Command.FinishPhase> onConfirmed;
+    private final Set<Command.FinishPhase> runningPhases = new HashSet<>();
+
+    private record Step(int containerId, Message request) {}
+
+    /** {@code onConfirmed} receives the command that records a finished phase. */
+    public OperationDriver(
+            EventLoop loop,
+            MetadataState state,
+            ContainerClient containers,
+            Consumer<Command.FinishPhase> onConfirmed) {
+        this.loop = loop;
+        this.state = state;
+        this.containers = containers;
+        this.onConfirmed = onConfirmed;
+    }
+
+    /** Starts the current phase of {@code operation}, unless it is already running. */
+    public void startPhase(Operation operation) {
+        if (!runningPhases.add(getFinishCommand(operation))) {
+            return;
+        }
+        StreamState stream = state.getStreams().getStream(operation.streamId());
+        List<Step> steps = switch (operation.phase()) {
+            case ACTIVATE -> getCreationSteps(operation, stream.getInfo());
+            case RELEASE ->
+                operation.parents().stream()
+                        .map(parent -> new Step(parent.containerId(), new ReleaseHandoff(parent.segmentId())))
+                        .toList();
+            case CONFIGURE ->
+                stream.getContainerIds().stream()
+                        .map(containerId -> new Step(containerId, new UpdateStream(stream.getInfo())))
+                        .toList();
+        };
+        runSteps(operation, steps, Success.class, _ -> {
+            if (operation.phase() == Phase.ACTIVATE && !operation.parents().isEmpty()) {
+                sealParents(operation);
+            } else {
+                finishPhase(operation);
+            }
+        });
+    }
+
+    private static List<Step> getCreationSteps(Operation operation, StreamInfo stream) {
+        Map<Integer, List<SegmentInfo>> segmentsByContainer = operation.successors().stream()
+                .collect(Collectors.groupingBy(SegmentInfo::containerId, TreeMap::new, Collectors.toList()));
+        boolean active = operation.parents().isEmpty();
+        return segmentsByContainer.entrySet().stream()
+                .map(entry -> new Step(entry.getKey(), new CreateSegments(stream, entry.getValue(), active)))
+                .toList();
+    }
+
+    private void sealParents(Operation operation) {
+        List<Step> steps = operation.parents().stream()
+                .map(parent ->
+                        new Step(parent.containerId(), new SealSegment(parent.segmentId(), operation.successors())))
+                .toList();
+        runSteps(operation, steps, SegmentSealed.class, seals -> activateSuccessors(operation, seals));
+    }
+
+    private void activateSuccessors(Operation operation, List<SegmentSealed> seals) {
+        List<SegmentInfo> parents = operation.parents();
+        List<Step> steps = new ArrayList<>();
+        int firstParentIndex = 0;
+        for (SegmentInfo successor : operation.successors()) {
+            KeyRange range = successor.range();
+            while (!parents.get(firstParentIndex).range().overlaps(range)) {
+                firstParentIndex++;
+            }
+            List<Handoff> handoffs = new ArrayList<>();
+            for (int index = firstParentIndex;
+                    index < parents.size() && parents.get(index).range().overlaps(range);
+                    index++) {
+                handoffs.add(filterHandoff(seals.get(index).handoff(), range));
+            }
+            steps.add(new Step(successor.containerId(), new ActivateSegment(successor.segmentId(), handoffs)));
+        }
+        runSteps(operation, steps, Success.class, _ -> finishPhase(operation));
+    }
+
+    /** Omits the writer entries that the successor would clip to nothing, which most are in a many-way split. */
+    private static Handoff filterHandoff(Handoff handoff, KeyRange range) {
+        List<WriterEntry> entries = handoff.writerEntries().stream()
+                .filter(entry -> entry.range().overlaps(range))
+                .toList();
+        return new Handoff(handoff.segmentId(), handoff.lastAppendTimeMicros(), entries);
+    }
+
+    private void finishPhase(Operation operation) {
+        Command.FinishPhase command = getFinishCommand(operation);
+        runningPhases.remove(command);
+        onConfirmed.accept(command);
+    }
+
+    /** Runs {@code steps} concurrently, and passes their results on in the same order. */
+    private <T extends Message> void runSteps(
+            Operation operation, List<Step> steps, Class<T> resultType, Consumer<List<T>> callback) {
+        Map<Integer, T> results = new TreeMap<>();
+        for (int index = 0; index < steps.size(); index++) {
+            int stepIndex = index;
+            runStep(operation, steps.get(index), resultType, result -> {
+                results.put(stepIndex, result);
+                if (results.size() == steps.size()) {
+                    callback.accept(List.copyOf(results.values()));
+                }
+            });
+        }
+    }
+
+    private <T extends Message> void runStep(
+            Operation operation, Step step, Class<T> resultType, Consumer<T> callback) {
+        if (!state.getStreams().isInPhase(operation.operationId(), operation.phase())) {
+            runningPhases.remove(getFinishCommand(operation));
+            return;
+        }
+        containers.sendRequest(step.containerId, step.request, REQUEST_TIMEOUT_NANOS, result -> {
+            if (resultType.isInstance(result)) {
+                callback.accept(resultType.cast(result));
+            } else {
+                LOG.warn("Repeating a step of operationId={} after {}", operation.operationId(), result);
+                result.release();
+                loop.schedule(RETRY_DELAY_NANOS, () -> runStep(operation, step, resultType, callback));
+            }
+        });
+    }
+
+    private static Command.FinishPhase getFinishCommand(Operation operation) {
+        return new Command.FinishPhase(operation.operationId(), operation.phase());
+    }
+}

@@ -1,0 +1,106 @@
+package io.tierstream.controller.scaling;
+
+import io.tierstream.controller.state.Command.NewSegment;
+import io.tierstream.controller.state.MetadataState;
+import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.ClusterView;
+import io.tierstream.protocol.model.ClusterView.Member;
+import io.tierstream.protocol.model.ClusterView.NodeState;
+import io.tierstream.protocol.model.ClusterView.Ownership;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.NodeInfo.Role;
+import io.tierstream.protocol.model.TierstreamException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/**
+ * Chooses containers for new segments: the least loaded store for its capacity, then its least loaded container. Load
+ * that was assigned since a container's last report is counted too. Loads are in cost bytes per second. Not thread-safe.
+ */
+public final class Placement {
+    /** The load that each segment counts for even when idle, so that idle segments are spread as well. */
+    private static final double SEGMENT_BASE_LOAD = 1000;
+
+    private final MetadataState state;
+    private final Map<Integer, Double> loadsByContainer = new HashMap<>();
+    private List<Store> stores = List.of();
+    private long storesViewVersion;
+
+    /** A store that is up, and owns at least one container. */
+    record Store(int capacity, List<Integer> containerIds) {}
+
+    public Placement(MetadataState state) {
+        this.state = state;
+    }
+
+    /**
+     * Places one segment at each of {@code starts}, and adds {@code segmentLoad} to the chosen container each time.
+     *
+     * @throws TierstreamException of code {@code UNAVAILABLE} when no store is up
+     */
+    public List<NewSegment> placeSegments(Collection<Bytes> starts, double segmentLoad) {
+        if (getStores().isEmpty()) {
+            throw new TierstreamException(ErrorCode.UNAVAILABLE, "no node with the store role is up");
+        }
+        List<NewSegment> segments = new ArrayList<>();
+        for (Bytes start : starts) {
+            Store store = Collections.min(stores, Comparator.comparingDouble(this::getUtilization));
+            segments.add(new NewSegment(start, assignLoad(store, segmentLoad)));
+        }
+        return segments;
+    }
+
+    /** Adds {@code load} to the least loaded container of {@code store}, and returns that container. */
+    int assignLoad(Store store, double load) {
+        int containerId = Collections.min(store.containerIds, Comparator.comparingDouble(this::getLoad));
+        addLoad(containerId, Math.max(load, SEGMENT_BASE_LOAD));
+        return containerId;
+    }
+
+    void setLoad(int containerId, double load) {
+        loadsByContainer.put(containerId, load);
+    }
+
+    void addLoad(int containerId, double load) {
+        loadsByContainer.merge(containerId, load, Double::sum);
+    }
+
+    List<Store> getStores() {
+        ClusterView view = state.getView();
+        if (view.version() != storesViewVersion) {
+            Map<Integer, List<Integer>> containersByNode = view.containers().stream()
+                    .collect(Collectors.groupingBy(
+                            Ownership::nodeId, Collectors.mapping(Ownership::containerId, Collectors.toList())));
+            stores = new ArrayList<>();
+            for (Member member : view.members()) {
+                List<Integer> containerIds = containersByNode.get(member.node().nodeId());
+                if (containerIds != null
+                        && member.state() == NodeState.UP
+                        && member.node().roles().contains(Role.STORE)) {
+                    stores.add(new Store(member.node().containerCapacity(), containerIds));
+                }
+            }
+            storesViewVersion = view.version();
+        }
+        return stores;
+    }
+
+    private double getUtilization(Store store) {
+        double load = 0;
+        for (int containerId : store.containerIds) {
+            load += getLoad(containerId);
+        }
+        return load / store.capacity;
+    }
+
+    private double getLoad(int containerId) {
+        return loadsByContainer.getOrDefault(containerId, 0.0)
+                + SEGMENT_BASE_LOAD * state.getStreams().getSegmentCount(containerId);
+    }
+}

@@ -1,0 +1,152 @@
+package io.tierstream.controller.state;
+
+import io.tierstream.controller.state.Command.Assignment;
+import io.tierstream.controller.state.Command.ReplaceExtents;
+import io.tierstream.controller.state.Command.UpdateCluster;
+import io.tierstream.protocol.message.ControllerMessage.Extents;
+import io.tierstream.protocol.model.Address;
+import io.tierstream.protocol.model.ClusterView;
+import io.tierstream.protocol.model.ClusterView.Member;
+import io.tierstream.protocol.model.ClusterView.NodeState;
+import io.tierstream.protocol.model.ClusterView.Ownership;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.Extent;
+import io.tierstream.protocol.model.NodeInfo.Role;
+import io.tierstream.protocol.model.TierstreamException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/**
+ * The replicated members, container owners and extent registers. Version 0 has no cluster id. A command that throws has
+ * changed nothing.
+ */
+public final class ClusterState {
+    private static final Extents NO_EXTENTS = new Extents(0, 0, List.of());
+
+    private final List<Extents> extentsByContainer;
+    private final MetadataState.Observer observer;
+    private ClusterView view;
+
+    /** An immutable copy. The voters are configuration, and not part of it. */
+    record Snapshot(
+            String clusterId, long version, List<Member> members, List<Ownership> containers, List<Extents> extents) {
+        static final Snapshot EMPTY = new Snapshot("", 0, List.of(), List.of(), List.of());
+    }
+
+    ClusterState(Snapshot snapshot, List<Address> voters, MetadataState.Observer observer) {
+        this.view =
+                new ClusterView(snapshot.clusterId, snapshot.version, voters, snapshot.members, snapshot.containers);
+        this.extentsByContainer = new ArrayList<>(snapshot.extents);
+        this.observer = observer;
+    }
+
+    public ClusterView getView() {
+        return view;
+    }
+
+    /** Returns whether {@code ownerEpoch} has been granted, as of this state. */
+    public boolean isGranted(int containerId, long ownerEpoch) {
+        return containerId >= 0
+                && containerId < extentsByContainer.size()
+                && ownerEpoch <= view.containers().get(containerId).epoch();
+    }
+
+    /** Returns the extents of a container, or throws {@code FENCED} when a later epoch has been granted. */
+    public Extents getExtents(int containerId, long ownerEpoch) {
+        if (!isGranted(containerId, ownerEpoch)) {
+            throw Validation.createError(
+                    "ownerEpoch=%d of containerId=%d has not been granted".formatted(ownerEpoch, containerId));
+        }
+        long currentEpoch = view.containers().get(containerId).epoch();
+        if (ownerEpoch < currentEpoch) {
+            throw new TierstreamException(
+                    ErrorCode.FENCED,
+                    "ownerEpoch=%d of containerId=%d is superseded by epoch=%d"
+                            .formatted(ownerEpoch, containerId, currentEpoch));
+        }
+        return extentsByContainer.get(containerId);
+    }
+
+    public int countUnderReplicatedExtents() {
+        Set<Integer> liveJournalIds = view.members().stream()
+                .filter(member -> member.state() == NodeState.UP || member.state() == NodeState.DRAINING)
+                .filter(member -> member.node().roles().contains(Role.JOURNAL))
+                .map(member -> member.node().nodeId())
+                .collect(Collectors.toSet());
+        int extentCount = 0;
+        for (Extents extents : extentsByContainer) {
+            for (Extent extent : extents.extents()) {
+                long liveCount = extent.replicas().stream()
+                        .filter(replica -> liveJournalIds.contains(replica.nodeId()))
+                        .count();
+                extentCount += extent.endIndex() != Extent.UNSEALED && liveCount < extent.replicationFactor() ? 1 : 0;
+            }
+        }
+        return extentCount;
+    }
+
+    void updateCluster(UpdateCluster command) {
+        if (command.baseVersion() != view.version()) {
+            throw Validation.createConflict(
+                    "baseVersion=%d is not the view's version=%d".formatted(command.baseVersion(), view.version()));
+        }
+        Map<Integer, Member> members = new TreeMap<>();
+        view.members().forEach(member -> members.put(member.node().nodeId(), member));
+        command.members().forEach(member -> members.put(member.node().nodeId(), member));
+        List<Ownership> containers = new ArrayList<>(view.containers());
+        for (Assignment assignment : command.assignments()) {
+            int containerId = assignment.containerId();
+            int nodeId = assignment.nodeId();
+            Validation.checkRange("containerId", containerId, 0, containers.size());
+            Member owner = members.get(nodeId);
+            if (owner == null) {
+                throw Validation.createError("nodeId=%d is not a member".formatted(nodeId));
+            }
+            if (containerId == containers.size()) {
+                containers.add(new Ownership(containerId, 0, ClusterView.NO_NODE, 0));
+            }
+            long epoch = containers.get(containerId).epoch() + 1;
+            containers.set(
+                    containerId,
+                    new Ownership(containerId, epoch, nodeId, owner.node().incarnation()));
+        }
+
+        while (extentsByContainer.size() < containers.size()) {
+            extentsByContainer.add(NO_EXTENTS);
+        }
+        String clusterId = view.version() == 0 ? command.clusterId() : view.clusterId();
+        view = new ClusterView(
+                clusterId, view.version() + 1, view.voters(), List.copyOf(members.values()), List.copyOf(containers));
+        observer.onViewChanged();
+    }
+
+    void markNodeLost(int nodeId) {
+        Member member = view.findMember(nodeId);
+        if (member == null) {
+            throw Validation.createError("nodeId=%d is not a member of the cluster".formatted(nodeId));
+        }
+        if (member.state() == NodeState.DOWN) {
+            List<Member> lost = List.of(new Member(member.node(), NodeState.LOST));
+            updateCluster(new UpdateCluster(view.clusterId(), view.version(), lost, List.of()));
+        } else if (member.state() != NodeState.LOST) {
+            throw Validation.createError("nodeId=%d has state=%s; only a node that is DOWN can be declared lost"
+                    .formatted(nodeId, member.state()));
+        }
+    }
+
+    void replaceExtents(ReplaceExtents command) {
+        if (command.extents().version()
+                > getExtents(command.containerId(), command.ownerEpoch()).version()) {
+            extentsByContainer.set(command.containerId(), command.extents());
+        }
+    }
+
+    Snapshot captureSnapshot() {
+        return new Snapshot(
+                view.clusterId(), view.version(), view.members(), view.containers(), List.copyOf(extentsByContainer));
+    }
+}

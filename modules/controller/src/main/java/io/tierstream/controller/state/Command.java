@@ -1,0 +1,78 @@
+package io.tierstream.controller.state;
+
+import io.tierstream.protocol.codec.TypeId;
+import io.tierstream.protocol.message.ControllerMessage.Extents;
+import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.ClusterView.Member;
+import io.tierstream.protocol.model.Priority;
+import io.tierstream.protocol.model.StreamConfig;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A change of the metadata, as stored in the consensus log. A command can commit long after it was planned, so each one
+ * is checked again when it is applied, and then takes effect completely or not at all.
+ */
+public sealed interface Command {
+    /** Changes nothing. Its commit proves that the proposer's state was current. */
+    @TypeId(1)
+    record Barrier() implements Command {}
+
+    /**
+     * Replaces or adds {@code members}, and grants a new epoch for each assignment, if the view still has
+     * {@code baseVersion}. An assignment of the next unused container id creates that container.
+     */
+    @TypeId(2)
+    record UpdateCluster(String clusterId, long baseVersion, List<Member> members, List<Assignment> assignments)
+            implements Command {}
+
+    record Assignment(int containerId, int nodeId) {}
+
+    @TypeId(3)
+    record MarkNodeLost(int nodeId) implements Command {}
+
+    @TypeId(4)
+    record ReplaceExtents(int containerId, long ownerEpoch, Extents extents) implements Command {}
+
+    @TypeId(5)
+    record IncrementSessionEpoch() implements Command {}
+
+    /** Adds a stream and the operation that creates its segments. The first of {@code segments} has an empty start. */
+    @TypeId(6)
+    record AddStream(long requestToken, String name, StreamConfig config, List<NewSegment> segments)
+            implements Command {}
+
+    /** A segment that extends from {@code start} to the start of the next one. */
+    record NewSegment(Bytes start, int containerId) {}
+
+    /** Changes the settings that are not null. */
+    @TypeId(7)
+    record ChangeStreamConfig(
+            String name,
+            @Nullable Long segmentTargetBytesPerSecond,
+            @Nullable Long retentionMillis,
+            @Nullable Priority priority)
+            implements Command {}
+
+    /**
+     * Starts a scaling epoch with one operation for each replacement.
+     *
+     * @param replacements disjoint, and in key order
+     * @param request null for automatic scaling, which may not remove a boundary that a user created
+     */
+    @TypeId(8)
+    record StartEpoch(
+            long streamId,
+            List<Replacement> replacements,
+            @Nullable UserRequest request) implements Command {}
+
+    /** Replaces consecutive, active segments with {@code successors}, which start where the first parent starts. */
+    record Replacement(List<Long> parentIds, List<NewSegment> successors) {}
+
+    /** A manual scale, with the boundaries that automatic merges must keep from now on. */
+    record UserRequest(long requestToken, List<Bytes> boundaries) {}
+
+    /** Records that the containers have confirmed every step of {@code phase}. */
+    @TypeId(9)
+    record FinishPhase(long operationId, Operation.Phase phase) implements Command {}
+}

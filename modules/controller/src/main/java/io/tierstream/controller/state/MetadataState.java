@@ -1,0 +1,95 @@
+package io.tierstream.controller.state;
+
+import io.tierstream.protocol.message.ControllerMessage.SessionEpoch;
+import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.message.Message.Failure;
+import io.tierstream.protocol.message.Message.Success;
+import io.tierstream.protocol.model.Address;
+import io.tierstream.protocol.model.ClusterView;
+import io.tierstream.protocol.model.TierstreamException;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * The deterministic state machine that the voters replicate: the same commands give the same results and the same
+ * snapshot bytes. Not thread-safe.
+ */
+public final class MetadataState {
+    private final List<Address> voters;
+    private final Observer observer;
+    private ClusterState cluster;
+    private StreamCatalog streams;
+    private long sessionEpoch;
+
+    /** Receives changes while a command is applied, once the state is consistent. Not called for a snapshot. */
+    public interface Observer {
+        default void onViewChanged() {}
+
+        /** An operation was added, or has entered its next phase. */
+        default void onOperationStarted(Operation operation) {}
+
+        /** An operation of the stream has finished {@link Operation.Phase#ACTIVATE}. */
+        default void onSegmentsActivated(long streamId) {}
+    }
+
+    private record Snapshot(ClusterState.Snapshot cluster, StreamCatalog.Snapshot streams, long sessionEpoch) {}
+
+    public MetadataState(List<Address> voters, Observer observer) {
+        this.voters = voters;
+        this.observer = observer;
+        this.cluster = new ClusterState(ClusterState.Snapshot.EMPTY, voters, observer);
+        this.streams = new StreamCatalog(StreamCatalog.Snapshot.EMPTY, observer);
+    }
+
+    public ClusterView getView() {
+        return cluster.getView();
+    }
+
+    /** The result is valid until {@link #restoreSnapshot}. */
+    public ClusterState getCluster() {
+        return cluster;
+    }
+
+    /** The result is valid until {@link #restoreSnapshot}. */
+    public StreamCatalog getStreams() {
+        return streams;
+    }
+
+    /** Applies {@code command} and returns its result. After a {@code Failure}, nothing has changed. */
+    public Message applyCommand(Command command) {
+        int containerCount = getView().containers().size();
+        try {
+            switch (command) {
+                case Command.Barrier _ -> {}
+                case Command.UpdateCluster update -> cluster.updateCluster(update);
+                case Command.MarkNodeLost(int nodeId) -> cluster.markNodeLost(nodeId);
+                case Command.ReplaceExtents replace -> cluster.replaceExtents(replace);
+                case Command.AddStream add -> streams.addStream(add, containerCount);
+                case Command.StartEpoch start -> streams.startEpoch(start, containerCount);
+                case Command.FinishPhase finish -> streams.finishPhase(finish.operationId(), finish.phase());
+                case Command.ChangeStreamConfig change -> {
+                    return streams.changeConfig(change);
+                }
+                case Command.IncrementSessionEpoch _ -> {
+                    return new SessionEpoch(++sessionEpoch);
+                }
+            }
+            return new Success();
+        } catch (TierstreamException exception) {
+            return Failure.of(exception);
+        }
+    }
+
+    /** Copies references to the immutable parts of the state. The result encodes them, on any thread. */
+    public Supplier<byte[]> captureSnapshot() {
+        var snapshot = new Snapshot(cluster.captureSnapshot(), streams.captureSnapshot(), sessionEpoch);
+        return () -> MetadataFormat.encode(Snapshot.class, snapshot);
+    }
+
+    public void restoreSnapshot(byte[] bytes) {
+        Snapshot snapshot = MetadataFormat.decode(Snapshot.class, bytes);
+        cluster = new ClusterState(snapshot.cluster, voters, observer);
+        streams = new StreamCatalog(snapshot.streams, observer);
+        sessionEpoch = snapshot.sessionEpoch;
+    }
+}

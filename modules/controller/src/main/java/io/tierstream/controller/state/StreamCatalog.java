@@ -1,0 +1,331 @@
+package io.tierstream.controller.state;
+
+import io.tierstream.controller.state.Command.AddStream;
+import io.tierstream.controller.state.Command.ChangeStreamConfig;
+import io.tierstream.controller.state.Command.NewSegment;
+import io.tierstream.controller.state.Command.Replacement;
+import io.tierstream.controller.state.Command.StartEpoch;
+import io.tierstream.controller.state.Command.UserRequest;
+import io.tierstream.controller.state.Operation.Phase;
+import io.tierstream.controller.state.StreamState.ScaleRecord;
+import io.tierstream.protocol.message.ControllerMessage.Layout;
+import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.KeyRange;
+import io.tierstream.protocol.model.Priority;
+import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.model.StreamConfig;
+import io.tierstream.protocol.model.StreamInfo;
+import io.tierstream.protocol.model.TierstreamException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicated streams, their latest segments and their unfinished operations. The latest segments of a stream always
+ * cover the key space exactly, and a pending segment never becomes a parent. The cost of a command follows the number
+ * of segments that it names. A command that throws has changed nothing.
+ */
+public final class StreamCatalog {
+    private final NavigableMap<String, StreamState> streamsByName = new TreeMap<>();
+    private final Map<Long, StreamState> streamsById = new HashMap<>();
+    private final Map<Long, Segment> segmentsById = new HashMap<>();
+    private final Map<Integer, Integer> segmentCountsByContainer = new HashMap<>();
+    private final NavigableMap<Long, Operation> operations = new TreeMap<>();
+    private final MetadataState.Observer observer;
+    private long nextStreamId;
+    private long nextSegmentId;
+    private long nextOperationId;
+
+    /** An immutable copy. */
+    record Snapshot(
+            long nextStreamId,
+            long nextSegmentId,
+            long nextOperationId,
+            List<StreamState.Snapshot> streams,
+            List<Operation> operations) {
+        static final Snapshot EMPTY = new Snapshot(1, 1, 1, List.of(), List.of());
+    }
+
+    StreamCatalog(Snapshot snapshot, MetadataState.Observer observer) {
+        this.observer = observer;
+        nextStreamId = snapshot.nextStreamId;
+        nextSegmentId = snapshot.nextSegmentId;
+        nextOperationId = snapshot.nextOperationId;
+        snapshot.streams.forEach(this::restoreStream);
+        snapshot.operations.forEach(operation -> operations.put(operation.operationId(), operation));
+    }
+
+    public @Nullable StreamState findStream(String name) {
+        return streamsByName.get(name);
+    }
+
+    /** Returns a stream, or throws {@code STREAM_NOT_FOUND}. */
+    public StreamState getStream(String name) {
+        return requireStream(streamsByName.get(name), "name='" + name + "'");
+    }
+
+    public StreamState getStream(long streamId) {
+        StreamState stream = streamsById.get(streamId);
+        return stream != null ? stream : requireStream(null, "streamId=" + streamId);
+    }
+
+    /** Returns the streams after {@code afterName} in name order, as a view that the caller must not modify. */
+    public Collection<StreamState> getStreamsAfter(String afterName) {
+        return streamsByName.tailMap(afterName, false).values();
+    }
+
+    /** Returns a segment of a latest layout, or null once it has become a parent. */
+    public @Nullable Segment findSegment(long segmentId) {
+        return segmentsById.get(segmentId);
+    }
+
+    public int getSegmentCount(int containerId) {
+        return segmentCountsByContainer.getOrDefault(containerId, 0);
+    }
+
+    public List<Operation> getOperations() {
+        return List.copyOf(operations.values());
+    }
+
+    public boolean isInPhase(long operationId, Phase phase) {
+        Operation operation = operations.get(operationId);
+        return operation != null && operation.phase() == phase;
+    }
+
+    public boolean isPending(Segment segment) {
+        return isInPhase(segment.operationId(), Phase.ACTIVATE);
+    }
+
+    /** Returns whether the first segments of {@code stream} accept appends, or have done so. */
+    public boolean isCreated(StreamState stream) {
+        Segment firstSegment = segmentsById.get(stream.getFirstSegmentId());
+        return firstSegment == null || !isPending(firstSegment);
+    }
+
+    public boolean isComplete(ScaleRecord record) {
+        return operations.subMap(record.firstOperationId(), record.endOperationId()).values().stream()
+                .noneMatch(operation -> operation.phase() == Phase.ACTIVATE);
+    }
+
+    void addStream(AddStream command, int containerCount) {
+        Validation.checkStreamName(command.name());
+        StreamState existing = streamsByName.get(command.name());
+        if (existing != null) {
+            if (existing.getCreationToken() == command.requestToken()) {
+                return;
+            }
+            throw new TierstreamException(
+                    ErrorCode.STREAM_EXISTS, "stream name='%s' already exists".formatted(command.name()));
+        }
+        checkSuccessors(command.segments(), KeyRange.ALL, containerCount);
+
+        var info = new StreamInfo(nextStreamId++, command.name(), command.config(), 1);
+        List<SegmentInfo> infos = allocateSegments(command.segments(), null);
+        List<Segment> segments = infos.stream()
+                .map(segment -> new Segment(segment, info.streamId(), nextOperationId, true))
+                .toList();
+        restoreStream(new StreamState.Snapshot(info, command.requestToken(), 0, infos, segments, List.of(), List.of()));
+        observer.onOperationStarted(addOperation(info, Phase.ACTIVATE, List.of(), infos));
+    }
+
+    Layout changeConfig(ChangeStreamConfig command) {
+        StreamState stream = getStream(command.name());
+        StreamInfo info = stream.getInfo();
+        long target = Objects.requireNonNullElse(
+                command.segmentTargetBytesPerSecond(), info.config().segmentTargetBytesPerSecond());
+        long retentionMillis = Objects.requireNonNullElse(
+                command.retentionMillis(), info.config().retentionMillis());
+        Validation.checkRange("segmentTargetBytesPerSecond", target, 1, Long.MAX_VALUE);
+        Validation.checkRange("retentionMillis", retentionMillis, 0, Long.MAX_VALUE);
+        Priority priority =
+                Objects.requireNonNullElse(command.priority(), info.config().priority());
+
+        var config = new StreamConfig(info.config().routing(), target, retentionMillis, priority);
+        if (!config.equals(info.config())) {
+            stream.setInfo(new StreamInfo(info.streamId(), info.name(), config, info.configVersion() + 1));
+            startConfigDelivery(stream);
+        }
+        return stream.getLayout(false);
+    }
+
+    void startEpoch(StartEpoch command, int containerCount) {
+        StreamState stream = getStream(command.streamId());
+        UserRequest request = command.request();
+        if (request != null && stream.findScaleRecord(request.requestToken()) != null) {
+            return;
+        }
+        checkEpoch(stream, command, containerCount);
+
+        long firstOperationId = nextOperationId;
+        List<Operation> started = new ArrayList<>();
+        for (Replacement replacement : command.replacements()) {
+            started.add(replaceSegments(stream, replacement));
+        }
+        if (!started.isEmpty()) {
+            stream.incrementEpoch();
+        }
+        if (request != null) {
+            request.boundaries().forEach(boundary -> markUserBoundary(stream, boundary));
+            stream.addScaleRecord(new ScaleRecord(request.requestToken(), firstOperationId, nextOperationId));
+        }
+        started.forEach(observer::onOperationStarted);
+    }
+
+    void finishPhase(long operationId, Phase phase) {
+        if (!isInPhase(operationId, phase)) {
+            return;
+        }
+        Operation operation = Objects.requireNonNull(operations.remove(operationId));
+        if (phase != Phase.ACTIVATE) {
+            return;
+        }
+        if (!operation.parents().isEmpty()) {
+            Operation release = operation.withPhase(Phase.RELEASE);
+            operations.put(operationId, release);
+            observer.onOperationStarted(release);
+        }
+        // A container that was new to the stream can have received the older settings last.
+        StreamState stream = getStream(operation.streamId());
+        if (stream.getInfo().configVersion() != operation.configVersion()) {
+            startConfigDelivery(stream);
+        }
+        observer.onSegmentsActivated(operation.streamId());
+    }
+
+    Snapshot captureSnapshot() {
+        List<StreamState.Snapshot> streams = streamsByName.values().stream()
+                .map(StreamState::captureSnapshot)
+                .toList();
+        return new Snapshot(nextStreamId, nextSegmentId, nextOperationId, streams, getOperations());
+    }
+
+    private static StreamState requireStream(@Nullable StreamState stream, String description) {
+        if (stream == null) {
+            throw new TierstreamException(ErrorCode.STREAM_NOT_FOUND, "stream " + description + " does not exist");
+        }
+        return stream;
+    }
+
+    private void checkEpoch(StreamState stream, StartEpoch command, int containerCount) {
+        int segmentCount = stream.getSegmentCount();
+        Set<Long> parentIds = new HashSet<>();
+        for (Replacement replacement : command.replacements()) {
+            Validation.checkRange("the parent count", replacement.parentIds().size(), 1, stream.getSegmentCount());
+            KeyRange range = null;
+            for (long parentId : replacement.parentIds()) {
+                Segment parent = segmentsById.get(parentId);
+                if (parent == null || isPending(parent)) {
+                    throw Validation.createConflict("segmentId=%d is not active".formatted(parentId));
+                }
+                boolean consecutive = range == null || Objects.equals(parent.getStart(), range.end());
+                if (parent.streamId() != command.streamId() || !consecutive || !parentIds.add(parentId)) {
+                    throw Validation.createError("parentIds=%s are not distinct, consecutive segments of streamId=%d"
+                            .formatted(replacement.parentIds(), command.streamId()));
+                }
+                if (range != null && parent.userBoundary() && command.request() == null) {
+                    throw Validation.createConflict("a user created boundary='%s'".formatted(parent.getStart()));
+                }
+                range = new KeyRange(
+                        range == null ? parent.getStart() : range.start(),
+                        parent.info().range().end());
+            }
+            checkSuccessors(replacement.successors(), Objects.requireNonNull(range), containerCount);
+            segmentCount +=
+                    replacement.successors().size() - replacement.parentIds().size();
+        }
+        Validation.checkRange("the stream's segment count", segmentCount, 1, Validation.MAX_SEGMENTS_PER_STREAM);
+    }
+
+    private static void checkSuccessors(List<NewSegment> successors, KeyRange range, int containerCount) {
+        Validation.checkRange("the successor count", successors.size(), 1, Validation.MAX_SEGMENTS_PER_STREAM);
+        Bytes previousStart = null;
+        for (NewSegment successor : successors) {
+            Validation.checkRange("containerId", successor.containerId(), 0, containerCount - 1);
+            Bytes start = successor.start();
+            boolean ordered = previousStart == null ? start.equals(range.start()) : start.compareTo(previousStart) > 0;
+            if (!ordered || !range.contains(start)) {
+                throw Validation.createError("start='%s' is out of order in range=%s".formatted(start, range));
+            }
+            previousStart = start;
+        }
+    }
+
+    private Operation replaceSegments(StreamState stream, Replacement replacement) {
+        List<SegmentInfo> parents = new ArrayList<>();
+        Set<Bytes> userBoundaries = new HashSet<>();
+        for (long parentId : replacement.parentIds()) {
+            Segment parent = Objects.requireNonNull(segmentsById.remove(parentId));
+            stream.removeSegment(parent);
+            segmentCountsByContainer.merge(parent.info().containerId(), -1, Integer::sum);
+            parents.add(parent.info());
+            if (parent.userBoundary()) {
+                userBoundaries.add(parent.getStart());
+            }
+        }
+        List<SegmentInfo> successors = allocateSegments(
+                replacement.successors(), parents.getLast().range().end());
+        Operation operation = addOperation(stream.getInfo(), Phase.ACTIVATE, List.copyOf(parents), successors);
+        for (SegmentInfo info : successors) {
+            var segment = new Segment(
+                    info,
+                    operation.streamId(),
+                    operation.operationId(),
+                    userBoundaries.contains(info.range().start()));
+            stream.putSegment(segment);
+            indexSegment(segment);
+        }
+        return operation;
+    }
+
+    private List<SegmentInfo> allocateSegments(List<NewSegment> segments, @Nullable Bytes lastEnd) {
+        List<SegmentInfo> infos = new ArrayList<>();
+        for (int index = 0; index < segments.size(); index++) {
+            NewSegment segment = segments.get(index);
+            Bytes end = index + 1 < segments.size() ? segments.get(index + 1).start() : lastEnd;
+            infos.add(new SegmentInfo(nextSegmentId++, new KeyRange(segment.start(), end), segment.containerId()));
+        }
+        return List.copyOf(infos);
+    }
+
+    private void markUserBoundary(StreamState stream, Bytes boundary) {
+        Segment segment = stream.getSegmentAt(boundary);
+        if (segment.getStart().equals(boundary)) {
+            var marked = new Segment(segment.info(), segment.streamId(), segment.operationId(), true);
+            stream.putSegment(marked);
+            segmentsById.put(marked.getId(), marked);
+        }
+    }
+
+    private void startConfigDelivery(StreamState stream) {
+        observer.onOperationStarted(addOperation(stream.getInfo(), Phase.CONFIGURE, List.of(), List.of()));
+    }
+
+    private Operation addOperation(
+            StreamInfo stream, Phase phase, List<SegmentInfo> parents, List<SegmentInfo> successors) {
+        var operation =
+                new Operation(nextOperationId++, stream.streamId(), stream.configVersion(), phase, parents, successors);
+        operations.put(operation.operationId(), operation);
+        return operation;
+    }
+
+    private void restoreStream(StreamState.Snapshot snapshot) {
+        var stream = new StreamState(snapshot);
+        streamsByName.put(snapshot.info().name(), stream);
+        streamsById.put(snapshot.info().streamId(), stream);
+        snapshot.segments().forEach(this::indexSegment);
+    }
+
+    private void indexSegment(Segment segment) {
+        segmentsById.put(segment.getId(), segment);
+        segmentCountsByContainer.merge(segment.info().containerId(), 1, Integer::sum);
+    }
+}

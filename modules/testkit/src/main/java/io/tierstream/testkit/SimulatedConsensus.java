@@ -1,0 +1,239 @@
+package io.tierstream.testkit;
+
+import io.tierstream.protocol.model.Address;
+import io.tierstream.protocol.runtime.ConsensusLog;
+import io.tierstream.protocol.runtime.EventLoop;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A model of the guarantees of Raft, without its messages. There is one committed log, which survives every fault.
+ *
+ * <p>A voter is elected after a seeded timeout, and commits only while it and a majority are running and connected in
+ * both directions. A deposed leader learns that late. Its uncommitted proposals are lost, except for a seeded prefix that
+ * the next leader commits. Followers apply with a seeded lag. A restarted voter starts from its last snapshot, and a
+ * voter that is behind the leader's snapshot receives that snapshot.
+ */
+public final class SimulatedConsensus {
+    private static final long TICK_NANOS = Duration.ofMillis(50).toNanos();
+    private static final long MIN_ELECTION_NANOS = Duration.ofMillis(300).toNanos();
+    private static final long MAX_ELECTION_NANOS = Duration.ofMillis(650).toNanos();
+    private static final long MAX_SYNC_NANOS = Duration.ofMillis(2).toNanos();
+    private static final int MAX_SNAPSHOT_INTERVAL_ENTRIES = 200;
+
+    private final SimulatedWorld world;
+    private final RandomGenerator random;
+    private final List<Integer> voterIds;
+    private final int snapshotIntervalEntries;
+    private final List<byte[]> committedEntries = new ArrayList<>();
+    private final Queue<byte[]> uncommittedEntries = new ArrayDeque<>();
+    private final Map<Integer, Voter> voters = new TreeMap<>();
+    private final Map<Integer, Snapshot> snapshots = new TreeMap<>();
+    private @Nullable Voter leader;
+    private long electionDeadlineNanos;
+
+    private record Snapshot(int entryCount, byte[] bytes) {}
+
+    public SimulatedConsensus(SimulatedWorld world, List<Integer> voterIds) {
+        this.world = world;
+        this.random = world.createRandom();
+        this.voterIds = List.copyOf(voterIds);
+        this.snapshotIntervalEntries = random.nextInt(5, MAX_SNAPSHOT_INTERVAL_ENTRIES);
+        world.schedule(TICK_NANOS, this::runTick);
+    }
+
+    /** Returns the factory for one incarnation of a voter. */
+    public ConsensusLog.Factory createFactory(int nodeId, SimulatedProcess process) {
+        if (!voterIds.contains(nodeId)) {
+            throw new IllegalArgumentException("nodeId=%d is not in voterIds=%s".formatted(nodeId, voterIds));
+        }
+        return (loop, listener) -> {
+            var voter = new Voter(nodeId, process, loop, listener);
+            voters.put(nodeId, voter);
+            voter.restoreSnapshot(snapshots.get(nodeId));
+            return voter;
+        };
+    }
+
+    /** Returns the voter that can commit now, or {@link ConsensusLog#NO_LEADER}. */
+    public int getLeaderId() {
+        return leader != null && hasQuorum(leader) ? leader.nodeId : ConsensusLog.NO_LEADER;
+    }
+
+    public int getCommittedEntryCount() {
+        return committedEntries.size();
+    }
+
+    private void runTick() {
+        if (leader != null && hasQuorum(leader)) {
+            electionDeadlineNanos = sampleElectionDeadline();
+            while (!uncommittedEntries.isEmpty() && random.nextBoolean()) {
+                commitNextEntry();
+            }
+        } else if (world.getNanos() >= electionDeadlineNanos) {
+            electLeader();
+        }
+        voters.values().forEach(this::updateVoter);
+        world.schedule(TICK_NANOS, this::runTick);
+    }
+
+    private long sampleElectionDeadline() {
+        return world.getNanos() + random.nextLong(MIN_ELECTION_NANOS, MAX_ELECTION_NANOS);
+    }
+
+    private void electLeader() {
+        leader = null;
+        List<Voter> candidates =
+                voters.values().stream().filter(this::hasQuorum).toList();
+        if (candidates.isEmpty()) {
+            return;
+        }
+        while (!uncommittedEntries.isEmpty() && random.nextBoolean()) {
+            committedEntries.add(uncommittedEntries.remove());
+        }
+        uncommittedEntries.clear();
+        Voter elected = candidates.get(random.nextInt(candidates.size()));
+        world.trace(() -> "consensus elects nodeId=" + elected.nodeId);
+        elected.setPresumedLeader(ConsensusLog.NO_LEADER);
+        elected.applyEntries();
+        elected.setPresumedLeader(elected.nodeId);
+        leader = elected;
+        electionDeadlineNanos = sampleElectionDeadline();
+    }
+
+    private void updateVoter(Voter voter) {
+        if (leader == null || !isConnected(voter, leader)) {
+            if (world.getNanos() >= voter.leaderDeadlineNanos && !voter.equals(leader)) {
+                voter.setPresumedLeader(ConsensusLog.NO_LEADER);
+            }
+            return;
+        }
+        voter.leaderDeadlineNanos = sampleElectionDeadline();
+        if (!voter.equals(leader) && random.nextBoolean()) {
+            voter.setPresumedLeader(leader.nodeId);
+            voter.restoreSnapshot(snapshots.get(leader.nodeId));
+            voter.applyEntries();
+        }
+    }
+
+    private void commitNextEntry() {
+        if (leader != null && hasQuorum(leader) && !uncommittedEntries.isEmpty()) {
+            committedEntries.add(uncommittedEntries.remove());
+            leader.applyEntries();
+        }
+    }
+
+    private boolean hasQuorum(Voter voter) {
+        int connectedCount = 0;
+        for (Voter peer : voters.values()) {
+            connectedCount += isConnected(voter, peer) ? 1 : 0;
+        }
+        return connectedCount > voterIds.size() / 2;
+    }
+
+    private boolean isConnected(Voter first, Voter second) {
+        Address firstAddress = first.process.getAddress();
+        Address secondAddress = second.process.getAddress();
+        return first.isRunning()
+                && second.isRunning()
+                && world.getNetwork().isReachable(firstAddress, secondAddress)
+                && world.getNetwork().isReachable(secondAddress, firstAddress);
+    }
+
+    private final class Voter implements ConsensusLog {
+        private final int nodeId;
+        private final SimulatedProcess process;
+        private final EventLoop loop;
+        private final Listener listener;
+        private int appliedEntryCount;
+        private int presumedLeaderId = NO_LEADER;
+        private long leaderDeadlineNanos;
+
+        private boolean closed;
+
+        Voter(int nodeId, SimulatedProcess process, EventLoop loop, Listener listener) {
+            this.nodeId = nodeId;
+            this.process = process;
+            this.loop = loop;
+            this.listener = listener;
+        }
+
+        @Override
+        public void propose(byte[] entry) {
+            if (entry.length > MAX_ENTRY_BYTES) {
+                throw new IllegalArgumentException(
+                        "entry.length=%d exceeds the limit of %d".formatted(entry.length, MAX_ENTRY_BYTES));
+            }
+            if (equals(leader)) {
+                uncommittedEntries.add(entry);
+                long roundTripNanos = 2 * world.getNetwork().sampleLatencyNanos();
+                world.schedule(roundTripNanos + random.nextLong(MAX_SYNC_NANOS), () -> commitNextEntry());
+            }
+        }
+
+        @Override
+        public void bindClusterId(String clusterId) {}
+
+        @Override
+        public String getAwaitedCondition() {
+            return "";
+        }
+
+        @Override
+        public void declareVoterLost(int lostNodeId) {}
+
+        @Override
+        public void close() {
+            closed = true;
+        }
+
+        boolean isRunning() {
+            return !closed && process.isRunning();
+        }
+
+        void setPresumedLeader(int leaderId) {
+            if (presumedLeaderId != leaderId) {
+                presumedLeaderId = leaderId;
+                notifyListener(() -> listener.onLeaderChanged(leaderId));
+            }
+        }
+
+        void restoreSnapshot(@Nullable Snapshot snapshot) {
+            if (snapshot != null && snapshot.entryCount > appliedEntryCount) {
+                appliedEntryCount = snapshot.entryCount;
+                notifyListener(() -> listener.restoreSnapshot(snapshot.bytes));
+            }
+        }
+
+        void applyEntries() {
+            while (appliedEntryCount < committedEntries.size()) {
+                byte[] entry = committedEntries.get(appliedEntryCount++);
+                int entryCount = appliedEntryCount;
+                notifyListener(() -> {
+                    listener.applyEntry(entry);
+                    if (entryCount % snapshotIntervalEntries == 0) {
+                        Supplier<byte[]> encoder = listener.captureSnapshot();
+                        process.getWorkers()
+                                .execute(() -> snapshots.put(nodeId, new Snapshot(entryCount, encoder.get())));
+                    }
+                });
+            }
+        }
+
+        private void notifyListener(Runnable callback) {
+            loop.execute(() -> {
+                if (!closed) {
+                    callback.run();
+                }
+            });
+        }
+    }
+}
