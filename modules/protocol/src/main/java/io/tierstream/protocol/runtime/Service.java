@@ -4,7 +4,7 @@ package io.tierstream.protocol.runtime;
  * The state machine at the far end of a connection. A node has one port; the transport binds each accepted connection
  * to the event loop of the service that it names, so no request crosses threads.
  *
- * @param id the container id for {@link Kind#CONTAINER}, otherwise 0
+ * @param id the container id for {@link Kind#CONTAINER} and {@link Kind#CONTAINER_LOG}, otherwise 0
  */
 public record Service(Kind kind, int id) {
     /** Served by every node. A node that is not a voter answers only with its cluster view. */
@@ -20,10 +20,16 @@ public record Service(Kind kind, int id) {
         CONTROLLER,
         JOURNAL,
         HISTORY,
-        CONTAINER
+        CONTAINER,
+        /** The owner's end of a container's log, which journal replicas ask to truncate. */
+        CONTAINER_LOG
     }
 
     public static Service ofContainer(int containerId) {
         return new Service(Kind.CONTAINER, containerId);
+    }
+
+    public static Service ofContainerLog(int containerId) {
+        return new Service(Kind.CONTAINER_LOG, containerId);
     }
 }

@@ -1,0 +1,186 @@
+package io.tierstream.journal.disk;
+
+import io.netty.buffer.ByteBuf;
+import io.tierstream.protocol.runtime.Disk;
+import io.tierstream.protocol.runtime.EventLoop;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A {@link Disk} on a directory of the file system, which it locks. Writes use {@code O_DSYNC}, and reads have their own
+ * threads so that they never delay a sync. The measurements behind it are in {@code journal/journal-disk-io.md}.
+ */
+public final class FileDisk implements Disk, AutoCloseable {
+    static final int BLOCK_BYTES = 4096;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(FileDisk.class);
+
+    /** The replica writes a batch, a footer and its manifest concurrently. */
+    private static final int WRITE_THREAD_COUNT = 3;
+
+    private static final int READ_THREAD_COUNT = 4;
+    private static final long CLOSE_TIMEOUT_SECONDS = 10;
+
+    private final LockedDirectory directory;
+    private final SpanReader spanReader;
+    private final ExecutorService writeThreads = createThreads("journal-write-", WRITE_THREAD_COUNT);
+    private final ExecutorService readThreads = createThreads("journal-read-", READ_THREAD_COUNT);
+    private final AtomicBoolean stopped = new AtomicBoolean();
+    private @Nullable EventLoop loop;
+    private @Nullable Consumer<String> onFailure;
+
+    private interface Operation {
+        void run() throws IOException;
+    }
+
+    private FileDisk(LockedDirectory directory) {
+        this.directory = directory;
+        this.spanReader = new SpanReader(directory);
+    }
+
+    /**
+     * Creates {@code directory} if it is absent, and locks it.
+     *
+     * @param directIo whether to bypass the page cache, where the file system allows it
+     * @throws IOException when the directory cannot be written, or another process uses it
+     */
+    public static FileDisk create(Path directory, boolean directIo) throws IOException {
+        return new FileDisk(new LockedDirectory(directory, directIo));
+    }
+
+    public boolean usesDirectIo() {
+        return directory.usesDirectIo();
+    }
+
+    @Override
+    public void open(EventLoop eventLoop, Consumer<List<FileInfo>> onOpened, Consumer<String> failureHandler) {
+        loop = eventLoop;
+        onFailure = failureHandler;
+        submit(writeThreads, "opening", null, () -> {
+            List<FileInfo> files = directory.syncAndListFiles();
+            complete(() -> onOpened.accept(files));
+        });
+    }
+
+    @Override
+    public int getBlockBytes() {
+        return BLOCK_BYTES;
+    }
+
+    @Override
+    public ByteBuf allocateBuffer(int capacity) {
+        ByteBuf buffer = getLoop().getAllocator().directBuffer(capacity + BLOCK_BYTES);
+        int misalignment = buffer.nioBuffer(0, BLOCK_BYTES).alignmentOffset(0, BLOCK_BYTES);
+        return buffer.slice((BLOCK_BYTES - misalignment) % BLOCK_BYTES, capacity)
+                .clear();
+    }
+
+    @Override
+    public void write(String fileName, long position, ByteBuf buffer, Runnable onSynced) {
+        submit(writeThreads, fileName, buffer, () -> {
+            FileChannel channel = directory.openOrCreateChannel(fileName);
+            ByteBuffer bytes = buffer.nioBuffer();
+            while (bytes.hasRemaining()) {
+                channel.write(bytes, position + bytes.position());
+            }
+            complete(onSynced);
+        });
+    }
+
+    @Override
+    public void read(List<Span> spans, Consumer<ByteBuf> consumer) {
+        submit(readThreads, "reading", null, () -> {
+            ByteBuf result = spanReader.readSpans(spans, getLoop().getAllocator());
+            getLoop().execute(() -> {
+                if (stopped.get()) {
+                    result.release();
+                } else {
+                    consumer.accept(result);
+                }
+            });
+        });
+    }
+
+    @Override
+    public void delete(String fileName, Runnable onDeleted) {
+        submit(readThreads, fileName, null, () -> {
+            directory.deleteFile(fileName);
+            complete(onDeleted);
+        });
+    }
+
+    /** Suppresses further callbacks, waits for the system calls in progress and unlocks the directory. Thread-safe. */
+    @Override
+    public void close() {
+        stopped.set(true);
+        writeThreads.shutdown();
+        readThreads.shutdown();
+        try {
+            if (writeThreads.awaitTermination(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                    && readThreads.awaitTermination(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+                directory.close();
+            } else {
+                LOGGER.warn("directory={} stays locked: I/O did not end within {} s", directory, CLOSE_TIMEOUT_SECONDS);
+            }
+        } catch (IOException exception) {
+            LOGGER.warn("closing directory={} failed", directory, exception);
+        } catch (InterruptedException exception) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private static ExecutorService createThreads(String namePrefix, int threadCount) {
+        return Executors.newFixedThreadPool(
+                threadCount, Thread.ofPlatform().daemon().name(namePrefix, 0).factory());
+    }
+
+    private EventLoop getLoop() {
+        return Objects.requireNonNull(loop);
+    }
+
+    /** Runs {@code operation} unless the disk has stopped, and releases {@code buffer} in either case. */
+    private void submit(ExecutorService threads, String subject, @Nullable ByteBuf buffer, Operation operation) {
+        Runnable task = () -> {
+            try {
+                if (!stopped.get()) {
+                    operation.run();
+                }
+            } catch (IOException | RuntimeException | OutOfMemoryError error) {
+                if (stopped.compareAndSet(false, true)) {
+                    String description = "I/O error in directory=%s (%s): %s".formatted(directory, subject, error);
+                    getLoop().execute(() -> Objects.requireNonNull(onFailure).accept(description));
+                }
+            } finally {
+                if (buffer != null) {
+                    buffer.release();
+                }
+            }
+        };
+        try {
+            threads.execute(task);
+        } catch (RejectedExecutionException closed) {
+            task.run();
+        }
+    }
+
+    private void complete(Runnable callback) {
+        getLoop().execute(() -> {
+            if (!stopped.get()) {
+                callback.run();
+            }
+        });
+    }
+}

@@ -1,0 +1,134 @@
+package io.tierstream.journal.replica;
+
+import io.netty.buffer.ByteBuf;
+import io.tierstream.journal.Checksums;
+import io.tierstream.journal.replica.EntryStore.Purpose;
+import io.tierstream.protocol.log.ContainerLog;
+import io.tierstream.protocol.message.JournalMessage.AppendEntry;
+import io.tierstream.protocol.message.JournalMessage.Origin;
+import io.tierstream.protocol.message.JournalMessage.SessionStatus;
+import io.tierstream.protocol.message.Message.Failure;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.runtime.Connection;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replica's end of one owner's stream of appends. While the store has no room, entries wait here and the connection is
+ * not read. A closed session acknowledges nothing, which is what makes a fence effective. Confined to the replica's loop.
+ */
+final class AppendSession {
+    private static final long NO_INDEX = -1;
+
+    private final Connection connection;
+    private final Origin origin;
+    private final EntryStore store;
+    private final long incarnation;
+    private final Deque<AppendEntry> waitingEntries = new ArrayDeque<>();
+    private @Nullable SessionStatus sentStatus;
+    private long nextIndex = NO_INDEX;
+    private long syncedEndIndex;
+    private boolean closed;
+
+    AppendSession(Connection connection, Origin origin, EntryStore store, long incarnation) {
+        this.connection = connection;
+        this.origin = origin;
+        this.store = store;
+        this.incarnation = incarnation;
+    }
+
+    /** Takes ownership of {@code message}, and returns why it is refused, or null. */
+    @Nullable
+    Failure acceptEntry(AppendEntry message) {
+        Failure failure = validateEntry(message);
+        if (failure != null) {
+            message.release();
+            return failure;
+        }
+        nextIndex = message.index() + 1;
+        if (waitingEntries.isEmpty() && hasRoom(message)) {
+            writeEntry(message);
+        } else {
+            waitingEntries.add(message);
+            connection.setReadPaused(true);
+        }
+        return null;
+    }
+
+    /** Writes the waiting entries that now fit, and reports new syncs and large changes of the free space. */
+    void handleStoreProgress() {
+        while (!waitingEntries.isEmpty() && hasRoom(waitingEntries.element())) {
+            writeEntry(waitingEntries.remove());
+            if (waitingEntries.isEmpty()) {
+                connection.setReadPaused(false);
+            }
+        }
+        if (sentStatus != null
+                && (sentStatus.syncedEndIndex() != syncedEndIndex
+                        || Math.abs(sentStatus.freeBytes() - store.getFreeBytes()) > store.getCapacityBytes() / 64)) {
+            sendStatus();
+        }
+    }
+
+    /** Reports the state if the free space has changed at all, or unconditionally as a {@code heartbeat}. */
+    void refreshStatus(boolean heartbeat) {
+        if (sentStatus != null && (heartbeat || sentStatus.freeBytes() != store.getFreeBytes())) {
+            sendStatus();
+        }
+    }
+
+    /** The first call, made once the fence is durable, tells the owner that the session is open. */
+    void sendStatus() {
+        if (!closed) {
+            sentStatus = new SessionStatus(incarnation, syncedEndIndex, store.getCapacityBytes(), store.getFreeBytes());
+            connection.send(sentStatus);
+        }
+    }
+
+    Origin getOrigin() {
+        return origin;
+    }
+
+    void close() {
+        closed = true;
+        waitingEntries.forEach(AppendEntry::release);
+        waitingEntries.clear();
+    }
+
+    private @Nullable Failure validateEntry(AppendEntry message) {
+        ByteBuf entry = message.entry();
+        if (message.index() < 0 || (nextIndex != NO_INDEX && message.index() != nextIndex)) {
+            return new Failure(
+                    ErrorCode.OUT_OF_ORDER, "index=%d does not follow index=%d".formatted(message.index(), nextIndex - 1));
+        }
+        if (entry.readableBytes() > ContainerLog.MAX_ENTRY_BYTES) {
+            return new Failure(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "an entry of %d bytes exceeds the limit of %d"
+                            .formatted(entry.readableBytes(), ContainerLog.MAX_ENTRY_BYTES));
+        }
+        if (Checksums.computeChecksum(entry) != message.checksum()) {
+            return new Failure(ErrorCode.DATA_CORRUPT, "index=%d failed its checksum".formatted(message.index()));
+        }
+        return null;
+    }
+
+    private boolean hasRoom(AppendEntry message) {
+        return store.hasRoom(Purpose.APPEND, message.entry().readableBytes());
+    }
+
+    private void writeEntry(AppendEntry message) {
+        long index = message.index();
+        store.writeEntry(
+                new BatchWriter.Entry(
+                        origin.containerId(),
+                        origin.ownerEpoch(),
+                        index,
+                        message.commitIndex(),
+                        message.checksum(),
+                        message.entry()),
+                () -> syncedEndIndex = index + 1);
+        message.release();
+    }
+}

@@ -1,0 +1,56 @@
+package io.tierstream.journal.replica;
+
+import io.tierstream.protocol.message.JournalMessage.EpochRanges;
+import io.tierstream.protocol.message.JournalMessage.LogStart;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** What a replica knows of one container's log. */
+final class ContainerEntries {
+    final int containerId;
+
+    /** The greatest owner epoch seen. Earlier owners are refused. */
+    long fenceEpoch;
+
+    long durableFenceEpoch;
+
+    /** The greatest commit index that came with a stored entry. */
+    long commitIndex;
+
+    private final NavigableMap<Long, EpochEntries> epochs = new TreeMap<>();
+    private LogStart start = LogStart.INITIAL;
+
+    ContainerEntries(int containerId) {
+        this.containerId = containerId;
+    }
+
+    LogStart getStart() {
+        return start;
+    }
+
+    /** Discards the entries before {@code newStart}, and returns whether the start has moved. */
+    boolean advanceStart(LogStart newStart) {
+        LogStart previous = start;
+        start = start.advanceTo(newStart);
+        epochs.headMap(start.writerEpoch()).clear();
+        epochs.values().forEach(entries -> entries.discardBelow(start.index()));
+        return !start.equals(previous);
+    }
+
+    void putEntry(long writerEpoch, long index, StoredEntry entry) {
+        epochs.computeIfAbsent(writerEpoch, key -> new EpochEntries()).putEntry(index, entry);
+    }
+
+    @Nullable
+    EpochEntries findEpoch(long writerEpoch) {
+        return epochs.get(writerEpoch);
+    }
+
+    List<EpochRanges> getRanges() {
+        return epochs.entrySet().stream()
+                .map(epoch -> epoch.getValue().getRanges(epoch.getKey()))
+                .toList();
+    }
+}

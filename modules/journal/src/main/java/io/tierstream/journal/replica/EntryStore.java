@@ -1,0 +1,259 @@
+package io.tierstream.journal.replica;
+
+import io.netty.buffer.ByteBuf;
+import io.tierstream.journal.Checksums;
+import io.tierstream.journal.JournalConfig;
+import io.tierstream.protocol.message.JournalMessage.Entries;
+import io.tierstream.protocol.message.JournalMessage.EntryInfo;
+import io.tierstream.protocol.message.JournalMessage.LogStart;
+import io.tierstream.protocol.message.JournalMessage.ReadEntries;
+import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.message.Message.Failure;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.runtime.Disk;
+import io.tierstream.protocol.runtime.Disk.Span;
+import io.tierstream.protocol.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The durable state of a replica: entries, fences, log starts and incarnations. Confined to the replica's event loop. */
+final class EntryStore {
+    private static final Logger LOGGER = LoggerFactory.getLogger(EntryStore.class);
+    private static final int MAX_INCARNATION_COUNT = 1024;
+
+    /** Bounds the time for which verifying one read delays appends. */
+    private static final int MAX_READ_BYTES = 4 << 20;
+
+    private static final int MAX_READ_ENTRY_COUNT = 2048;
+
+    /** The reason for a write, which decides how much free space it must leave. */
+    enum Purpose {
+        APPEND,
+        RECOVERY,
+        REPAIR
+    }
+
+    private final JournalConfig config;
+    private final Disk disk;
+    private final Runnable onProgress;
+    private final EntryIndex entryIndex = new EntryIndex();
+    private final ManifestWriter manifestWriter;
+    private final FilePool pool;
+    private final BatchWriter batchWriter;
+    private final List<Long> incarnations = new ArrayList<>();
+    private String clusterId = "";
+    private boolean manifestOutdated;
+
+    /** {@code onProgress} runs after each sync, and whenever space may have become free. */
+    EntryStore(EventLoop loop, JournalConfig config, Disk disk, Runnable onProgress) {
+        this.config = config;
+        this.disk = disk;
+        this.onProgress = onProgress;
+        this.manifestWriter = new ManifestWriter(disk, this::createManifest);
+        this.pool = new FilePool(loop, config, manifestWriter, this::resumeWrites);
+        this.batchWriter = new BatchWriter(loop, config, disk, pool, entryIndex, this::handleProgress);
+    }
+
+    EntryIndex getEntryIndex() {
+        return entryIndex;
+    }
+
+    /** Adopts what start-up found. {@code onReady} runs when the disk durably records {@code incarnation}. */
+    void start(StoreLoader.Result loaded, String newClusterId, long incarnation, Runnable onReady) {
+        clusterId = newClusterId;
+        if (!loaded.damaged()) {
+            List<Long> earlier = loaded.manifest().incarnations();
+            incarnations.addAll(earlier.subList(Math.max(0, earlier.size() + 1 - MAX_INCARNATION_COUNT), earlier.size()));
+        }
+        incarnations.add(incarnation);
+        loaded.files().forEach(pool::addLoadedFile);
+        loaded.fileNames().forEach(fileName -> pool.addExistingFile(disk, fileName));
+        manifestWriter.resumeFrom(loaded.manifestCopyIndex(), loaded.manifest().version());
+        // The loss must be on record before a footer hides it.
+        manifestWriter.writeManifest(() -> {
+            loaded.files().forEach(this::resumeFile);
+            pool.prepareStandby();
+            onReady.run();
+        });
+    }
+
+    String getClusterId() {
+        return clusterId;
+    }
+
+    boolean knowsIncarnation(long incarnation) {
+        return incarnations.contains(incarnation);
+    }
+
+    long getRecycledFileCount() {
+        return pool.getRecycledFileCount();
+    }
+
+    /** Returns the capacity without the reserve. */
+    long getCapacityBytes() {
+        return config.capacityBytes() - config.reserveBytes();
+    }
+
+    /** Returns the free space without the reserve. */
+    long getFreeBytes() {
+        return Math.max(0, getFreeBytesWithReserve() - config.reserveBytes());
+    }
+
+    boolean hasRoom(Purpose purpose, int byteCount) {
+        return switch (purpose) {
+            case APPEND -> !batchWriter.isQueueFull() && getFreeBytes() > byteCount;
+            case RECOVERY -> getFreeBytesWithReserve() > byteCount;
+            case REPAIR -> !batchWriter.isQueueFull() && getFreeBytes() - byteCount > getCapacityBytes() / 4;
+        };
+    }
+
+    /** Returns, by container id, the truncation indexes that would leave half of the capacity free and no old file. */
+    Map<Integer, Long> findTruncationIndexes() {
+        return pool.findTruncationIndexes(getCapacityBytes() / 2 - getFreeBytes());
+    }
+
+    List<DataFile> getFiles() {
+        return pool.getFiles();
+    }
+
+    /** Runs {@code onDurable}, possibly inside this call, once the container's current fence is on disk. */
+    void syncFence(ContainerEntries container, Runnable onDurable) {
+        long fenceEpoch = container.fenceEpoch;
+        if (container.durableFenceEpoch >= fenceEpoch) {
+            onDurable.run();
+            return;
+        }
+        manifestWriter.writeManifest(() -> {
+            container.durableFenceEpoch = Math.max(container.durableFenceEpoch, fenceEpoch);
+            onDurable.run();
+        });
+    }
+
+    /** Records log starts, footers and synced lengths. These only shorten start-up and sharpen its damage detection. */
+    void refreshManifest() {
+        if (manifestOutdated) {
+            manifestWriter.writeManifest(() -> {});
+        }
+    }
+
+    void writeEntry(BatchWriter.Entry entry, Runnable onDurable) {
+        batchWriter.writeEntry(entry, onDurable);
+    }
+
+    void advanceStart(int containerId, LogStart start) {
+        ContainerEntries container = entryIndex.getContainer(containerId);
+        if (container.advanceStart(start)) {
+            pool.releasePins(containerId, container.getStart());
+            handleProgress();
+        }
+    }
+
+    /** Passes the result of {@code request} to {@code consumer}, which owns it, possibly inside this call. */
+    void readEntries(ContainerEntries container, ReadEntries request, Consumer<Message> consumer) {
+        long firstIndex = request.range().firstIndex();
+        EpochEntries epoch = container.findEpoch(request.writerEpoch());
+        List<StoredEntry> entries = epoch == null ? List.of() : selectEntries(epoch, request);
+        if (epoch == null || entries.isEmpty()) {
+            consumer.accept(explainAbsence(container, request));
+            return;
+        }
+        List<Span> spans = new ArrayList<>();
+        entries.forEach(entry -> entry.addSpansTo(spans));
+        List<EntryInfo> infos = entries.stream()
+                .map(entry -> new EntryInfo(entry.getEntryLength(), entry.checksum()))
+                .toList();
+        disk.read(spans, content -> {
+            // The file of a discarded entry may have been recycled during the read.
+            boolean discarded = container.getStart().discards(request.writerEpoch(), firstIndex);
+            int intactCount = discarded ? 0 : Checksums.countIntactEntries(infos, content);
+            if (!discarded && intactCount < entries.size()) {
+                LOGGER.warn(
+                        "index={} of containerId={} in journal file={} failed its checksum",
+                        firstIndex + intactCount,
+                        container.containerId,
+                        entries.get(intactCount).fileName());
+                epoch.markDamaged(firstIndex + intactCount, entries.get(intactCount));
+            }
+            if (intactCount == 0) {
+                content.release();
+                consumer.accept(explainAbsence(container, request));
+            } else {
+                consumer.accept(createEntries(request, infos.subList(0, intactCount), content));
+            }
+        });
+    }
+
+    void close() {
+        manifestWriter.close();
+        batchWriter.close();
+    }
+
+    private static List<StoredEntry> selectEntries(EpochEntries epoch, ReadEntries request) {
+        List<StoredEntry> entries = new ArrayList<>();
+        long remainingBytes = Math.min(request.maxBytes(), MAX_READ_BYTES);
+        for (long index = request.range().firstIndex(); index < request.range().endIndex(); index++) {
+            StoredEntry entry = epoch.findIntactEntry(index);
+            if (entry == null
+                    || entries.size() == MAX_READ_ENTRY_COUNT
+                    || (entry.getEntryLength() > remainingBytes && !entries.isEmpty())) {
+                break;
+            }
+            entries.add(entry);
+            remainingBytes -= entry.getEntryLength();
+        }
+        return entries;
+    }
+
+    private static Entries createEntries(ReadEntries request, List<EntryInfo> infos, ByteBuf content) {
+        content.writerIndex(infos.stream().mapToInt(EntryInfo::length).sum());
+        return new Entries(request.writerEpoch(), request.range().firstIndex(), infos, content);
+    }
+
+    private static Message explainAbsence(ContainerEntries container, ReadEntries request) {
+        long index = request.range().firstIndex();
+        return container.getStart().discards(request.writerEpoch(), index)
+                ? container.getStart()
+                : new Failure(
+                        ErrorCode.UNAVAILABLE,
+                        "the replica has no intact copy of index=%d of containerId=%d"
+                                .formatted(index, container.containerId));
+    }
+
+    private long getFreeBytesWithReserve() {
+        return pool.getFreeBytes() + batchWriter.getFreeBytes();
+    }
+
+    private void resumeFile(DataFile file) {
+        if (file.footerBytes > 0) {
+            pool.closeFile(file);
+        } else if (file.full) {
+            batchWriter.finishFile(file);
+        } else {
+            batchWriter.resumeFile(file);
+        }
+    }
+
+    private void resumeWrites() {
+        batchWriter.startWrite();
+    }
+
+    private void handleProgress() {
+        manifestOutdated = true;
+        pool.prepareStandby();
+        onProgress.run();
+    }
+
+    private Manifest createManifest(long version) {
+        manifestOutdated = false;
+        return new Manifest(
+                version,
+                clusterId,
+                List.copyOf(incarnations),
+                entryIndex.getContainerStates(),
+                pool.getFiles().stream().map(DataFile::getState).toList());
+    }
+}

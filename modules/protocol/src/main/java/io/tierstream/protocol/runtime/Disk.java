@@ -1,0 +1,45 @@
+package io.tierstream.protocol.runtime;
+
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * One directory of files with asynchronous, durable writes. Confined to the event loop given to {@link #open}, on which
+ * its callbacks run. Concurrent operations complete in any order.
+ *
+ * <p>The first I/O error takes the disk out of service: it is reported once, nothing is retried, and no other callback
+ * runs afterwards.
+ */
+public interface Disk {
+    /** A file and its length. */
+    record FileInfo(String name, long length) {}
+
+    /** A byte range of a file, with no alignment requirement. */
+    record Span(String fileName, long position, int length) {}
+
+    /**
+     * Makes everything that an earlier process wrote durable, and lists the files in name order. Called once, first.
+     *
+     * @param onFailure receives the description of the first I/O error
+     */
+    void open(EventLoop loop, Consumer<List<FileInfo>> onOpened, Consumer<String> onFailure);
+
+    /** Returns the power of two to which the positions and lengths of writes are aligned. */
+    int getBlockBytes();
+
+    /** Returns an empty buffer, which the caller owns, whose index 0 has the memory alignment that writes need. */
+    ByteBuf allocateBuffer(int capacity);
+
+    /**
+     * Writes and syncs the readable bytes of {@code buffer}, creating the file if it is absent. Takes ownership of one
+     * reference. If the process or the machine stops before {@code onSynced} runs, each sector is either old or new.
+     */
+    void write(String fileName, long position, ByteBuf buffer, Runnable onSynced);
+
+    /** Reads the concatenation of {@code spans} into a buffer that the consumer owns. Absent bytes read as zeros. */
+    void read(List<Span> spans, Consumer<ByteBuf> consumer);
+
+    /** Deletes a file that has no operation in progress. The file can reappear after a power loss. */
+    void delete(String fileName, Runnable onDeleted);
+}

@@ -1,0 +1,257 @@
+package io.tierstream.testkit;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.tierstream.protocol.runtime.Disk;
+import io.tierstream.protocol.runtime.Disk.FileInfo;
+import io.tierstream.protocol.runtime.EventLoop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The files of one machine, which outlive its processes. When a process terminates, each of its unfinished writes is
+ * lost, kept, or torn: any subset of its sectors is kept. Confined to the thread of its world.
+ */
+public final class SimulatedDisk {
+    /** Small, so that short writes can be torn and tiny files hold many of them. */
+    public static final int SECTOR_BYTES = 64;
+
+    private static final byte[] EMPTY = new byte[0];
+
+    /** A copy of all files at one instant. */
+    public static final class Snapshot {
+        private final Map<String, StoredFile> files;
+
+        private Snapshot(Map<String, StoredFile> files) {
+            this.files = files;
+        }
+    }
+
+    private static final class StoredFile {
+        byte[] bytes = EMPTY;
+        int length;
+    }
+
+    private record PendingWrite(String fileName, int position, ByteBuf buffer) {}
+
+    private final RandomGenerator random;
+    private Map<String, StoredFile> files = new TreeMap<>();
+    private Latency latency = Latency.between(Duration.ofNanos(100_000), Duration.ofMillis(1));
+    private boolean failNextSync;
+    private long readBytes;
+
+    public SimulatedDisk(SimulatedWorld world) {
+        this.random = world.createRandom();
+    }
+
+    /** Returns the disk as {@code process} sees it. One live process at a time may use it. */
+    public Disk attach(SimulatedProcess process) {
+        var attachment = new Attachment(process);
+        process.addTerminationListener(cause -> attachment.interruptWrites());
+        return attachment;
+    }
+
+    /** Sets the duration of the operations that start from now on. */
+    public void setLatency(Latency newLatency) {
+        latency = newLatency;
+    }
+
+    /** Makes the next write fail after storing any subset of its sectors. A later process can use the disk again. */
+    public void failNextSync() {
+        failNextSync = true;
+    }
+
+    /** Flips one bit, chosen uniformly from all stored bytes. Has no effect on an empty disk. */
+    public void flipRandomBit() {
+        long position = random.nextLong(Math.max(1, getUsedBytes()));
+        for (FileInfo file : listFiles()) {
+            if (position < file.length()) {
+                flipBit(file.name(), (int) position);
+                return;
+            }
+            position -= file.length();
+        }
+    }
+
+    /** Flips one bit of the byte at {@code position}. */
+    public void flipBit(String fileName, int position) {
+        Objects.requireNonNull(files.get(fileName)).bytes[position] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+    }
+
+    public void deleteFile(String fileName) {
+        files.remove(fileName);
+    }
+
+    /** Deletes every file. Call it while no process uses the disk. */
+    public void wipe() {
+        files.clear();
+    }
+
+    public Snapshot createSnapshot() {
+        return new Snapshot(copyFiles(files));
+    }
+
+    /** Replaces all files with an old copy. Call it while no process uses the disk. */
+    public void restoreSnapshot(Snapshot snapshot) {
+        files = copyFiles(snapshot.files);
+    }
+
+    public List<FileInfo> listFiles() {
+        return files.entrySet().stream()
+                .map(entry -> new FileInfo(entry.getKey(), entry.getValue().length))
+                .toList();
+    }
+
+    public byte[] getContent(String fileName) {
+        StoredFile file = Objects.requireNonNull(files.get(fileName));
+        return Arrays.copyOf(file.bytes, file.length);
+    }
+
+    /** Returns the total length of all files. */
+    public long getUsedBytes() {
+        return files.values().stream().mapToLong(file -> file.length).sum();
+    }
+
+    /** Returns the number of bytes that processes have read so far. */
+    public long getReadBytes() {
+        return readBytes;
+    }
+
+    private static Map<String, StoredFile> copyFiles(Map<String, StoredFile> source) {
+        Map<String, StoredFile> copies = new TreeMap<>();
+        source.forEach((name, file) -> {
+            var copy = new StoredFile();
+            copy.bytes = Arrays.copyOf(file.bytes, file.length);
+            copy.length = file.length;
+            copies.put(name, copy);
+        });
+        return copies;
+    }
+
+    private void storeBytes(String fileName, int position, byte[] source, int sourceIndex, int length) {
+        StoredFile file = files.computeIfAbsent(fileName, name -> new StoredFile());
+        file.length = Math.max(file.length, position + length);
+        if (file.length > file.bytes.length) {
+            file.bytes = Arrays.copyOf(file.bytes, Math.max(file.length, 2 * file.bytes.length));
+        }
+        System.arraycopy(source, sourceIndex, file.bytes, position, length);
+    }
+
+    private void storeRandomSectors(PendingWrite write) {
+        byte[] bytes = ByteBufUtil.getBytes(write.buffer);
+        double[] probabilities = {0, 0.5, 0.9, 1};
+        double keepProbability = probabilities[random.nextInt(probabilities.length)];
+        for (int offset = 0; offset < bytes.length; offset += SECTOR_BYTES) {
+            if (random.nextDouble() < keepProbability) {
+                storeBytes(write.fileName, write.position + offset, bytes, offset, SECTOR_BYTES);
+            }
+        }
+    }
+
+    private final class Attachment implements Disk {
+        private final SimulatedProcess process;
+        private final List<PendingWrite> pendingWrites = new ArrayList<>();
+        private @Nullable EventLoop loop;
+        private @Nullable Consumer<String> onFailure;
+        private boolean failed;
+
+        Attachment(SimulatedProcess process) {
+            this.process = process;
+        }
+
+        @Override
+        public void open(EventLoop eventLoop, Consumer<List<FileInfo>> onOpened, Consumer<String> failureHandler) {
+            loop = eventLoop;
+            onFailure = failureHandler;
+            scheduleOperation(() -> onOpened.accept(listFiles()));
+        }
+
+        @Override
+        public int getBlockBytes() {
+            return SECTOR_BYTES;
+        }
+
+        @Override
+        public ByteBuf allocateBuffer(int capacity) {
+            return process.getAllocator().buffer(capacity, capacity);
+        }
+
+        @Override
+        public void write(String fileName, long position, ByteBuf buffer, Runnable onSynced) {
+            if (position % SECTOR_BYTES != 0 || buffer.readableBytes() % SECTOR_BYTES != 0) {
+                throw new IllegalArgumentException("position=%d and length=%d must be multiples of %d"
+                        .formatted(position, buffer.readableBytes(), SECTOR_BYTES));
+            }
+            if (failed) {
+                buffer.release();
+                return;
+            }
+            var write = new PendingWrite(fileName, (int) position, buffer);
+            pendingWrites.add(write);
+            scheduleOperation(() -> completeWrite(write, onSynced));
+        }
+
+        @Override
+        public void read(List<Span> spans, Consumer<ByteBuf> consumer) {
+            scheduleOperation(() -> {
+                ByteBuf result =
+                        allocateBuffer(spans.stream().mapToInt(Span::length).sum());
+                for (Span span : spans) {
+                    StoredFile file = files.getOrDefault(span.fileName(), new StoredFile());
+                    int position = (int) Math.min(span.position(), file.length);
+                    int storedLength = Math.min(span.length(), file.length - position);
+                    result.writeBytes(file.bytes, position, storedLength).writeZero(span.length() - storedLength);
+                }
+                readBytes += result.readableBytes();
+                consumer.accept(result);
+            });
+        }
+
+        @Override
+        public void delete(String fileName, Runnable onDeleted) {
+            scheduleOperation(() -> {
+                deleteFile(fileName);
+                onDeleted.run();
+            });
+        }
+
+        void interruptWrites() {
+            for (PendingWrite write : pendingWrites) {
+                storeRandomSectors(write);
+                write.buffer.release();
+            }
+            pendingWrites.clear();
+        }
+
+        private void completeWrite(PendingWrite write, Runnable onSynced) {
+            if (failNextSync) {
+                failNextSync = false;
+                failed = true;
+                interruptWrites();
+                Objects.requireNonNull(onFailure).accept("injected sync failure of file=" + write.fileName);
+                return;
+            }
+            pendingWrites.remove(write);
+            byte[] bytes = ByteBufUtil.getBytes(write.buffer);
+            write.buffer.release();
+            storeBytes(write.fileName, write.position, bytes, 0, bytes.length);
+            onSynced.run();
+        }
+
+        private void scheduleOperation(Runnable operation) {
+            Objects.requireNonNull(loop).schedule(latency.sampleNanos(random), () -> {
+                if (!failed) {
+                    operation.run();
+                }
+            });
+        }
+    }
+}
