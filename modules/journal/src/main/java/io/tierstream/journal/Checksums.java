@@ -41,6 +41,7 @@ public final class Checksums {
     /** Returns whether there is at least one entry, and all are intact. */
     public static boolean isIntact(Entries entries) {
         return !entries.infos().isEmpty()
-                && countIntactEntries(entries.infos(), entries.content()) == entries.infos().size();
+                && countIntactEntries(entries.infos(), entries.content())
+                        == entries.infos().size();
     }
 }

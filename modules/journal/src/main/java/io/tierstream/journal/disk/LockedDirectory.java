@@ -5,13 +5,13 @@ import static java.nio.file.StandardOpenOption.DSYNC;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import com.sun.nio.file.ExtendedOpenOption;
 import io.tierstream.protocol.runtime.Disk.FileInfo;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +27,7 @@ final class LockedDirectory implements Closeable {
     private static final Logger LOGGER = LoggerFactory.getLogger(LockedDirectory.class);
     private static final String LOCK_FILE_NAME = "lock";
     private static final String PROBE_FILE_NAME = "direct-io-probe";
+    private static final OpenOption DIRECT = loadDirectOption();
 
     private final Path path;
     private final FileChannel lockChannel;
@@ -118,14 +119,14 @@ final class LockedDirectory implements Closeable {
 
     private FileChannel openChannel(String fileName) throws IOException {
         return directIo
-                ? FileChannel.open(path.resolve(fileName), CREATE, READ, WRITE, DSYNC, ExtendedOpenOption.DIRECT)
+                ? FileChannel.open(path.resolve(fileName), CREATE, READ, WRITE, DSYNC, DIRECT)
                 : FileChannel.open(path.resolve(fileName), CREATE, READ, WRITE, DSYNC);
     }
 
     private boolean probeDirectIo() throws IOException {
         Path probe = path.resolve(PROBE_FILE_NAME);
         try {
-            FileChannel.open(probe, CREATE, WRITE, ExtendedOpenOption.DIRECT).close();
+            FileChannel.open(probe, CREATE, WRITE, DIRECT).close();
             long blockBytes = Files.getFileStore(path).getBlockSize();
             if (FileDisk.BLOCK_BYTES % blockBytes == 0) {
                 return true;
@@ -137,6 +138,17 @@ final class LockedDirectory implements Closeable {
             Files.deleteIfExists(probe);
         }
         return false;
+    }
+
+    /** The option is in the module {@code jdk.unsupported}; naming it in source gives a warning that cannot be suppressed. */
+    private static OpenOption loadDirectOption() {
+        try {
+            return (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption")
+                    .getField("DIRECT")
+                    .get(null);
+        } catch (ReflectiveOperationException exception) {
+            throw new LinkageError("the JDK lacks ExtendedOpenOption.DIRECT", exception);
+        }
     }
 
     private static void createDurableDirectory(Path directory) throws IOException {

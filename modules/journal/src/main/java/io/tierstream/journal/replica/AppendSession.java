@@ -100,7 +100,8 @@ final class AppendSession {
         ByteBuf entry = message.entry();
         if (message.index() < 0 || (nextIndex != NO_INDEX && message.index() != nextIndex)) {
             return new Failure(
-                    ErrorCode.OUT_OF_ORDER, "index=%d does not follow index=%d".formatted(message.index(), nextIndex - 1));
+                    ErrorCode.OUT_OF_ORDER,
+                    "index=%d does not follow index=%d".formatted(message.index(), nextIndex - 1));
         }
         if (entry.readableBytes() > ContainerLog.MAX_ENTRY_BYTES) {
             return new Failure(

@@ -52,7 +52,8 @@ final class BatchFormat {
         int directoryIndex = buffer.writerIndex();
         int payloadBytes = directoryIndex - HEADER_BYTES;
         fragments.forEach(fragment -> fragment.encode(buffer));
-        int directoryChecksum = Checksums.computeChecksum(buffer, directoryIndex, buffer.writerIndex() - directoryIndex);
+        int directoryChecksum =
+                Checksums.computeChecksum(buffer, directoryIndex, buffer.writerIndex() - directoryIndex);
         int length = computeLength(payloadBytes, fragments.size());
         buffer.writeZero(length - buffer.writerIndex())
                 .writerIndex(0)

@@ -185,7 +185,11 @@ final class BatchWriter {
         if (openBatch != null) {
             DataFile file = openBatch.file;
             format.finishBatch(
-                    openBatch.buffer, BatchFormat.BATCH_MAGIC, file.generation, openBatch.position, openBatch.fragments);
+                    openBatch.buffer,
+                    BatchFormat.BATCH_MAGIC,
+                    file.generation,
+                    openBatch.position,
+                    openBatch.fragments);
             file.assignedBytes += openBatch.buffer.readableBytes();
             finishedBatches.add(openBatch);
             openBatch = null;

@@ -45,7 +45,9 @@ final class DataFile {
 
     /** Returns the index in the name of a data file, or -1 for any other name. */
     static int parseFileIndex(String fileName) {
-        return fileName.matches(NAME_PREFIX + "[0-9]{6}") ? Integer.parseInt(fileName.substring(NAME_PREFIX.length())) : -1;
+        return fileName.matches(NAME_PREFIX + "[0-9]{6}")
+                ? Integer.parseInt(fileName.substring(NAME_PREFIX.length()))
+                : -1;
     }
 
     FileState getState() {

@@ -67,7 +67,8 @@ final class EntryStore {
         clusterId = newClusterId;
         if (!loaded.damaged()) {
             List<Long> earlier = loaded.manifest().incarnations();
-            incarnations.addAll(earlier.subList(Math.max(0, earlier.size() + 1 - MAX_INCARNATION_COUNT), earlier.size()));
+            incarnations.addAll(
+                    earlier.subList(Math.max(0, earlier.size() + 1 - MAX_INCARNATION_COUNT), earlier.size()));
         }
         incarnations.add(incarnation);
         loaded.files().forEach(pool::addLoadedFile);

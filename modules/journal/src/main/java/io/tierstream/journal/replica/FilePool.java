@@ -136,7 +136,8 @@ final class FilePool {
     }
 
     private DataFile allocateFile() {
-        var file = new DataFile(allocatedIndexes.nextClearBit(0), loop.getRandom().nextLong());
+        var file =
+                new DataFile(allocatedIndexes.nextClearBit(0), loop.getRandom().nextLong());
         addLoadedFile(file);
         manifestWriter.writeManifest(() -> {
             file.registered = true;

@@ -43,7 +43,7 @@ record FileScan(List<Fragment> fragments, int endPosition, boolean damaged) {
 
     private static boolean hasIntactPayload(Batch batch, ByteBuf content) {
         return batch.fragments().stream()
-                .allMatch(fragment ->
-                        Checksums.computeChecksum(content, fragment.position(), fragment.length()) == fragment.checksum());
+                .allMatch(fragment -> Checksums.computeChecksum(content, fragment.position(), fragment.length())
+                        == fragment.checksum());
     }
 }

@@ -51,8 +51,13 @@ public final class JournalReplica {
             Consumer<String> onOutOfService) {
         if (config.fileBytes() < MIN_FILE_BLOCK_COUNT * disk.getBlockBytes()
                 || config.batchBytes() < 2 * disk.getBlockBytes()) {
-            throw new IllegalArgumentException("fileBytes=%d and batchBytes=%d need at least %d and 2 blocks of %d bytes"
-                    .formatted(config.fileBytes(), config.batchBytes(), MIN_FILE_BLOCK_COUNT, disk.getBlockBytes()));
+            throw new IllegalArgumentException(
+                    "fileBytes=%d and batchBytes=%d need at least %d and 2 blocks of %d bytes"
+                            .formatted(
+                                    config.fileBytes(),
+                                    config.batchBytes(),
+                                    MIN_FILE_BLOCK_COUNT,
+                                    disk.getBlockBytes()));
         }
         this.loop = loop;
         this.self = self;

@@ -25,7 +25,11 @@ import org.jspecify.annotations.Nullable;
  * @param files the data files in use, in write order
  */
 record Manifest(
-        long version, String clusterId, List<Long> incarnations, List<ContainerState> containers, List<FileState> files) {
+        long version,
+        String clusterId,
+        List<Long> incarnations,
+        List<ContainerState> containers,
+        List<FileState> files) {
     static final Manifest EMPTY = new Manifest(0, "", List.of(), List.of(), List.of());
 
     private static final int HEADER_BYTES = 12;

@@ -73,7 +73,8 @@ final class ReplicaServer {
             throw new TierstreamException(
                     ErrorCode.INVALID_ARGUMENT,
                     "a request for nodeId=%d of clusterId=%s reached nodeId=%d of clusterId=%s"
-                            .formatted(origin.replicaNodeId(), origin.clusterId(), self.nodeId(), store.getClusterId()));
+                            .formatted(
+                                    origin.replicaNodeId(), origin.clusterId(), self.nodeId(), store.getClusterId()));
         }
         ContainerEntries container = store.getEntryIndex().getContainer(origin.containerId());
         if (origin.ownerEpoch() < container.fenceEpoch) {
@@ -100,7 +101,8 @@ final class ReplicaServer {
     private static TierstreamException createUnexpectedMessageError(Message message) {
         return new TierstreamException(
                 ErrorCode.INVALID_ARGUMENT,
-                "a journal replica does not accept %s here".formatted(message.getClass().getSimpleName()));
+                "a journal replica does not accept %s here"
+                        .formatted(message.getClass().getSimpleName()));
     }
 
     /** Does not take ownership of {@code body}. */
@@ -141,7 +143,8 @@ final class ReplicaServer {
         if (!store.hasRoom(request.recovery() ? Purpose.RECOVERY : Purpose.REPAIR, content.readableBytes())) {
             throw new TierstreamException(
                     ErrorCode.THROTTLED,
-                    "the journal of nodeId=%d has no room for %d bytes".formatted(self.nodeId(), content.readableBytes()));
+                    "the journal of nodeId=%d has no room for %d bytes"
+                            .formatted(self.nodeId(), content.readableBytes()));
         }
         long index = entries.firstIndex();
         long lastIndex = index + entries.infos().size() - 1;
@@ -149,7 +152,8 @@ final class ReplicaServer {
         for (EntryInfo info : entries.infos()) {
             ByteBuf entry = content.slice(position, info.length());
             store.writeEntry(
-                    new BatchWriter.Entry(container.containerId, entries.writerEpoch(), index, 0, info.checksum(), entry),
+                    new BatchWriter.Entry(
+                            container.containerId, entries.writerEpoch(), index, 0, info.checksum(), entry),
                     index == lastIndex ? () -> respond.accept(new Success()) : () -> {});
             position += info.length();
             index++;

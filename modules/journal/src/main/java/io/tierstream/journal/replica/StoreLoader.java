@@ -96,7 +96,8 @@ final class StoreLoader {
 
     private void loadFile(int listIndex) {
         if (listIndex == manifest.files().size()) {
-            onLoaded.accept(new Result(manifest, manifestCopyIndex, files, List.copyOf(lengthsByName.keySet()), damaged));
+            onLoaded.accept(
+                    new Result(manifest, manifestCopyIndex, files, List.copyOf(lengthsByName.keySet()), damaged));
             return;
         }
         FileState state = manifest.files().get(listIndex);
@@ -125,7 +126,8 @@ final class StoreLoader {
         readWholeFile(file.name, content -> {
             FileScan scan = FileScan.scanFile(format, state, content);
             if (scan.damaged()) {
-                LOGGER.warn("journal file={} is corrupt or incomplete; other replicas will supply its entries", file.name);
+                LOGGER.warn(
+                        "journal file={} is corrupt or incomplete; other replicas will supply its entries", file.name);
                 damaged = true;
                 file.full = true; // A footer hides the damage from later starts.
             }

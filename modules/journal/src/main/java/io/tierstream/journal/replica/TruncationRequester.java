@@ -36,7 +36,8 @@ final class TruncationRequester {
     void sendRequests(ClusterView view, boolean pollAll) {
         Map<Integer, Long> indexes = store.findTruncationIndexes();
         if (pollAll) {
-            store.getFiles().forEach(file -> file.forEachPin((containerId, index) -> indexes.putIfAbsent(containerId, 0L)));
+            store.getFiles()
+                    .forEach(file -> file.forEachPin((containerId, index) -> indexes.putIfAbsent(containerId, 0L)));
             List.copyOf(channels.keySet()).stream()
                     .filter(containerId -> !indexes.containsKey(containerId))
                     .forEach(this::closeChannel);
@@ -61,13 +62,14 @@ final class TruncationRequester {
             channels.put(containerId, channel);
         }
         if (pendingContainerIds.add(containerId)) {
-            channel.sendRequest(new RequestTruncation(store.getClusterId(), index), config.replicaTimeoutNanos(), result -> {
-                pendingContainerIds.remove(containerId);
-                if (result instanceof LogStart start) {
-                    store.advanceStart(containerId, start);
-                }
-                result.release();
-            });
+            channel.sendRequest(
+                    new RequestTruncation(store.getClusterId(), index), config.replicaTimeoutNanos(), result -> {
+                        pendingContainerIds.remove(containerId);
+                        if (result instanceof LogStart start) {
+                            store.advanceStart(containerId, start);
+                        }
+                        result.release();
+                    });
         }
     }
 
