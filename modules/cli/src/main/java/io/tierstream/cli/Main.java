@@ -35,6 +35,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             AppendCommand.class,
             ReadCommand.class,
             ObjectStoreCommand.class,
+            BenchCommand.class,
         },
         footer = {
             "%nExamples:",

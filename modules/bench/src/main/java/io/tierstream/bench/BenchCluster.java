@@ -1,0 +1,31 @@
+package io.tierstream.bench;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+
+/** The cluster under test. */
+public interface BenchCluster extends AutoCloseable {
+    String getEndpoints();
+
+    /** Returns the running node processes, or an empty list when they are on other machines. */
+    List<ProcessHandle> getNodeProcesses() throws IOException;
+
+    /** Describes the journal's storage, and says so when it is not durable. */
+    String describeStorage() throws IOException;
+
+    /** Stops a cluster that was started for the run, and deletes its data. */
+    @Override
+    void close();
+
+    /** Provides the cluster of one run. */
+    interface Launcher {
+        /**
+         * Starts a cluster, or connects to the one that the user named.
+         *
+         * @param settings what the scenario needs; the user's settings take precedence
+         * @param appendedBytes an estimate, so that a run that would fill the disk is refused
+         */
+        BenchCluster launchCluster(Map<String, String> settings, long appendedBytes) throws IOException;
+    }
+}

@@ -1,0 +1,52 @@
+package io.tierstream.bench;
+
+import io.tierstream.bench.load.KeySpace;
+import io.tierstream.bench.payload.PayloadFormat;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.Limits;
+import io.tierstream.protocol.model.TierstreamException;
+import java.time.Duration;
+
+/**
+ * The parameters of a benchmark run.
+ *
+ * @param rate the offered events per second
+ * @param duration the measured time, which follows {@code warmup}
+ * @param eventBytes the size of a random value; a telemetry value has its own size, about 1 KB
+ * @param skew the Zipf exponent of the key distribution
+ */
+public record BenchOptions(
+        long rate,
+        Duration duration,
+        Duration warmup,
+        long seed,
+        PayloadFormat payloadFormat,
+        int eventBytes,
+        int keyCount,
+        double skew,
+        int writerCount) {
+    private static final int TELEMETRY_BYTES = 1024;
+
+    public BenchOptions {
+        checkRange("rate", rate, 1, 100_000_000);
+        checkRange("duration in seconds", duration.toSeconds(), 1, 86_400);
+        checkRange("warm-up in seconds", warmup.toSeconds(), 0, 3600);
+        checkRange("event size", eventBytes, PayloadFormat.MIN_RANDOM_BYTES, Limits.MAX_EVENT_BYTES);
+        checkRange("key count", keyCount, KeySpace.REGION_COUNT, KeySpace.MAX_KEY_COUNT);
+        checkRange("skew", skew, 0, 4);
+        checkRange("writer count", writerCount, 1, keyCount);
+    }
+
+    /** Returns an estimate of the value bytes that the run appends. */
+    public long estimateAppendedBytes() {
+        int valueBytes = payloadFormat == PayloadFormat.RANDOM ? eventBytes : TELEMETRY_BYTES;
+        return rate * valueBytes * warmup.plus(duration).toSeconds();
+    }
+
+    private static void checkRange(String name, Number value, long min, long max) {
+        if (!(value.doubleValue() >= min && value.doubleValue() <= max)) {
+            throw new TierstreamException(
+                    ErrorCode.INVALID_ARGUMENT, "%s=%s is outside the range [%d, %d]".formatted(name, value, min, max));
+        }
+    }
+}

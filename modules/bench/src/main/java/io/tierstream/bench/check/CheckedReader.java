@@ -1,0 +1,91 @@
+package io.tierstream.bench.check;
+
+import io.tierstream.bench.Report;
+import io.tierstream.bench.payload.EventStamp;
+import io.tierstream.client.Event;
+import io.tierstream.client.EventReader;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Polls a reader on a thread of its own, and checks every event. */
+public final class CheckedReader {
+    private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
+    private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(60);
+
+    private final String name;
+    private final EventReader reader;
+    private final HistoryChecker checker;
+    private final Thread thread;
+    private volatile long receivedCount;
+    private volatile boolean stopRequested;
+    private volatile @Nullable RuntimeException failure;
+
+    /** Starts reading. {@code observer} receives each intact event's stamp, on the reading thread. */
+    public CheckedReader(String name, EventReader reader, HistoryChecker checker, Consumer<EventStamp> observer) {
+        this.name = name;
+        this.reader = reader;
+        this.checker = checker;
+        this.thread = Thread.ofPlatform().name(name).daemon().start(() -> readEvents(observer));
+    }
+
+    /** Waits for the end of the stream, for {@code eventCount} events, or until the reader fails or makes no progress. */
+    public void awaitEvents(long eventCount) throws InterruptedException {
+        long lastCount = receivedCount;
+        long progressNanos = System.nanoTime();
+        while (receivedCount < eventCount && !thread.join(POLL_TIMEOUT)) {
+            if (receivedCount != lastCount) {
+                lastCount = receivedCount;
+                progressNanos = System.nanoTime();
+            } else if (System.nanoTime() - progressNanos > PROGRESS_TIMEOUT.toNanos()) {
+                failure = new IllegalStateException("no progress for %d s".formatted(PROGRESS_TIMEOUT.toSeconds()));
+                return;
+            }
+        }
+    }
+
+    /**
+     * Stops reading, checks the counts as {@link HistoryChecker#checkCounts} does, and adds every violation to
+     * {@code report}. A reader's failure counts as one.
+     *
+     * @return the number of verified events
+     */
+    public long finishCheck(IntUnaryOperator requiredCounts, IntUnaryOperator allowedCounts, Report report)
+            throws InterruptedException {
+        stopRequested = true;
+        thread.join();
+        checker.checkCounts(requiredCounts, allowedCounts);
+        if (failure != null) {
+            report.addViolations(1, List.of(name + " failed: " + failure));
+        }
+        report.addViolations(
+                checker.getViolationCounts().values().stream()
+                        .mapToLong(Long::longValue)
+                        .sum(),
+                checker.getExamples().stream()
+                        .map(example -> name + ": " + example)
+                        .toList());
+        return checker.getVerifiedCount();
+    }
+
+    private void readEvents(Consumer<EventStamp> observer) {
+        long count = 0;
+        try (reader) {
+            while (!stopRequested && !reader.isEndOfStream()) {
+                List<Event> events = reader.poll(POLL_TIMEOUT);
+                for (Event event : events) {
+                    EventStamp stamp = checker.checkEvent(event.key(), event.value());
+                    if (stamp != null) {
+                        observer.accept(stamp);
+                    }
+                }
+                count += events.size();
+                receivedCount = count;
+            }
+        } catch (RuntimeException exception) {
+            failure = exception;
+        }
+    }
+}

@@ -1,0 +1,25 @@
+package io.tierstream.bench.load;
+
+import java.time.Duration;
+
+/** Monotonic time since the start of a run. Thread-safe. */
+public final class RunClock {
+    private volatile long startNanos = System.nanoTime();
+
+    /** Makes this instant the start of the run, once the set-up is complete. */
+    public void restart() {
+        startNanos = System.nanoTime();
+    }
+
+    public long getMicros() {
+        return (System.nanoTime() - startNanos) / 1000;
+    }
+
+    public Duration getElapsed() {
+        return Duration.ofNanos(System.nanoTime() - startNanos);
+    }
+
+    public void sleepUntil(Duration elapsed) throws InterruptedException {
+        Thread.sleep(elapsed.minus(getElapsed()));
+    }
+}
