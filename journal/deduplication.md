@@ -1,0 +1,44 @@
+# Deduplication
+
+## Problem
+
+A retried append must be stored once, across failovers, splits, merges and writer restarts. With 64 writers and hundreds of
+segments a batch for one segment is about one event, so whatever is done for a batch is done for every event.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| A counter for each (writer, segment), and the writer asks the sealed parent what it stored | A restarted writer cannot know its counters, and the parent must stay queryable. Rejected. |
+| The last sequence for each (writer, key) | Exact and simple, but its size is the number of keys, which is unbounded. Rejected. |
+| The last sequence for each (writer, segment), taking the maximum on a merge | Wrong. One parent stores sequence 6 while 3 and 5 are refused by the other; the successor then drops 3 and 5. `DeduplicationTest.mergeKeepsTheSequenceOfEachParent` is that history. |
+| Entries of (session, key range, last sequence) that follow the lineage | Chosen. |
+
+These were compared by reasoning, not built. The invariant of the chosen one: *every event of the session with a key in the
+range and a sequence up to the last is stored.* The three rules in `docs/architecture.md` are what keeps it true.
+
+## Decisions inside it
+
+- **The range is that of the keys written, not the segment's.** 40,000 single-key writers are then clipped to one successor
+  each, instead of being copied to all. It also pays for itself: a key inside the writer's range needs no check against the
+  segment's range, so the usual event costs two byte comparisons for both purposes.
+- **One number guards the slow path.** A batch whose first sequence exceeds every applicable entry is new without a look at
+  the entries.
+- **Sequences of two sessions are compared only if the caller supplies both.** A reopened writer with generated sequences
+  starts again at 0, and must not be taken for a duplicate. Asking every segment for the greatest sequence at open time would
+  have put all containers on the path of opening a writer.
+- **An anonymous writer needs no controller write.** Its id is random, so its only session has epoch 0.
+- **Attempts are not persisted.** A new owner accepts only counter 0, which is always a resend from the oldest unacknowledged event.
+- **Every batch that is not stored is refused explicitly.** The first sketch dropped the batches of an abandoned attempt
+  silently; a cumulative acknowledgement would then have covered them, and safety would have rested on the client remembering
+  which attempts it had abandoned.
+
+## Wrong guesses
+
+- *A refusal need name only the successors that overlap the refusing parent.* Not so. In an operation with several parents,
+  a writer could then learn of a successor that covers part of another parent which is not sealed yet, and keep sending the
+  rest to it. That parent's entry would span the moved keys with a later sequence, and the successor would drop the moved
+  events. A refusal names all successors of the operation, which cover all its parents exactly.
+- *Entries can expire by append time.* A wall clock that jumps a week forward would expire them all, and the next retry
+  would be stored twice. Entries now carry idle time, accumulated from monotonic clocks across checkpoints and handoffs.
+  Downtime is not counted, so an entry can only expire late.
