@@ -134,14 +134,21 @@
 
     <profiles>
         <profile>
-            <!-- A profile, so that the build started by bin/tierstream does not download the large DuckDB jar. -->
-            <id>duckdb</id>
+            <!-- A profile, so that bin/tierstream neither downloads DuckDB nor builds the simulator. -->
+            <id>test-dependencies</id>
             <activation>
                 <property>
                     <name>!maven.test.skip</name>
                 </property>
             </activation>
             <dependencies>
+                <dependency>
+                    <!-- Puts every module on the class path of the architecture test. -->
+                    <groupId>io.tierstream</groupId>
+                    <artifactId>tierstream-simulation</artifactId>
+                    <version>${project.version}</version>
+                    <scope>test</scope>
+                </dependency>
                 <dependency>
                     <groupId>org.duckdb</groupId>
                     <artifactId>duckdb_jdbc</artifactId>

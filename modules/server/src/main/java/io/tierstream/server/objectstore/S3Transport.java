@@ -123,7 +123,9 @@ final class S3Transport implements AutoCloseable {
             client.close();
         }
         if (eventLoops != null) {
-            eventLoops.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
+            // Closing a connection submits tasks of the connection pool to other loops, hence the quiet period.
+            channels.close(Channel::isRegistered);
+            eventLoops.shutdownGracefully(50, 5000, TimeUnit.MILLISECONDS).awaitUninterruptibly();
         }
     }
 }
