@@ -73,9 +73,12 @@ record ArchitectureRules(String rootPackage) {
     List<String> findNondeterministicAccesses(JavaClasses classes) {
         return classes.stream()
                 .filter(origin -> STATE_MACHINE_MODULES.contains(getModule(origin)))
-                .filter(origin -> !ADAPTER_PACKAGE.matcher(getRelativePackage(origin)).matches())
+                .filter(origin ->
+                        !ADAPTER_PACKAGE.matcher(getRelativePackage(origin)).matches())
                 .flatMap(origin -> origin.getAccessesFromSelf().stream())
-                .filter(access -> NONDETERMINISTIC_MEMBER.matcher(access.getTarget().getFullName()).matches())
+                .filter(access -> NONDETERMINISTIC_MEMBER
+                        .matcher(access.getTarget().getFullName())
+                        .matches())
                 .map(JavaAccess::getDescription)
                 .toList();
     }

@@ -24,12 +24,14 @@ class ArchitectureTest {
 
     @Test
     void modulesUseOnlyTheirAllowedDependencies() {
-        assertThat(new ArchitectureRules(ROOT_PACKAGE).findForbiddenDependencies(MAIN_CLASSES)).isEmpty();
+        assertThat(new ArchitectureRules(ROOT_PACKAGE).findForbiddenDependencies(MAIN_CLASSES))
+                .isEmpty();
     }
 
     @Test
     void stateMachinesUseNoClockThreadOrUnseededRandomness() {
-        assertThat(new ArchitectureRules(ROOT_PACKAGE).findNondeterministicAccesses(MAIN_CLASSES)).isEmpty();
+        assertThat(new ArchitectureRules(ROOT_PACKAGE).findNondeterministicAccesses(MAIN_CLASSES))
+                .isEmpty();
     }
 
     @Test

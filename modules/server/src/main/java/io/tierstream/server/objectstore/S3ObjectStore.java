@@ -10,6 +10,7 @@ import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.netty.NettyRuntime;
 import io.tierstream.protocol.runtime.ObjectStore;
+import java.io.IOException;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -201,6 +202,9 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
             case NoSuchKeyException _ -> ErrorCode.OBJECT_NOT_FOUND;
             case S3Exception e when e.statusCode() == RANGE_NOT_SATISFIABLE -> ErrorCode.DATA_CORRUPT;
             case ApiCallTimeoutException _, TimeoutException _ -> ErrorCode.TIMEOUT;
+            // The SDK has no exception type for the timeout of a stalled request body.
+            case IOException e
+            when String.valueOf(e.getMessage()).startsWith("No data was written") -> ErrorCode.TIMEOUT;
             default -> failure.getCause() == null ? ErrorCode.UNAVAILABLE : getErrorCode(failure.getCause());
         };
     }

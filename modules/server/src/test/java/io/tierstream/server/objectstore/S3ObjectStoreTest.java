@@ -194,11 +194,13 @@ class S3ObjectStoreTest {
 
     @ParameterizedTest
     @CsvSource({"PT2S, PT10M", "PT10M, PT2S"})
-    void sendsOnlyTheOriginalBytesAfterAStalledUploadHasFailed(Duration idleTimeout, Duration requestTimeout) throws Exception {
+    void sendsOnlyTheOriginalBytesAfterAStalledUploadHasFailed(Duration idleTimeout, Duration requestTimeout)
+            throws Exception {
         store.putObject("loads-the-sdk-classes", createContent(1)).get();
         byte[] original = createBytes(32 << 20);
         ByteBuf content = allocator.directBuffer().writeBytes(original);
-        CompletableFuture<Void> upload = createStore(scriptedServer.getLocalPort(), idleTimeout, requestTimeout).putObject("key", content.retain());
+        CompletableFuture<Void> upload = createStore(scriptedServer.getLocalPort(), idleTimeout, requestTimeout)
+                .putObject("key", content.retain());
 
         try (Socket socket = scriptedServer.accept()) {
             readRequestHead(socket);
