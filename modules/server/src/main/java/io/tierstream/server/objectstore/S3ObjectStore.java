@@ -41,7 +41,9 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     private final ByteBufAllocator allocator;
     private final ExecutorService workers;
     private final S3Transport transport;
-    private final Set<CompletableFuture<?>> pendingRequests = ConcurrentHashMap.newKeySet();
+
+    /** For each pending request, the action that fails it. */
+    private final Set<Runnable> abortActions = ConcurrentHashMap.newKeySet();
 
     public S3ObjectStore(S3Settings settings) {
         this(settings, NettyRuntime.getAllocator());
@@ -149,8 +151,10 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
             Consumer<Boolean> cleanup) {
         var outcome = new CompletableFuture<T>();
         var result = new CompletableFuture<T>();
+        Runnable abortAction = () -> outcome.completeExceptionally(
+                new TierstreamException(ErrorCode.CLOSED, "the object store client is closed"));
         outcome.whenComplete((value, failure) -> {
-            pendingRequests.remove(outcome);
+            abortActions.remove(abortAction);
             cleanup.accept(failure == null);
             if (failure != null) {
                 result.completeExceptionally(translateFailure(method + " " + getUrl(key), failure));
@@ -158,11 +162,11 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
                 ReferenceCountUtil.release(value);
             }
         });
-        pendingRequests.add(outcome);
+        abortActions.add(abortAction);
         try {
             workers.execute(() -> startRequest(request, outcome));
         } catch (RejectedExecutionException e) {
-            outcome.completeExceptionally(createClosedError());
+            abortAction.run();
         }
         return result;
     }
@@ -209,15 +213,11 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
         };
     }
 
-    private static TierstreamException createClosedError() {
-        return new TierstreamException(ErrorCode.CLOSED, "the object store client is closed");
-    }
-
     /** Fails the pending requests and releases their buffers. Must not be called from the callback of a request. */
     @Override
     public void close() {
         workers.close();
         transport.close();
-        pendingRequests.forEach(outcome -> outcome.completeExceptionally(createClosedError()));
+        abortActions.forEach(Runnable::run);
     }
 }
