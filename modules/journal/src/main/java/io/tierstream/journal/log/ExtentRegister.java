@@ -1,0 +1,158 @@
+package io.tierstream.journal.log;
+
+import io.tierstream.protocol.message.ControllerMessage.Extents;
+import io.tierstream.protocol.message.ControllerMessage.GetExtents;
+import io.tierstream.protocol.message.ControllerMessage.UpdateExtents;
+import io.tierstream.protocol.message.JournalMessage.LogStart;
+import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.message.Message.Success;
+import io.tierstream.protocol.model.Extent;
+import io.tierstream.protocol.rpc.ControllerClient;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The owner's copy of its container's extent list, and the writer of the controller's copy.
+ *
+ * <p>Each update carries the whole list under a new version, and is repeated until it is acknowledged; only then is the next
+ * one sent. So a delayed repeat is ignored, and {@code Success} means that this very version is stored. Every list that is
+ * sent is safe for a later owner to recover from, so an unknown outcome needs no resolution. Confined to the container's
+ * event loop.
+ */
+final class ExtentRegister {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ExtentRegister.class);
+
+    private final LogContext context;
+    private final ControllerClient controller;
+    private final List<Extent> extents = new ArrayList<>();
+    private List<Runnable> waiters = new ArrayList<>();
+    private long version;
+    private long startIndex;
+    private boolean updating;
+
+    ExtentRegister(LogContext context) {
+        this.context = context;
+        this.controller = new ControllerClient(context.loop, context.getView().voters());
+    }
+
+    void load(Runnable onLoaded) {
+        sendUntilAnswered(new GetExtents(context.containerId, context.ownerEpoch), Extents.class, stored -> {
+            version = stored.version();
+            startIndex = stored.startIndex();
+            extents.addAll(stored.extents());
+            onLoaded.run();
+        });
+    }
+
+    /** Returns a snapshot of the list, in log order: the sealed extents, then the unsealed ones. */
+    List<Extent> getExtents() {
+        return List.copyOf(extents);
+    }
+
+    /** Returns the extent through which the committed, untruncated entry at {@code index} is read. */
+    Extent findExtent(long index) {
+        for (Extent extent : extents) {
+            if (!extent.isSealed() || index < extent.endIndex()) {
+                return extent;
+            }
+        }
+        throw new IllegalArgumentException("index=%d is beyond the extents %s".formatted(index, extents));
+    }
+
+    long getStartIndex() {
+        return startIndex;
+    }
+
+    LogStart getStart() {
+        return new LogStart(extents.isEmpty() ? 0 : extents.getFirst().ownerEpoch(), startIndex);
+    }
+
+    /** Truncates the local list. The controller learns of it with the next update, and replicas need not wait for that. */
+    void advanceStart(long index) {
+        startIndex = Math.max(startIndex, index);
+        if (extents.removeIf(this::isEmptyOrTruncated)) {
+            store(() -> {});
+        }
+    }
+
+    /** Replaces the unsealed extents in the local list with {@code replacements}. */
+    void replaceUnsealed(List<Extent> replacements) {
+        extents.removeIf(extent -> !extent.isSealed());
+        extents.addAll(replacements);
+        extents.removeIf(this::isEmptyOrTruncated);
+    }
+
+    /** Changes the replicas of a sealed extent, unless it has left the list. */
+    void replaceReplicas(Extent extent, List<Extent.Replica> replicas) {
+        int index = extents.indexOf(extent);
+        if (index >= 0 && !extent.replicas().equals(replicas)) {
+            extents.set(index, extent.withReplicas(replicas));
+            store(() -> {});
+        }
+    }
+
+    /** Joins adjacent sealed extents of one epoch and replica set, which bounds the list while nothing is truncated. */
+    void mergeSealed() {
+        for (int index = extents.size() - 1; index > 0; index--) {
+            Extent first = extents.get(index - 1);
+            Extent second = extents.get(index);
+            if (second.isSealed()
+                    && first.ownerEpoch() == second.ownerEpoch()
+                    && Set.copyOf(first.replicas()).equals(Set.copyOf(second.replicas()))) {
+                extents.set(index - 1, first.withRange(first.firstIndex(), second.endIndex()));
+                extents.remove(index);
+            }
+        }
+    }
+
+    /** Runs {@code onStored} once the controller holds the current list, or a later one. */
+    void store(Runnable onStored) {
+        waiters.add(onStored);
+        sendUpdate();
+    }
+
+    void onViewChanged() {
+        controller.addEndpoints(context.getView().voters());
+    }
+
+    void close() {
+        controller.close();
+    }
+
+    private boolean isEmptyOrTruncated(Extent extent) {
+        return extent.isSealed() && extent.endIndex() <= Math.max(startIndex, extent.firstIndex());
+    }
+
+    private void sendUpdate() {
+        if (updating || waiters.isEmpty()) {
+            return;
+        }
+        updating = true;
+        List<Runnable> covered = waiters;
+        waiters = new ArrayList<>();
+        var update = new UpdateExtents(
+                context.containerId, context.ownerEpoch, new Extents(++version, startIndex, getExtents()));
+        sendUntilAnswered(update, Success.class, success -> {
+            covered.forEach(Runnable::run);
+            updating = false;
+            sendUpdate();
+        });
+    }
+
+    private <T extends Message> void sendUntilAnswered(Message request, Class<T> resultType, Consumer<T> callback) {
+        controller.sendRequest(request, ControllerClient.NO_TIMEOUT, result -> {
+            if (resultType.isInstance(result)) {
+                callback.accept(resultType.cast(result));
+            } else if (!context.closeIfFenced(result)) {
+                LOGGER.warn("the controller answered {} with {}", request, result);
+                result.release();
+                context.schedule(
+                        context.config.replicaTimeoutNanos(), () -> sendUntilAnswered(request, resultType, callback));
+            }
+        });
+    }
+}

@@ -1,0 +1,121 @@
+package io.tierstream.journal.log;
+
+import io.netty.buffer.ByteBuf;
+import io.tierstream.journal.Checksums;
+import io.tierstream.protocol.log.ContainerLog.Space;
+import io.tierstream.protocol.message.JournalMessage.LogStart;
+import io.tierstream.protocol.message.JournalMessage.SessionStatus;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+
+/**
+ * The append path: sends each entry to the attached streams, and commits it once a majority has synced it.
+ *
+ * <p>The attached streams are slots of the one active extent. Each was sent every entry from the commit index at which it
+ * was attached, so its synced end covers all uncommitted entries below that end. Confined to the container's event loop.
+ */
+final class QuorumWriter {
+    private final int majority;
+    private final Deque<PendingEntry> pendingEntries = new ArrayDeque<>();
+    private final List<ReplicaStream> streams = new ArrayList<>();
+    private Space space;
+    private long commitIndex;
+    private long appendedBytes;
+
+    QuorumWriter(LogContext context) {
+        this.majority = LogContext.computeMajority(context.config.replicationFactor());
+        long capacityBytes = context.config.capacityBytes() - context.config.reserveBytes();
+        this.space = new Space(capacityBytes, capacityBytes);
+    }
+
+    /** Sets the end of the recovered log, before the first append. */
+    void startAt(long endIndex) {
+        commitIndex = endIndex;
+    }
+
+    /** Returns the index below which all entries are committed. */
+    long getCommitIndex() {
+        return commitIndex;
+    }
+
+    /** Returns the total length of the entries that this owner has committed. */
+    long getCommittedBytes() {
+        return pendingEntries.isEmpty()
+                ? appendedBytes
+                : pendingEntries.element().logOffset();
+    }
+
+    /** Returns the live list of attached streams. */
+    List<ReplicaStream> getStreams() {
+        return streams;
+    }
+
+    boolean hasQuorum() {
+        return streams.size() >= majority;
+    }
+
+    /** Takes ownership of one reference to {@code content}, and returns its index. */
+    long append(ByteBuf content) {
+        var entry = new PendingEntry(
+                commitIndex + pendingEntries.size(), appendedBytes, Checksums.computeChecksum(content), content);
+        appendedBytes += content.readableBytes();
+        pendingEntries.add(entry);
+        for (ReplicaStream stream : streams) {
+            stream.sendEntry(entry, commitIndex);
+        }
+        return entry.index();
+    }
+
+    /** Starts sending to an open stream that has never been attached. */
+    void attachStream(ReplicaStream stream, LogStart start) {
+        streams.add(stream);
+        stream.sendStart(start);
+        pendingEntries.forEach(entry -> stream.sendEntry(entry, commitIndex));
+    }
+
+    void detachStream(ReplicaStream stream) {
+        streams.remove(stream);
+    }
+
+    /** Commits what a majority has synced, and returns whether that is more than before. */
+    boolean advanceCommitIndex() {
+        long previousIndex = commitIndex;
+        while (!pendingEntries.isEmpty() && countSyncedCopies(commitIndex) >= majority) {
+            pendingEntries.remove().content().release();
+            commitIndex++;
+        }
+        return commitIndex > previousIndex;
+    }
+
+    /** Returns the space of the attached replica with the least free bytes, or the last such value if there is none. */
+    Space getSpace() {
+        SessionStatus fullest = null;
+        for (ReplicaStream stream : streams) {
+            if (fullest == null || stream.getStatus().freeBytes() < fullest.freeBytes()) {
+                fullest = stream.getStatus();
+            }
+        }
+        if (fullest != null) {
+            space = new Space(fullest.capacityBytes(), fullest.freeBytes());
+        }
+        return space;
+    }
+
+    void close() {
+        pendingEntries.forEach(entry -> entry.content().release());
+        pendingEntries.clear();
+        streams.clear();
+    }
+
+    private int countSyncedCopies(long index) {
+        int count = 0;
+        for (ReplicaStream stream : streams) {
+            if (stream.getStatus().syncedEndIndex() > index) {
+                count++;
+            }
+        }
+        return count;
+    }
+}

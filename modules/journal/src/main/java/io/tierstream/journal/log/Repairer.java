@@ -1,0 +1,139 @@
+package io.tierstream.journal.log;
+
+import io.tierstream.protocol.message.JournalMessage.Fence;
+import io.tierstream.protocol.message.JournalMessage.IndexRange;
+import io.tierstream.protocol.message.JournalMessage.Inventory;
+import io.tierstream.protocol.model.ClusterView.NodeState;
+import io.tierstream.protocol.model.Extent;
+import io.tierstream.protocol.model.Extent.Replica;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Keeps sealed extents at their replication factor until they are truncated. Each round chooses the nodes that should hold
+ * each extent, asks them what they do hold, and copies the difference. It assumes nothing from earlier rounds, so lag,
+ * restarts, wiped disks and damaged entries are all the same case. Confined to the container's event loop.
+ */
+final class Repairer {
+    private record Plan(Extent extent, List<Integer> nodeIds) {}
+
+    private final LogContext context;
+    private final ExtentRegister register;
+    private final RangeCopier copier;
+
+    /** The nodes that failed in the previous round, which the next one avoids. */
+    private Set<Integer> avoidedNodeIds = Set.of();
+
+    Repairer(LogContext context, ExtentRegister register, EntryFetcher fetcher) {
+        this.context = context;
+        this.register = register;
+        this.copier = new RangeCopier(context, register, fetcher, false);
+    }
+
+    void scheduleRound() {
+        context.schedule(context.config.repairIntervalNanos(), () -> new Round().surveyNodes());
+    }
+
+    private List<Integer> chooseNodes(Extent extent) {
+        return Placement.chooseNodes(
+                context.getView(),
+                extent.replicationFactor(),
+                extent.getNodeIds(),
+                Placement.createSeed(context.containerId, extent.extentId()),
+                nodeId -> !avoidedNodeIds.contains(nodeId));
+    }
+
+    private final class Round {
+        private final Deque<Plan> plans = new ArrayDeque<>();
+        private final Inventories inventories = new Inventories();
+        private final Set<Integer> failedNodeIds = new TreeSet<>();
+        private int pendingCount;
+
+        void surveyNodes() {
+            register.mergeSealed();
+            Set<Integer> nodeIds = new TreeSet<>();
+            // Newest first: the oldest extents are the next to be truncated.
+            for (Extent extent : register.getExtents().reversed()) {
+                if (extent.isSealed()) {
+                    plans.add(new Plan(extent, chooseNodes(extent)));
+                    nodeIds.addAll(plans.getLast().nodeIds);
+                }
+            }
+            pendingCount = nodeIds.size();
+            nodeIds.forEach(this::surveyNode);
+            if (nodeIds.isEmpty()) {
+                finish();
+            }
+        }
+
+        private void surveyNode(int nodeId) {
+            context.sendRequest(nodeId, new Fence(context.createOrigin(nodeId), List.of()), result -> {
+                result.release();
+                if (result instanceof Inventory inventory) {
+                    inventories.put(nodeId, inventory);
+                    register.advanceStart(inventory.start().index());
+                } else {
+                    failedNodeIds.add(nodeId);
+                }
+                if (--pendingCount == 0) {
+                    repairNextExtent();
+                }
+            });
+        }
+
+        private void repairNextExtent() {
+            Plan plan = plans.poll();
+            if (plan == null) {
+                finish();
+            } else {
+                repairReplica(plan, 0, new ArrayList<>());
+            }
+        }
+
+        private void repairReplica(Plan plan, int nodeIndex, List<Replica> complete) {
+            if (nodeIndex == plan.nodeIds.size()) {
+                updateReplicas(plan.extent, complete);
+                context.schedule(0, this::repairNextExtent);
+                return;
+            }
+            int nodeId = plan.nodeIds.get(nodeIndex);
+            Inventory inventory = inventories.find(nodeId);
+            if (inventory == null || failedNodeIds.contains(nodeId)) {
+                repairReplica(plan, nodeIndex + 1, complete);
+                return;
+            }
+            Extent extent = plan.extent;
+            List<IndexRange> missing = inventories.findMissing(
+                    nodeId, extent.ownerEpoch(), new IndexRange(extent.firstIndex(), extent.endIndex()));
+            copier.copyRanges(extent, missing, nodeId, outcome -> {
+                switch (outcome) {
+                    case COMPLETE -> complete.add(new Replica(nodeId, inventory.incarnation()));
+                    case TARGET_FAILED -> failedNodeIds.add(nodeId);
+                    case SOURCE_FAILED -> {}
+                }
+                repairReplica(plan, nodeIndex + 1, complete);
+            });
+        }
+
+        /** Lists the complete replicas. While they are too few, the others stay listed as possible sources. */
+        private void updateReplicas(Extent extent, List<Replica> complete) {
+            List<Replica> replicas = new ArrayList<>(complete);
+            if (complete.size() < extent.replicationFactor()) {
+                extent.replicas().stream()
+                        .filter(listed -> context.getNodeState(listed.nodeId()) != NodeState.LOST
+                                && complete.stream().noneMatch(replica -> replica.nodeId() == listed.nodeId()))
+                        .forEach(replicas::add);
+            }
+            register.replaceReplicas(extent, replicas);
+        }
+
+        private void finish() {
+            avoidedNodeIds = failedNodeIds;
+            scheduleRound();
+        }
+    }
+}

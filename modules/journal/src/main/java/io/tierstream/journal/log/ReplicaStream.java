@@ -1,0 +1,139 @@
+package io.tierstream.journal.log;
+
+import io.tierstream.protocol.message.JournalMessage.AppendEntry;
+import io.tierstream.protocol.message.JournalMessage.LogStart;
+import io.tierstream.protocol.message.JournalMessage.OpenSession;
+import io.tierstream.protocol.message.JournalMessage.SessionStatus;
+import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.model.Extent.Replica;
+import io.tierstream.protocol.model.NodeInfo;
+import io.tierstream.protocol.runtime.Connection;
+import io.tierstream.protocol.runtime.ConnectionHandler;
+import io.tierstream.protocol.runtime.Service;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The owner's end of one append session. A connection ends with its process, so everything that a stream acknowledges comes
+ * from the one incarnation that opened it. Confined to the container's event loop.
+ */
+final class ReplicaStream implements ConnectionHandler {
+    /** A replica that still reports, and that no other replica has overtaken, gets this many timeouts for one sync. */
+    private static final int STALL_TIMEOUT_FACTOR = 10;
+
+    /** Receives the events of a stream. */
+    interface Listener {
+        void onOpened();
+
+        void onSynced();
+
+        void onFailed(ReplicaStream stream, String cause);
+    }
+
+    private record SentEntry(long index, long logOffset) {}
+
+    final int nodeId;
+    final long createdNanos;
+
+    private final LogContext context;
+    private final Listener listener;
+    private final Connection connection;
+    private final Deque<SentEntry> unsyncedEntries = new ArrayDeque<>();
+    private @Nullable SessionStatus status;
+    private long lastStatusNanos;
+    private long lastSyncNanos;
+
+    ReplicaStream(LogContext context, NodeInfo node, Listener listener) {
+        this.context = context;
+        this.listener = listener;
+        this.nodeId = node.nodeId();
+        this.createdNanos = context.loop.getNanos();
+        this.lastStatusNanos = createdNanos;
+        this.connection = context.loop.connect(node.address(), Service.JOURNAL, this);
+        connection.send(new OpenSession(context.createOrigin(nodeId)));
+    }
+
+    boolean isOpen() {
+        return status != null;
+    }
+
+    /** Returns the latest report of an open stream. */
+    SessionStatus getStatus() {
+        return Objects.requireNonNull(status);
+    }
+
+    Replica getReplica() {
+        return new Replica(nodeId, getStatus().incarnation());
+    }
+
+    /** Sends the bytes of {@code entry} without copying them. */
+    void sendEntry(PendingEntry entry, long commitIndex) {
+        if (unsyncedEntries.isEmpty()) {
+            lastSyncNanos = context.loop.getNanos();
+        }
+        unsyncedEntries.add(new SentEntry(entry.index(), entry.logOffset()));
+        connection.send(new AppendEntry(
+                entry.index(), commitIndex, entry.checksum(), entry.content().retainedSlice()));
+    }
+
+    void sendStart(LogStart start) {
+        connection.send(start);
+    }
+
+    /** Returns how many of the log's first {@code committedBytes} this replica was sent and has not synced. */
+    long getLagBytes(long committedBytes) {
+        return unsyncedEntries.isEmpty() ? 0 : Math.max(0, committedBytes - unsyncedEntries.element().logOffset);
+    }
+
+    /** Returns which timeout has expired, or null. */
+    @Nullable
+    String findTimeout(long commitIndex) {
+        long nowNanos = context.loop.getNanos();
+        long timeoutNanos = context.config.replicaTimeoutNanos();
+        if (nowNanos - lastStatusNanos > timeoutNanos) {
+            return "no status for %d ms".formatted((nowNanos - lastStatusNanos) / 1_000_000);
+        }
+        SentEntry oldest = unsyncedEntries.peek();
+        if (oldest != null
+                && nowNanos - lastSyncNanos > timeoutNanos * (oldest.index < commitIndex ? 1 : STALL_TIMEOUT_FACTOR)) {
+            return "no sync for %d ms".formatted((nowNanos - lastSyncNanos) / 1_000_000);
+        }
+        return null;
+    }
+
+    void close() {
+        connection.close();
+    }
+
+    @Override
+    public void onMessage(Connection source, Message message) {
+        if (message instanceof SessionStatus newStatus) {
+            handleStatus(newStatus);
+        } else if (!context.closeIfFenced(message)) {
+            listener.onFailed(this, message.toString());
+            message.release();
+        }
+    }
+
+    @Override
+    public void onClosed(Connection source) {
+        listener.onFailed(this, "the connection closed");
+    }
+
+    private void handleStatus(SessionStatus newStatus) {
+        SessionStatus previous = status;
+        status = newStatus;
+        lastStatusNanos = context.loop.getNanos();
+        if (previous == null) {
+            listener.onOpened();
+        } else if (newStatus.syncedEndIndex() > previous.syncedEndIndex()) {
+            lastSyncNanos = lastStatusNanos;
+            while (!unsyncedEntries.isEmpty() && unsyncedEntries.element().index < newStatus.syncedEndIndex()) {
+                unsyncedEntries.remove();
+            }
+            listener.onSynced();
+        }
+    }
+}
