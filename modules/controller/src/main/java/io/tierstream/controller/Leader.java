@@ -17,6 +17,7 @@ import io.tierstream.protocol.message.ControllerMessage.CreateStream;
 import io.tierstream.protocol.message.ControllerMessage.DeclareNodeLost;
 import io.tierstream.protocol.message.ControllerMessage.Extents;
 import io.tierstream.protocol.message.ControllerMessage.GetClusterStatus;
+import io.tierstream.protocol.message.ControllerMessage.GetCurrentLayout;
 import io.tierstream.protocol.message.ControllerMessage.GetExtents;
 import io.tierstream.protocol.message.ControllerMessage.GetLayout;
 import io.tierstream.protocol.message.ControllerMessage.ListStreams;
@@ -79,11 +80,8 @@ final class Leader {
         switch (request) {
             case GetClusterStatus _ -> answerAfterBarrier(reply, () -> createStatus(state, detector, nodeId, ""));
             case ListStreams list -> answerAfterBarrier(reply, () -> listStreams(list.afterName()));
-            case GetLayout get -> {
-                Validation.checkStreamName(get.name());
-                answerAfterBarrier(
-                        reply, () -> state.getStreams().getStream(get.name()).getLayout(get.initial()));
-            }
+            case GetLayout get -> answerWithLayout(get.name(), get.initial(), reply);
+            case GetCurrentLayout get -> answerWithLayout(get.name(), false, reply);
             case GetExtents get ->
                 answerAfterBarrier(reply, () -> state.getCluster().getExtents(get.containerId(), get.ownerEpoch()));
             case CreateStream create -> streamRequests.createStream(create, reply);
@@ -167,6 +165,11 @@ final class Leader {
             page.add(streams.next().getInfo());
         }
         return new Streams(page);
+    }
+
+    private void answerWithLayout(String name, boolean initial, Consumer<Message> reply) {
+        Validation.checkStreamName(name);
+        answerAfterBarrier(reply, () -> state.getStreams().getStream(name).getLayout(initial));
     }
 
     private void answerAfterBarrier(Consumer<Message> reply, Supplier<Message> query) {

@@ -11,6 +11,7 @@ import io.tierstream.protocol.message.ControllerMessage.ConfigureStream;
 import io.tierstream.protocol.message.ControllerMessage.CreateStream;
 import io.tierstream.protocol.message.ControllerMessage.DeclareNodeLost;
 import io.tierstream.protocol.message.ControllerMessage.GetClusterStatus;
+import io.tierstream.protocol.message.ControllerMessage.GetCurrentLayout;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.message.ControllerMessage.ListStreams;
 import io.tierstream.protocol.message.ControllerMessage.ScaleStream;
@@ -59,7 +60,7 @@ public final class AdminOperations {
     }
 
     public CompletableFuture<Layout> getLayout(String name) {
-        return cluster.fetchLayout(name, false);
+        return cluster.callController(new GetCurrentLayout(name), Layout.class);
     }
 
     public CompletableFuture<StreamDescription> describeStream(String name) {

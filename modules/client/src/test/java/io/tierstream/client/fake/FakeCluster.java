@@ -9,6 +9,7 @@ import io.tierstream.chunk.EncodedChunk;
 import io.tierstream.chunk.SliceInput;
 import io.tierstream.protocol.event.EventRecord;
 import io.tierstream.protocol.message.ControllerMessage.AllocateSessionEpoch;
+import io.tierstream.protocol.message.ControllerMessage.GetCurrentLayout;
 import io.tierstream.protocol.message.ControllerMessage.GetLayout;
 import io.tierstream.protocol.message.ControllerMessage.GetView;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
@@ -268,25 +269,30 @@ public final class FakeCluster {
         return segments.stream().map(segment -> segment.info).toList();
     }
 
+    private Message answerLayout(GetLayout getLayout) {
+        if (!getLayout.name().equals(STREAM_NAME)) {
+            return new Failure(ErrorCode.STREAM_NOT_FOUND, "stream='%s' does not exist".formatted(getLayout.name()));
+        }
+        var stream = new StreamInfo(1, STREAM_NAME, new StreamConfig(routing, 1, 0, Priority.NORMAL), 0);
+        List<Integer> containerIds = segments.stream()
+                .map(segment -> segment.info.containerId())
+                .distinct()
+                .toList();
+        return getLayout.initial()
+                ? new Layout(stream, 0, initialSegments, containerIds)
+                : new Layout(stream, segments.size(), getInfos(latestSegments), containerIds);
+    }
+
     private Message answerController(Message request) {
         controllerRequests.add(request);
         if (request instanceof GetView) {
             return new View(new ClusterView("fake", version, List.of(), List.copyOf(members), List.copyOf(ownerships)));
         } else if (!hasQuorum) {
             return new Failure(ErrorCode.UNAVAILABLE, "no quorum");
+        } else if (request instanceof GetCurrentLayout current) {
+            return answerLayout(new GetLayout(current.name(), false));
         } else if (request instanceof GetLayout getLayout) {
-            if (!getLayout.name().equals(STREAM_NAME)) {
-                return new Failure(
-                        ErrorCode.STREAM_NOT_FOUND, "stream='%s' does not exist".formatted(getLayout.name()));
-            }
-            var stream = new StreamInfo(1, STREAM_NAME, new StreamConfig(routing, 1, 0, Priority.NORMAL), 0);
-            List<Integer> containerIds = segments.stream()
-                    .map(segment -> segment.info.containerId())
-                    .distinct()
-                    .toList();
-            return getLayout.initial()
-                    ? new Layout(stream, 0, initialSegments, containerIds)
-                    : new Layout(stream, segments.size(), getInfos(latestSegments), containerIds);
+            return answerLayout(getLayout);
         } else if (request instanceof AllocateSessionEpoch) {
             return new SessionEpoch(++sessionEpoch);
         }

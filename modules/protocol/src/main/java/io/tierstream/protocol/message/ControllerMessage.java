@@ -115,6 +115,13 @@ public sealed interface ControllerMessage extends Message {
     record GetLayout(String name, boolean initial) implements ControllerMessage {}
 
     /**
+     * Asks for the latest segments as of a time after the request arrived, which needs a quorum. The result is
+     * {@link Layout}. A stale {@code containerIds} would make a flush or a total omit acknowledged events.
+     */
+    @TypeId(119)
+    record GetCurrentLayout(String name) implements ControllerMessage {}
+
+    /**
      * Segments that cover the key space, in key order. Some of the latest ones may still be pending.
      *
      * @param containerIds every container that has ever held a segment of the stream
