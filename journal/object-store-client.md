@@ -1,0 +1,72 @@
+# The HTTP client under the S3 adapter
+
+## Problem
+
+Every appended byte is uploaded once. At 160,000 events/s of 1 KiB per core, a node has about 6 CPU seconds per GB for
+all of its work, and the SDK's default upload path took 2.35 of them (first table). Chunks are direct buffers of up to
+64 MB.
+
+## Method
+
+A throwaway program ran 8 parallel requests against the emulator, which was another process on loopback with its data on
+tmpfs: 192 PUTs of 32 MiB of random bytes, then 800 range GETs of 4 MiB, each after a warm-up. The figures are CPU
+seconds of the client process per GB, kernel time included. AWS SDK 2.59.7, JDK 25, plain HTTP, a 32-core AMD EPYC
+virtual machine that was running other builds (load average 7 to 24). TLS and a real S3 service were not measured.
+
+First pass, one run each. It includes JIT compilation, which the next pass showed to be 0.2 to 0.8 per GB:
+
+| Client | PUT | GET |
+| --- | --- | --- |
+| Netty, SDK defaults | 2.35 | 3.06 |
+| Netty, precomputed CRC32C, no `aws-chunked` | 3.04 | 3.01 |
+| Netty, the same with an unsigned payload | 1.35 | 4.42 |
+| CRT asynchronous, unsigned | 1.22 | 1.85 |
+| CRT synchronous, unsigned | 1.39 | 2.02 |
+| Apache 4, unsigned | 1.75 | 1.70 |
+| Apache 5, unsigned | 1.80 | 1.81 |
+| `HttpURLConnection`, unsigned | 2.98 | 2.01 |
+
+Final pass, three alternating rounds, without the time of the compiler threads:
+
+| Client | PUT | GET | GET GB/s |
+| --- | --- | --- | --- |
+| Lower bound: CRC32C and a plain `SocketChannel` | 0.51, 0.52, 0.49 | 0.57, 0.53, 0.59 | 5.7 to 6.7 |
+| **`S3ObjectStore` on Netty** | 0.91, 0.87, 0.92 | 1.73, 1.62, 1.60 | 1.5 to 2.0 |
+| CRT asynchronous | 0.97, 0.90, 1.00 | 1.45, 1.44, 1.60 | 3.3 to 3.4 |
+| Apache 5 | 1.45, 1.32, 1.46 | 1.35, 1.18, 1.39 | 3.4 to 3.7 |
+
+Two earlier runs of `S3ObjectStore` gave 0.89 and 0.95 for PUT, and 2.59 and 1.73 for GET. Upload throughput was 2.0 to
+2.8 GB/s for every row, so the client did not limit it.
+
+## Decision
+
+Netty. Uploads are on the path of every byte and Netty is cheapest there, though within noise of CRT. CRT would add a
+24 MB jar of native code, and Netty is already a dependency. The cost is reads: 15 to 30% more CPU than the others, and
+about half their throughput. The adapter has at most 4 event loops where the others had 8 or more threads; that was not
+isolated as the cause. Uploads are still 0.4 per GB above the lower bound, and reads 1.1.
+
+## What failed, and wrong guesses
+
+- **Turning off `aws-chunked` made uploads slower** (2.35 to 3.04). On an `http` endpoint the SDK signs the payload
+  regardless. `UnsignedPayloadAuthScheme` withholds the payload from the signer, which alone gave 3.04 to 1.35. The
+  CRC32C header is signed and detects corruption, but not deliberate modification: use `https` on an untrusted network.
+- **Guess: the SDK copies direct buffers.** It does not. A custom publisher measured 0.98 against 1.02 for
+  `fromRemainingByteBuffersUnsafe`. `UploadBody` exists so that publishing can be stopped.
+- **Netty reads were the slowest of all** (3.16 and 3.84 without compiler time). With the node's pooled allocator and
+  reads of up to 256 KiB they are about 1.65. The two changes were not measured separately.
+- **Guess: the SDK reports an error response that arrives during an upload.** When a test server sent 503 and stopped
+  reading, the call stayed pending. Only the idle timeout bounds that case.
+- The SDK rejects Netty 4.2's `MultiThreadIoEventLoopGroup`, so the adapter uses the deprecated `NioEventLoopGroup`.
+
+## Other choices
+
+- **Buffer lifetime.** The socket reads the caller's pooled memory, and the SDK does not promise to close the connection
+  before it fails the future. After a failure the adapter stops the publisher, writes an empty buffer to each connection
+  and releases the content when those writes end. The stalled-upload test also passes without this barrier, so it
+  guards against a race that has not been observed.
+- **Timeouts.** 30 s without progress, and 10 minutes in total. A short total timeout would restart a throttled upload
+  forever. The SDK does not retry, because callers do.
+- **Start-up.** The constructor took 54 to 83 ms and the first request 1.3 to 1.9 s, so the client is created by the
+  first request, on a worker thread.
+- **The emulator syncs every object.** A node truncates its journal after an upload, so an unsynced object would lose
+  acknowledged events in a power failure of a local cluster.
