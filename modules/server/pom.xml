@@ -48,5 +48,10 @@
             <artifactId>tierstream-s3-emulator</artifactId>
             <scope>test</scope>
         </dependency>
+        <dependency>
+            <groupId>io.tierstream</groupId>
+            <artifactId>tierstream-client</artifactId>
+            <scope>test</scope>
+        </dependency>
     </dependencies>
 </project>

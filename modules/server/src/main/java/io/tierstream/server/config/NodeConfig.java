@@ -141,7 +141,8 @@ public final class NodeConfig {
     }
 
     private void validateObjectStore() {
-        for (Setting<Optional<String>> setting : List.of(
+        for (Setting<? extends Optional<?>> setting : List.of(
+                Settings.OBJECT_STORE_ENDPOINT,
                 Settings.OBJECT_STORE_BUCKET,
                 Settings.OBJECT_STORE_ACCESS_KEY_ID,
                 Settings.OBJECT_STORE_SECRET_ACCESS_KEY)) {

@@ -71,6 +71,24 @@ public final class Settings {
             "4GiB",
             "The memory for event data: the tail cache, appends in progress, tiering and history reads.");
 
+    public static final Setting<Duration> FAILURE_TIMEOUT = define(
+            "controller.failure-timeout",
+            SettingType.ofDuration("200ms", "10m"),
+            "550ms",
+            "The silence after which the controller moves a node's containers. A closed connection moves them at once.");
+
+    public static final Setting<Boolean> AUTOMATIC_SCALING = define(
+            "scaling.automatic",
+            SettingType.BOOLEAN,
+            "true",
+            "Whether the controller splits and merges segments by load.");
+
+    public static final Setting<Duration> MERGE_DELAY = define(
+            "scaling.merge-delay",
+            SettingType.ofDuration("1s", "30d"),
+            "30s",
+            "How long adjacent segments must have little load before they are merged.");
+
     public static final Setting<Long> JOURNAL_CAPACITY = define(
             "journal.capacity",
             SettingType.ofSize("128MiB", "64TiB"),
@@ -105,7 +123,7 @@ public final class Settings {
     public static final Setting<Duration> TIERING_WINDOW_AGE = define(
             "tiering.window-age",
             SettingType.ofDuration("10ms", "1d"),
-            "10s",
+            "30s",
             "A container uploads its untiered events when the oldest reaches this age.");
 
     public static final Setting<Integer> TIERING_WORKER_COUNT = defineDerived(
@@ -118,7 +136,7 @@ public final class Settings {
     public static final Setting<Optional<URI>> OBJECT_STORE_ENDPOINT = defineOptional(
             "object-store.endpoint",
             SettingType.URL,
-            "The URL of an S3-compatible service. Without it, the node uses Amazon S3 in `object-store.region`.");
+            "An S3-compatible service, which is addressed in path style. Required on a store node.");
 
     public static final Setting<String> OBJECT_STORE_REGION =
             define("object-store.region", SettingType.TEXT, "us-east-1", "The region for which requests are signed.");

@@ -1,0 +1,147 @@
+package io.tierstream.server;
+
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.TierstreamException;
+import java.io.IOException;
+import java.io.Reader;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Properties;
+
+/**
+ * A node's data directory, locked against other processes until it is closed. Thread-safe.
+ *
+ * <pre>
+ * lock      empty; locked while a node runs
+ * identity  format.version, node.id and, once the node has joined, cluster.id; replaced atomically
+ * journal/  the journal replica
+ * raft/     a voter's log and snapshots
+ * </pre>
+ */
+final class DataDirectory implements AutoCloseable {
+    private static final int FORMAT_VERSION = 1;
+
+    private final Path path;
+    private final int nodeId;
+    private final FileChannel lockFile;
+    private String clusterId = "";
+
+    private DataDirectory(Path path, int nodeId, FileChannel lockFile) {
+        this.path = path;
+        this.nodeId = nodeId;
+        this.lockFile = lockFile;
+    }
+
+    /**
+     * Locks the directory, and creates it if it is absent.
+     *
+     * @throws TierstreamException when it is in use, or belongs to another node or format version
+     */
+    static DataDirectory open(Path path, int nodeId) throws IOException {
+        Path absolutePath = Files.createDirectories(path).toAbsolutePath();
+        var directory = new DataDirectory(
+                absolutePath,
+                nodeId,
+                FileChannel.open(absolutePath.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE));
+        try {
+            directory.acquireLock();
+            directory.loadIdentity();
+            return directory;
+        } catch (IOException | RuntimeException exception) {
+            directory.close();
+            throw exception;
+        }
+    }
+
+    Path getJournalPath() {
+        return path.resolve("journal");
+    }
+
+    Path getRaftPath() {
+        return path.resolve("raft");
+    }
+
+    /** Returns the cluster that the data belongs to, or an empty string before the node has joined one. */
+    synchronized String getClusterId() {
+        return clusterId;
+    }
+
+    /** Records {@code newClusterId} durably. */
+    synchronized void saveClusterId(String newClusterId) throws IOException {
+        clusterId = newClusterId;
+        writeIdentity();
+    }
+
+    @Override
+    public void close() throws IOException {
+        lockFile.close();
+    }
+
+    private void acquireLock() throws IOException {
+        try {
+            if (lockFile.tryLock() == null) {
+                throw createRefusal("is in use by another process");
+            }
+        } catch (OverlappingFileLockException exception) {
+            throw createRefusal("is in use by another node of this process");
+        }
+    }
+
+    private synchronized void loadIdentity() throws IOException {
+        if (Files.notExists(getIdentityPath())) {
+            if (Files.exists(getJournalPath()) || Files.exists(getRaftPath())) {
+                throw createRefusal("has a journal or raft directory, but no identity file");
+            }
+            writeIdentity();
+            Path parent = path.getParent();
+            if (parent != null && Files.isReadable(parent)) {
+                syncDirectory(parent);
+            }
+            return;
+        }
+        var identity = new Properties();
+        try (Reader reader = Files.newBufferedReader(getIdentityPath())) {
+            identity.load(reader);
+        }
+        checkProperty(identity, "format.version", FORMAT_VERSION);
+        checkProperty(identity, "node.id", nodeId);
+        clusterId = identity.getProperty("cluster.id", "");
+    }
+
+    private void checkProperty(Properties identity, String name, int expectedValue) {
+        String value = identity.getProperty(name, "(missing)");
+        if (!value.equals(String.valueOf(expectedValue))) {
+            throw createRefusal("has %s=%s, but this node has %s=%d".formatted(name, value, name, expectedValue));
+        }
+    }
+
+    private void writeIdentity() throws IOException {
+        Path temporaryPath = path.resolve("identity.tmp");
+        Files.writeString(
+                temporaryPath,
+                "format.version=" + FORMAT_VERSION + "\nnode.id=" + nodeId + "\ncluster.id=" + clusterId + "\n",
+                StandardOpenOption.CREATE,
+                StandardOpenOption.TRUNCATE_EXISTING,
+                StandardOpenOption.SYNC);
+        Files.move(temporaryPath, getIdentityPath(), StandardCopyOption.ATOMIC_MOVE);
+        syncDirectory(path);
+    }
+
+    private Path getIdentityPath() {
+        return path.resolve("identity");
+    }
+
+    private static void syncDirectory(Path directory) throws IOException {
+        try (FileChannel channel = FileChannel.open(directory)) {
+            channel.force(true);
+        }
+    }
+
+    private TierstreamException createRefusal(String problem) {
+        return new TierstreamException(ErrorCode.INVALID_ARGUMENT, "data.directory=" + path + " " + problem);
+    }
+}

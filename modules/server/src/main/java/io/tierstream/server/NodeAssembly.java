@@ -1,0 +1,181 @@
+package io.tierstream.server;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tierstream.controller.Controller;
+import io.tierstream.controller.NodeAgent;
+import io.tierstream.journal.log.ReplicatedLogFactory;
+import io.tierstream.journal.replica.JournalReplica;
+import io.tierstream.protocol.model.ClusterView;
+import io.tierstream.protocol.model.ContainerStatus;
+import io.tierstream.protocol.model.NodeInfo.Role;
+import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.runtime.Disk;
+import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.protocol.runtime.ObjectStore;
+import io.tierstream.store.HistoryService;
+import io.tierstream.store.SegmentStore;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Wires the state machines of one node together, without I/O of its own, so that a real process and the simulator run
+ * the same node. Its methods do not block and may be called from any thread.
+ *
+ * <p>Each component is created on its own loop, so that none delays another: {@code control} for heartbeats and the
+ * controller, {@code journal} for the replica, {@code history} for tiered reads, and {@code container-N} for containers.
+ * The control loop distributes the cluster view.
+ */
+public final class NodeAssembly {
+    private final NodeSpec spec;
+    private final NodeResources resources;
+    private final Listener listener;
+    private final EventLoop controlLoop;
+
+    // Confined to the control loop.
+    private @Nullable NodeAgent agent;
+    private @Nullable Controller controller;
+    private @Nullable SegmentStore store;
+    private @Nullable LoopConfined<JournalReplica> replica;
+    private @Nullable LoopConfined<HistoryService> history;
+
+    /** The events that the node's process must act on. Called on the control loop. */
+    public interface Listener {
+        /** The node has learned its cluster, which the next start must pass as {@link NodeSpec#clusterId}. */
+        void onClusterJoined(String clusterId);
+
+        /** The journal replica is out of service until the next start. The node continues in its other roles. */
+        void onJournalFailed(String cause);
+
+        /** The controller has refused the node, which must stop. */
+        void onRefused(TierstreamException cause);
+    }
+
+    /** Starts the components of the roles in {@code spec}. */
+    public NodeAssembly(NodeSpec spec, NodeResources resources, Listener listener) {
+        this.spec = spec;
+        this.resources = resources;
+        this.listener = listener;
+        this.controlLoop = resources.loopFactory().apply("control");
+        controlLoop.execute(this::startComponents);
+    }
+
+    /**
+     * Asks the controller to move this node's containers away, and then runs {@code callback} on the control loop. The
+     * callback never runs while the controller has no quorum, so the caller needs a timeout.
+     */
+    public void startDrain(Runnable callback) {
+        controlLoop.execute(() -> requireNonNull(agent).startDrain(callback));
+    }
+
+    /** Closes the components. {@code callback} runs once every loop has the task that closes its own. */
+    public void close(Runnable callback) {
+        controlLoop.execute(() -> {
+            requireNonNull(agent).close();
+            if (controller != null) {
+                controller.close();
+            }
+            if (store != null) {
+                store.close();
+            }
+            if (replica != null) {
+                replica.execute(JournalReplica::close);
+            }
+            if (history != null) {
+                history.execute(HistoryService::close);
+            }
+            callback.run();
+        });
+    }
+
+    /** Runs as the first task of the control loop, so every later task finds all components created or queued. */
+    private void startComponents() {
+        var nodeAgent = new NodeAgent(
+                controlLoop,
+                spec.self(),
+                spec.clusterId(),
+                spec.controller(),
+                resources.registry(),
+                new AgentListener());
+        agent = nodeAgent;
+        if (hasRole(Role.CONTROLLER)) {
+            var consensus = requireNonNull(resources.consensus(), "the controller role needs a consensus log");
+            controller = new Controller(controlLoop, spec.controller(), resources.registry(), nodeAgent, consensus);
+        }
+        if (hasRole(Role.JOURNAL)) {
+            Disk disk = requireNonNull(resources.disk(), "the journal role needs a disk");
+            replica = new LoopConfined<>(
+                    createLoop("journal"),
+                    loop -> new JournalReplica(
+                            loop, spec.self(), spec.journal(), disk, resources.registry(), this::dropJournalRole));
+        }
+        if (hasRole(Role.STORE)) {
+            ObjectStore objectStore = requireNonNull(resources.objectStore(), "the store role needs an object store");
+            store = createStore(objectStore);
+            history = new LoopConfined<>(
+                    createLoop("history"),
+                    loop -> new HistoryService(loop, resources.registry(), objectStore, spec.historyMemoryBytes()));
+        }
+    }
+
+    private boolean hasRole(Role role) {
+        return spec.self().roles().contains(role);
+    }
+
+    private EventLoop createLoop(String name) {
+        return resources.loopFactory().apply(name);
+    }
+
+    private SegmentStore createStore(ObjectStore objectStore) {
+        List<EventLoop> containerLoops = IntStream.range(0, spec.self().containerCapacity())
+                .mapToObj(index -> createLoop("container-" + index))
+                .toList();
+        return new SegmentStore(
+                spec.self(),
+                spec.store(),
+                containerLoops,
+                resources.registry(),
+                new ReplicatedLogFactory(spec.self(), spec.journal(), resources.registry()),
+                objectStore,
+                resources.workers());
+    }
+
+    private void dropJournalRole(String cause) {
+        controlLoop.execute(() -> {
+            requireNonNull(agent)
+                    .setRoles(spec.self().roles().stream()
+                            .filter(role -> role != Role.JOURNAL)
+                            .toList());
+            listener.onJournalFailed(cause);
+        });
+    }
+
+    private final class AgentListener implements NodeAgent.Listener {
+        private boolean joined = !spec.clusterId().isEmpty();
+
+        @Override
+        public void onViewChanged(ClusterView view) {
+            if (!joined) {
+                joined = true;
+                listener.onClusterJoined(view.clusterId());
+            }
+            if (replica != null) {
+                replica.execute(journalReplica -> journalReplica.onViewChanged(view));
+            }
+            if (store != null) {
+                store.onViewChanged(view);
+            }
+        }
+
+        @Override
+        public List<ContainerStatus> getContainerStatuses() {
+            return store == null ? List.of() : store.getContainerStatuses();
+        }
+
+        @Override
+        public void onRefused(TierstreamException cause) {
+            listener.onRefused(cause);
+        }
+    }
+}

@@ -1,0 +1,242 @@
+package io.tierstream.server;
+
+import io.tierstream.controller.ratis.RatisConfig;
+import io.tierstream.controller.ratis.RatisConsensus;
+import io.tierstream.journal.disk.FileDisk;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.NodeInfo.Role;
+import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.netty.NettyRuntime;
+import io.tierstream.protocol.netty.NettyServer;
+import io.tierstream.server.config.NodeConfig;
+import io.tierstream.server.config.Settings;
+import io.tierstream.server.config.Units;
+import io.tierstream.server.config.Voter;
+import io.tierstream.server.objectstore.S3ObjectStore;
+import io.tierstream.server.objectstore.S3Settings;
+import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A running node: a {@link NodeAssembly} on real threads, sockets, files, Raft and S3. Thread-safe. */
+public final class NodeProcess implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(NodeProcess.class);
+
+    /** Long enough for a controller election. A node waits this long only when the other voters are stopping too. */
+    private static final Duration DRAIN_TIMEOUT = Duration.ofMillis(1_500);
+
+    private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration TERMINATION_TIMEOUT = Duration.ofSeconds(5);
+
+    private final NodeConfig config;
+    private final Consumer<Throwable> fatalErrorHandler;
+    private final ResourceStack resources;
+    private final DataDirectory dataDirectory;
+    private final ExecutorService workers;
+    private final NodeAssembly assembly;
+
+    private NodeProcess(NodeConfig config, Consumer<Throwable> fatalErrorHandler, ResourceStack resources)
+            throws IOException, ExecutionException {
+        this.config = config;
+        this.fatalErrorHandler = fatalErrorHandler;
+        this.resources = resources;
+        this.dataDirectory = resources.addResource(
+                DataDirectory.open(config.getValue(Settings.DATA_DIRECTORY), config.getValue(Settings.NODE_ID)));
+        this.workers = resources.addResource(createWorkers());
+        NodeSpec spec =
+                NodeSpec.of(config, new SecureRandom().nextLong(1, Long.MAX_VALUE), dataDirectory.getClusterId());
+        this.assembly = new NodeAssembly(spec, openResources(), new AssemblyListener());
+        resources.addResource((AutoCloseable) () -> waitForCallback(assembly::close, CLOSE_TIMEOUT));
+        LOGGER.info("Started {}", spec.self());
+    }
+
+    /**
+     * Starts a node, and returns without waiting for it to join its cluster.
+     *
+     * @param fatalErrorHandler receives, on any thread, a defect or refusal after which the node must not continue
+     * @throws TierstreamException when a resource cannot be opened; nothing then stays open
+     */
+    public static NodeProcess start(NodeConfig config, Consumer<Throwable> fatalErrorHandler) {
+        var resources = new ResourceStack();
+        try {
+            return new NodeProcess(config, fatalErrorHandler, resources);
+        } catch (IOException | ExecutionException | TierstreamException exception) {
+            resources.close();
+            Throwable cause = exception instanceof ExecutionException ? exception.getCause() : exception;
+            // The message of a FileSystemException is often only a path.
+            Object description = cause == null || cause instanceof FileSystemException ? cause : cause.getMessage();
+            throw new TierstreamException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "node.id=%d cannot start: %s".formatted(config.getValue(Settings.NODE_ID), description),
+                    cause);
+        }
+    }
+
+    /**
+     * Runs a node as the whole JVM, and never returns. SIGTERM or SIGINT drains the node and exits with status 0. A fatal
+     * error is logged and halts the JVM with status 1, so that the cluster fails over as after a crash.
+     *
+     * @throws TierstreamException as {@link #start} does
+     */
+    public static void runUntilTerminated(NodeConfig config) {
+        NodeProcess node = start(config, NodeProcess::haltOnError);
+        Runtime.getRuntime().addShutdownHook(new Thread(node::terminate, "shutdown"));
+        new CompletableFuture<Void>().join();
+    }
+
+    /** Hands this node's containers to other nodes, waiting only briefly for the controller, and then closes it. */
+    public void drainAndClose() {
+        if (!waitForCallback(assembly::startDrain, DRAIN_TIMEOUT)) {
+            LOGGER.info("The controller did not confirm the drain within {}", Units.formatDuration(DRAIN_TIMEOUT));
+        }
+        close();
+    }
+
+    /** Stops the node without a drain. Nothing that was acknowledged depends on an orderly stop. */
+    @Override
+    public void close() {
+        resources.close();
+    }
+
+    /** Opens the slow resources in parallel, and the event loops last, so that the loops are closed before them. */
+    private NodeResources openResources() throws IOException, ExecutionException {
+        var runtime = new NettyRuntime(fatalErrorHandler);
+        try (ExecutorService starter = Executors.newCachedThreadPool()) {
+            Future<@Nullable RatisConsensus> consensus = starter.submit(this::openConsensus);
+            Future<@Nullable S3ObjectStore> objectStore = starter.submit(this::openObjectStore);
+            Future<@Nullable FileDisk> disk = starter.submit(this::openDisk);
+            NettyServer server = runtime.listen(
+                    config.getValue(Settings.LISTEN_HOST),
+                    config.getValue(Settings.LISTEN_PORT),
+                    config.getValue(Settings.ADVERTISED_HOST));
+            return new NodeResources(
+                    runtime::createLoop, server, disk.get(), objectStore.get(), consensus.get(), workers);
+        } catch (InterruptedException exception) {
+            Thread.currentThread().interrupt();
+            throw new IOException("the starting thread was interrupted", exception);
+        } finally {
+            resources.addResource(runtime);
+        }
+    }
+
+    private @Nullable RatisConsensus openConsensus() throws IOException {
+        if (!config.hasRole(Role.CONTROLLER)) {
+            return null;
+        }
+        var ratisConfig = new RatisConfig(
+                config.getValue(Settings.NODE_ID),
+                config.getValue(Settings.VOTERS).stream().collect(Collectors.toMap(Voter::nodeId, Voter::raftAddress)),
+                config.getValue(Settings.LISTEN_HOST),
+                dataDirectory.getRaftPath());
+        return resources.addResource(new RatisConsensus(ratisConfig, fatalErrorHandler));
+    }
+
+    private @Nullable S3ObjectStore openObjectStore() {
+        if (!config.hasRole(Role.STORE)) {
+            return null;
+        }
+        return resources.addResource(new S3ObjectStore(new S3Settings(
+                config.getValue(Settings.OBJECT_STORE_ENDPOINT).orElseThrow(),
+                config.getValue(Settings.OBJECT_STORE_REGION),
+                config.getValue(Settings.OBJECT_STORE_BUCKET).orElseThrow(),
+                config.getValue(Settings.OBJECT_STORE_ACCESS_KEY_ID).orElseThrow(),
+                config.getValue(Settings.OBJECT_STORE_SECRET_ACCESS_KEY).orElseThrow())));
+    }
+
+    private @Nullable FileDisk openDisk() throws IOException {
+        if (!config.hasRole(Role.JOURNAL)) {
+            return null;
+        }
+        return resources.addResource(
+                FileDisk.create(dataDirectory.getJournalPath(), config.getValue(Settings.DIRECT_IO)));
+    }
+
+    /** The queue needs no bound of its own, because the store charges each queued window to its memory budget. */
+    private ExecutorService createWorkers() {
+        return Executors.newFixedThreadPool(
+                config.getValue(Settings.TIERING_WORKER_COUNT),
+                Thread.ofPlatform()
+                        .name("tiering-", 0)
+                        .daemon()
+                        .uncaughtExceptionHandler((thread, error) -> fatalErrorHandler.accept(error))
+                        .factory());
+    }
+
+    private void terminate() {
+        LOGGER.info("Stopping");
+        waitForCallback(
+                onStopped -> Thread.ofPlatform().name("stop").start(() -> {
+                    drainAndClose();
+                    onStopped.run();
+                }),
+                TERMINATION_TIMEOUT);
+        LOGGER.info("Stopped");
+        Runtime.getRuntime().halt(0);
+    }
+
+    /** Starts {@code operation}, and returns whether it has run its callback within {@code timeout}. */
+    private static boolean waitForCallback(Consumer<Runnable> operation, Duration timeout) {
+        var completed = new CompletableFuture<Boolean>();
+        operation.accept(() -> completed.complete(true));
+        return completed
+                .completeOnTimeout(false, timeout.toNanos(), TimeUnit.NANOSECONDS)
+                .join();
+    }
+
+    private static void haltOnError(Throwable error) {
+        try {
+            if (error instanceof NodeRefusedException) {
+                LOGGER.error("{}", error.getMessage());
+            } else {
+                LOGGER.error("Halting after a fatal error", error);
+            }
+        } finally {
+            Runtime.getRuntime().halt(1);
+        }
+    }
+
+    /** An expected reason to stop, which is logged without a stack trace. */
+    private static final class NodeRefusedException extends Exception {
+        private static final long serialVersionUID = 1;
+
+        NodeRefusedException(TierstreamException cause) {
+            super("The controller refused this node: " + cause.getMessage(), cause);
+        }
+    }
+
+    private final class AssemblyListener implements NodeAssembly.Listener {
+        @Override
+        public void onClusterJoined(String clusterId) {
+            LOGGER.info("Joined clusterId={}", clusterId);
+            workers.execute(() -> {
+                try {
+                    dataDirectory.saveClusterId(clusterId);
+                } catch (IOException exception) {
+                    fatalErrorHandler.accept(exception);
+                }
+            });
+        }
+
+        @Override
+        public void onJournalFailed(String cause) {
+            LOGGER.error("Dropping the journal role until the next start: {}", cause);
+        }
+
+        @Override
+        public void onRefused(TierstreamException cause) {
+            fatalErrorHandler.accept(new NodeRefusedException(cause));
+        }
+    }
+}

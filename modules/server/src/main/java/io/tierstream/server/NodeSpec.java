@@ -1,0 +1,57 @@
+package io.tierstream.server;
+
+import io.tierstream.controller.ControllerConfig;
+import io.tierstream.journal.JournalConfig;
+import io.tierstream.protocol.model.NodeInfo;
+import io.tierstream.protocol.model.NodeInfo.Role;
+import io.tierstream.server.config.NodeConfig;
+import io.tierstream.server.config.Settings;
+import io.tierstream.store.StoreConfig;
+import java.util.List;
+
+/**
+ * What a {@link NodeAssembly} builds: the identity of one process start, and the configuration of each component.
+ *
+ * @param clusterId the cluster that the node's data belongs to, or empty when it has joined none
+ */
+public record NodeSpec(
+        NodeInfo self,
+        String clusterId,
+        ControllerConfig controller,
+        JournalConfig journal,
+        StoreConfig store,
+        long historyMemoryBytes) {
+    /**
+     * Derives the components' configurations from a node's settings. Half of the memory budget goes to the containers and
+     * an eighth to history reads. The rest is left for the journal, connections and the allocator's overhead.
+     */
+    static NodeSpec of(NodeConfig config, long incarnation, String clusterId) {
+        var self = new NodeInfo(
+                config.getValue(Settings.NODE_ID),
+                incarnation,
+                config.getAdvertisedAddress(),
+                config.getValue(Settings.ZONE),
+                config.getValue(Settings.ROLES),
+                config.hasRole(Role.STORE) ? config.getValue(Settings.CONTAINER_LOOP_COUNT) : 0);
+        List<ControllerConfig.Voter> voters = config.getValue(Settings.VOTERS).stream()
+                .map(voter -> new ControllerConfig.Voter(voter.nodeId(), voter.address()))
+                .toList();
+        long memoryBytes = config.getValue(Settings.MEMORY_BUDGET);
+        return new NodeSpec(
+                self,
+                clusterId,
+                ControllerConfig.createDefault(voters)
+                        .withFailureTimeout(config.getValue(Settings.FAILURE_TIMEOUT))
+                        .withScaling(new ControllerConfig.Scaling(
+                                config.getValue(Settings.AUTOMATIC_SCALING),
+                                ControllerConfig.Scaling.DEFAULT.pollInterval(),
+                                config.getValue(Settings.MERGE_DELAY))),
+                JournalConfig.createDefault(
+                        config.getValue(Settings.REPLICATION_FACTOR), config.getValue(Settings.JOURNAL_CAPACITY)),
+                StoreConfig.createDefault(memoryBytes / 2)
+                        .withWindow(
+                                config.getValue(Settings.TIERING_WINDOW_SIZE),
+                                config.getValue(Settings.TIERING_WINDOW_AGE).toNanos()),
+                memoryBytes / 8);
+    }
+}

@@ -1,0 +1,58 @@
+package io.tierstream.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DataDirectoryTest {
+    @TempDir
+    Path path;
+
+    @Test
+    void keepsTheClusterIdAcrossRestarts() throws IOException {
+        Path absentPath = path.resolve("parent/node");
+        try (var directory = DataDirectory.open(absentPath, 1)) {
+            assertThat(directory.getClusterId()).isEmpty();
+            directory.saveClusterId("a1b2");
+        }
+
+        try (var directory = DataDirectory.open(absentPath, 1)) {
+            assertThat(directory.getClusterId()).isEqualTo("a1b2");
+        }
+    }
+
+    @Test
+    void refusesADirectoryThatIsInUse() throws IOException {
+        try (var _ = DataDirectory.open(path, 1)) {
+            assertThatThrownBy(() -> DataDirectory.open(path, 1)).hasMessageContainingAll(path.toString(), "in use");
+        }
+    }
+
+    @Test
+    void refusesTheDirectoryOfAnotherNodeAndLeavesItUsable() throws IOException {
+        DataDirectory.open(path, 1).close();
+
+        assertThatThrownBy(() -> DataDirectory.open(path, 2)).hasMessageContainingAll("node.id=1", "node.id=2");
+        DataDirectory.open(path, 1).close();
+    }
+
+    @Test
+    void refusesAnotherFormatVersion() throws IOException {
+        Files.writeString(path.resolve("identity"), "format.version=2\nnode.id=1\n");
+
+        assertThatThrownBy(() -> DataDirectory.open(path, 1))
+                .hasMessageContainingAll("format.version=2", "format.version=1");
+    }
+
+    @Test
+    void refusesDataWhoseOwnerIsUnknown() throws IOException {
+        Files.createDirectory(path.resolve("journal"));
+
+        assertThatThrownBy(() -> DataDirectory.open(path, 1)).hasMessageContaining("no identity file");
+    }
+}
