@@ -41,7 +41,7 @@ Two earlier runs of `S3ObjectStore` gave 0.89 and 0.95 for PUT, and 2.59 and 1.7
 ## Decision
 
 Netty. Uploads are on the path of every byte and Netty is cheapest there, though within noise of CRT. CRT would add a
-24 MB jar of native code, and Netty is already a dependency. The cost is reads: 15 to 30% more CPU than the others, and
+24 MB jar of native code, and Netty is already a dependency. The cost is reads: 10 to 26% more CPU than the others, and
 about half their throughput. The adapter has at most 4 event loops where the others had 8 or more threads; that was not
 isolated as the cause. Uploads are still 0.4 per GB above the lower bound, and reads 1.1.
 
