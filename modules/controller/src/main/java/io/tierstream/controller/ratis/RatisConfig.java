@@ -3,6 +3,7 @@ package io.tierstream.controller.ratis;
 import io.tierstream.protocol.model.Address;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * The settings of one voter's Raft server.
@@ -27,5 +28,9 @@ public record RatisConfig(
 
     public RatisConfig(int nodeId, Map<Integer, Address> raftAddresses, String listenHost, Path directory) {
         this(nodeId, raftAddresses, listenHost, directory, 10_000);
+    }
+
+    Address getOwnAddress() {
+        return Objects.requireNonNull(raftAddresses.get(nodeId));
     }
 }

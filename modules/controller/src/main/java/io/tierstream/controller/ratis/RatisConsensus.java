@@ -1,20 +1,271 @@
 package io.tierstream.controller.ratis;
 
+import io.tierstream.protocol.message.ControllerMessage.RaftMethod;
+import io.tierstream.protocol.message.ControllerMessage.VoterState;
 import io.tierstream.protocol.runtime.ConsensusLog;
 import io.tierstream.protocol.runtime.EventLoop;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** The consensus log on Apache Ratis. */
-@SuppressWarnings("UnusedVariable")
+/**
+ * One voter's consensus log on Apache Ratis. The constructor binds the Raft port; {@link #openLog}, which is called once,
+ * starts the server in the background. Construction and {@link #close} block, and do not belong on an event loop.
+ */
 public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable {
-    public RatisConsensus(RatisConfig config, Consumer<Throwable> fatalErrorHandler) throws IOException {}
+    private static final Logger LOG = LoggerFactory.getLogger(RatisConsensus.class);
+    private static final RaftGroupId GROUP_ID =
+            RaftGroupId.valueOf(UUID.nameUUIDFromBytes("tierstream-controller".getBytes(StandardCharsets.UTF_8)));
+    private static final long POLL_INTERVAL_MILLIS = 25;
+    private static final long IDLE_THREAD_SECONDS = 10;
 
-    @Override
-    public ConsensusLog openLog(EventLoop loop, ConsensusLog.Listener listener) {
-        throw new IllegalStateException("the Raft server has not started");
+    private final RatisConfig config;
+    private final Consumer<Throwable> fatalErrorHandler;
+    private final VoterNetwork network;
+    private final VoterRecovery recovery;
+    private final RaftTransport transport;
+    private final ClientId clientId = ClientId.randomId();
+    private final Set<Integer> queriedVoterIds = ConcurrentHashMap.newKeySet();
+
+    /** Starts the server, polls it and submits proposals, in order. */
+    private final ScheduledExecutorService control;
+
+    /** Runs incoming calls and file writes, which block. */
+    private final ExecutorService workers;
+
+    private volatile @Nullable RaftServer server;
+    private volatile boolean closed;
+
+    /** {@code fatalErrorHandler} receives, on any thread, a failure after which this voter cannot continue. */
+    public RatisConsensus(RatisConfig config, Consumer<Throwable> fatalErrorHandler) throws IOException {
+        this.config = config;
+        this.fatalErrorHandler = error -> {
+            if (!closed) {
+                fatalErrorHandler.accept(error);
+            }
+        };
+        Files.createDirectories(config.directory());
+        this.network = new VoterNetwork(config, this.fatalErrorHandler);
+        this.recovery =
+                new VoterRecovery(config.nodeId(), config.raftAddresses().keySet());
+        this.transport = new RaftTransport(network, recovery, config.getOwnAddress());
+        ThreadFactory threads =
+                Thread.ofPlatform().daemon().name("raft-worker-", 0).factory();
+        var discardAfterClose = new ThreadPoolExecutor.DiscardPolicy();
+        this.control = new ScheduledThreadPoolExecutor(1, threads, discardAfterClose);
+        this.workers = new ThreadPoolExecutor(
+                0,
+                Integer.MAX_VALUE,
+                IDLE_THREAD_SECONDS,
+                TimeUnit.SECONDS,
+                new SynchronousQueue<>(),
+                threads,
+                discardAfterClose);
     }
 
     @Override
-    public void close() {}
+    public ConsensusLog openLog(EventLoop loop, ConsensusLog.Listener listener) {
+        var bridge = new LoopBridge(loop, listener, config.nodeId());
+        control.execute(() -> runOrFail(() -> startServer(bridge)));
+        return new Handle(bridge);
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        control.close();
+        network.close();
+        try {
+            RaftServer started = server;
+            if (started != null) {
+                started.close();
+            }
+        } catch (IOException exception) {
+            LOG.warn("Cannot close the Raft server of nodeId={}", config.nodeId(), exception);
+        } finally {
+            workers.close();
+        }
+    }
+
+    private void startServer(LoopBridge bridge) throws IOException {
+        List<RaftPeer> peers = config.raftAddresses().keySet().stream()
+                .sorted()
+                .map(nodeId -> RaftPeer.newBuilder().setId(nodeId.toString()).build())
+                .toList();
+        RaftServer.Division division;
+        try {
+            RaftServer built = RaftServer.newBuilder()
+                    .setServerId(RaftPeerId.valueOf(Integer.toString(config.nodeId())))
+                    .setGroup(RaftGroup.valueOf(GROUP_ID, peers))
+                    .setOption(RaftStorage.StartupOption.RECOVER)
+                    .setProperties(RatisProperties.createProperties(config))
+                    .setParameters(RaftTransportType.createParameters(transport))
+                    .setStateMachine(new RatisStateMachine(bridge, workers, fatalErrorHandler))
+                    .build();
+            server = built;
+            built.start();
+            division = built.getDivision(GROUP_ID);
+        } catch (IOException | RuntimeException exception) {
+            throw new IOException(
+                    ("cannot open the controller's log in directory=%s: %s. If the other voters are intact, delete that"
+                                    + " directory, and this voter copies the log from them")
+                            .formatted(config.directory(), exception),
+                    exception);
+        }
+        Collection<RaftPeer> storedPeers = division.getRaftConf().getAllPeers();
+        if (!Set.copyOf(storedPeers).equals(Set.copyOf(peers))) {
+            throw new IOException(
+                    "the controller's log in directory=%s has the voters %s, but the configured voters are %s"
+                            .formatted(config.directory(), getPeerIds(storedPeers), getPeerIds(peers)));
+        }
+        bridge.setServer(division.getInfo());
+        network.serveCalls(
+                workers,
+                (method, body) -> method == RaftMethod.GET_VOTER_STATE
+                        ? readOwnState(division)
+                        : transport.handleCall(division.getRaftServer(), method, body));
+        control.scheduleWithFixedDelay(
+                () -> runOrFail(() -> pollServer(division, bridge)), 0, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    private static List<String> getPeerIds(Collection<RaftPeer> peers) {
+        return peers.stream().map(peer -> peer.getId().toString()).sorted().toList();
+    }
+
+    private void pollServer(RaftServer.Division division, LoopBridge bridge) throws IOException {
+        if (!division.getInfo().isAlive()) {
+            throw new IOException("the Raft server of nodeId=%d has stopped itself".formatted(config.nodeId()));
+        }
+        bridge.refreshLeader();
+        if (!recovery.isRecovered()) {
+            recovery.recordState(config.nodeId(), readOwnState(division));
+            config.raftAddresses().keySet().forEach(this::queryVoter);
+        }
+    }
+
+    private void queryVoter(int voterId) {
+        if (voterId != config.nodeId() && queriedVoterIds.add(voterId)) {
+            network.sendCall(voterId, RaftMethod.GET_VOTER_STATE, new byte[0]).thenAccept(result -> {
+                queriedVoterIds.remove(voterId);
+                if (result instanceof VoterState state) {
+                    recovery.recordState(voterId, state);
+                }
+            });
+        }
+    }
+
+    private VoterState readOwnState(RaftServer.Division division) {
+        // Read first: the log of a voter that was already recovered includes everything that it had to catch up on.
+        boolean recovered = recovery.isRecovered();
+        TermIndex lastEntry = division.getRaftLog().getLastEntryTermIndex();
+        if (lastEntry == null) {
+            SnapshotInfo snapshot = division.getStateMachine().getLatestSnapshot();
+            lastEntry = snapshot == null ? VoterRecovery.NO_ENTRY : snapshot.getTermIndex();
+        }
+        long term = Math.max(division.getInfo().getCurrentTerm(), recovered ? recovery.getMinLeaderTerm() : 0);
+        return new VoterState(term, lastEntry.getTerm(), lastEntry.getIndex(), recovered);
+    }
+
+    private void runOrFail(BlockingTask task) {
+        try {
+            task.run();
+        } catch (IOException | RuntimeException exception) {
+            fatalErrorHandler.accept(exception);
+        }
+    }
+
+    private interface BlockingTask {
+        void run() throws IOException;
+    }
+
+    private final class Handle implements ConsensusLog {
+        private final LoopBridge bridge;
+        private long nextCallId;
+        private String boundClusterId = network.getClusterId();
+
+        Handle(LoopBridge bridge) {
+            this.bridge = bridge;
+        }
+
+        @Override
+        public void propose(byte[] entry) {
+            long callId = nextCallId++;
+            control.execute(() -> submitEntry(callId, entry));
+        }
+
+        @Override
+        public void bindClusterId(String clusterId) {
+            if (!clusterId.equals(boundClusterId)) {
+                boundClusterId = clusterId;
+                workers.execute(() -> runOrFail(() -> network.saveClusterId(clusterId)));
+            }
+        }
+
+        @Override
+        public String getAwaitedCondition() {
+            return recovery.getAwaitedCondition();
+        }
+
+        @Override
+        public void declareVoterLost(int nodeId) {
+            recovery.declareLost(nodeId);
+        }
+
+        @Override
+        public void close() {
+            bridge.close();
+        }
+
+        private void submitEntry(long callId, byte[] entry) {
+            RaftServer started = server;
+            if (started == null) {
+                return;
+            }
+            RaftClientRequest request = RaftClientRequest.newBuilder()
+                    .setClientId(clientId)
+                    .setServerId(started.getId())
+                    .setGroupId(GROUP_ID)
+                    .setCallId(callId)
+                    .setType(RaftClientRequest.writeRequestType())
+                    .setMessage(org.apache.ratis.protocol.Message.valueOf(UnsafeByteOperations.unsafeWrap(entry)))
+                    .build();
+            try {
+                started.submitClientRequestAsync(request).whenComplete((reply, error) -> {
+                    if (error != null || !reply.isSuccess()) {
+                        bridge.reportFailedProposal();
+                    }
+                });
+            } catch (IOException | RuntimeException exception) {
+                LOG.debug("A proposal failed", exception);
+                bridge.reportFailedProposal();
+            }
+        }
+    }
 }

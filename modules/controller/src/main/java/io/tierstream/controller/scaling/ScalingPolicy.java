@@ -40,7 +40,6 @@ import org.jspecify.annotations.Nullable;
  * below a quarter of the target for the merge delay, into at most 0.4 of it. So neither step triggers the other.
  */
 public final class ScalingPolicy {
-    static final int EVENT_COST_BYTES = 100;
     static final double PREFERRED_FRACTION = 0.5;
 
     private static final double COLD_FRACTION = 0.25;
@@ -292,7 +291,9 @@ public final class ScalingPolicy {
     }
 
     private static double getLoad(SegmentLoad load, LoadReport report) {
-        return (load.byteCount() + (double) load.eventCount() * EVENT_COST_BYTES) * 1e9 / report.intervalNanos();
+        return (load.byteCount() + (double) load.eventCount() * SegmentLoad.EVENT_COST_BYTES)
+                * 1e9
+                / report.intervalNanos();
     }
 
     static StartEpoch createEpoch(List<Segment> parents, List<NewSegment> successors) {

@@ -173,4 +173,35 @@ public sealed interface ControllerMessage extends Message {
     /** Declares that the data of a node that is down will never return. The result is {@code Success}. */
     @TypeId(140)
     record DeclareNodeLost(int nodeId) implements ControllerMessage {}
+
+    /**
+     * A call between voters, on their Raft ports only.
+     *
+     * @param clusterId the cluster of the caller's log, or empty while it knows none
+     * @param body a request in the encoding of the Raft library; empty for {@link RaftMethod#GET_VOTER_STATE}
+     */
+    @TypeId(150)
+    record RaftCall(String clusterId, RaftMethod method, Bytes body) implements ControllerMessage {}
+
+    /** Encoded by ordinal: add constants only at the end. */
+    enum RaftMethod {
+        /** The result is {@link VoterState}. The result of every other method is {@link RaftReply}. */
+        GET_VOTER_STATE,
+        REQUEST_VOTE,
+        APPEND_ENTRIES,
+        INSTALL_SNAPSHOT
+    }
+
+    @TypeId(151)
+    record RaftReply(Bytes body) implements ControllerMessage {}
+
+    /**
+     * The current term and the last log entry of a voter.
+     *
+     * @param lastEntryIndex -1 when the log is empty
+     * @param recovered whether the voter has established, since its start, that its disk has lost nothing that matters
+     */
+    @TypeId(152)
+    record VoterState(long term, long lastEntryTerm, long lastEntryIndex, boolean recovered)
+            implements ControllerMessage {}
 }

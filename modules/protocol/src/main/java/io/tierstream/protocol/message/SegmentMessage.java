@@ -64,7 +64,10 @@ public sealed interface SegmentMessage extends Message {
     record LoadReport(long intervalNanos, List<SegmentLoad> segments) implements SegmentMessage {}
 
     /** The load of a segment, with a sample of routing bytes in which each element stands for an equal share of it. */
-    record SegmentLoad(long streamId, long segmentId, long eventCount, long byteCount, List<Bytes> keySample) {}
+    record SegmentLoad(long streamId, long segmentId, long eventCount, long byteCount, List<Bytes> keySample) {
+        /** What each event adds to a load: the bytes whose handling costs about as much as its fixed work. */
+        public static final int EVENT_COST_BYTES = 128;
+    }
 
     /**
      * Asks for the current ends of segments, as of a time after the request arrived. It waits for pending segments to

@@ -1,0 +1,160 @@
+package io.tierstream.controller.ratis;
+
+import java.io.File;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftGroupMemberId;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.FileInfo;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.StateMachineStorage;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
+import org.apache.ratis.util.AtomicFileOutputStream;
+import org.apache.ratis.util.LifeCycle;
+import org.apache.ratis.util.MD5FileUtil;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Forwards the entries and snapshots of Ratis, in order, to the listener on the controller's loop, and keeps the snapshot
+ * files. Ratis applies entries and takes snapshots on one thread of its own.
+ */
+final class RatisStateMachine extends BaseStateMachine {
+    private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
+    private final LoopBridge bridge;
+    private final Executor executor;
+    private final Consumer<Throwable> fatalErrorHandler;
+    private @Nullable CompletableFuture<SingleFileSnapshotInfo> snapshotWrite;
+
+    RatisStateMachine(LoopBridge bridge, Executor executor, Consumer<Throwable> fatalErrorHandler) {
+        this.bridge = bridge;
+        this.executor = executor;
+        this.fatalErrorHandler = fatalErrorHandler;
+    }
+
+    @Override
+    public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage raftStorage) throws IOException {
+        super.initialize(server, groupId, raftStorage);
+        storage.init(raftStorage);
+        getLifeCycle().startAndTransition(this::loadSnapshot, IOException.class);
+    }
+
+    @Override
+    public StateMachineStorage getStateMachineStorage() {
+        return storage;
+    }
+
+    /** Called before a snapshot from the leader replaces the snapshot directory. */
+    @Override
+    public void pause() {
+        getLifeCycle().compareAndTransition(LifeCycle.State.RUNNING, LifeCycle.State.PAUSING);
+        getLifeCycle().compareAndTransition(LifeCycle.State.PAUSING, LifeCycle.State.PAUSED);
+    }
+
+    @Override
+    public void reinitialize() throws IOException {
+        snapshotWrite = null;
+        getLifeCycle().startAndTransition(this::loadSnapshot, IOException.class);
+    }
+
+    @Override
+    public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+        LogEntryProto entry = transaction.getLogEntry();
+        bridge.applyEntry(entry.getStateMachineLogEntry().getLogData().toByteArray());
+        updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+        return CompletableFuture.completedFuture(Message.EMPTY);
+    }
+
+    /**
+     * Writes the snapshot in the background, so that entries are applied meanwhile. Ratis repeats this call after each
+     * batch of entries until it returns an index.
+     */
+    @Override
+    public long takeSnapshot() throws IOException {
+        if (snapshotWrite == null) {
+            TermIndex position = getLastAppliedTermIndex();
+            snapshotWrite = bridge.captureSnapshot()
+                    .thenApplyAsync(encoder -> writeSnapshot(position, encoder.get()), executor);
+        }
+        CompletableFuture<SingleFileSnapshotInfo> write = snapshotWrite;
+        if (!write.isDone()) {
+            return RaftLog.INVALID_LOG_INDEX;
+        }
+        snapshotWrite = null;
+        try {
+            return storage.updateLatestSnapshot(write.join()).getIndex();
+        } catch (CompletionException exception) {
+            throw new IOException("cannot write a snapshot of the controller", exception.getCause());
+        }
+    }
+
+    @Override
+    public void notifyLeaderChanged(RaftGroupMemberId member, RaftPeerId leaderId) {
+        bridge.refreshLeader();
+    }
+
+    @Override
+    public void notifyLeaderReady() {
+        bridge.refreshLeader();
+    }
+
+    @Override
+    public void notifyLogFailed(Throwable cause, LogEntryProto entry) {
+        fatalErrorHandler.accept(new IOException("cannot write the controller's log: " + cause, cause));
+    }
+
+    private void loadSnapshot() throws IOException {
+        SingleFileSnapshotInfo snapshot = storage.loadLatestSnapshot();
+        if (snapshot == null) {
+            return;
+        }
+        Path file = snapshot.getFile().getPath();
+        if (snapshot.hasMd5()) {
+            MD5FileUtil.verifySavedMD5(file.toFile(), MD5FileUtil.computeMd5ForFile(file.toFile()));
+        }
+        syncFile(file); // Ratis does not sync a snapshot that it has received.
+        bridge.restoreSnapshot(Files.readAllBytes(file));
+        setLastAppliedTermIndex(snapshot.getTermIndex());
+    }
+
+    private SingleFileSnapshotInfo writeSnapshot(TermIndex position, byte[] bytes) {
+        File file = storage.getSnapshotFile(position.getTerm(), position.getIndex());
+        try {
+            try (OutputStream output = new AtomicFileOutputStream(file)) {
+                output.write(bytes);
+            }
+            var fileInfo = new FileInfo(file.toPath(), MD5FileUtil.computeAndSaveMd5ForFile(file));
+            syncFile(file.toPath());
+            return new SingleFileSnapshotInfo(fileInfo, position);
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    /** Makes the content and the name of {@code file} durable. */
+    private static void syncFile(Path file) throws IOException {
+        for (Path path : List.of(file, Objects.requireNonNull(file.getParent()))) {
+            try (FileChannel channel = FileChannel.open(path)) {
+                channel.force(true);
+            }
+        }
+    }
+}

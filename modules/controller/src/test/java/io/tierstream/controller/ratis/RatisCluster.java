@@ -1,0 +1,195 @@
+package io.tierstream.controller.ratis;
+
+import io.tierstream.protocol.model.Address;
+import io.tierstream.protocol.netty.NettyRuntime;
+import io.tierstream.protocol.runtime.ConsensusLog;
+import io.tierstream.protocol.runtime.EventLoop;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Real Ratis voters on loopback ports, each with a state machine that lists the applied entries. */
+final class RatisCluster implements AutoCloseable {
+    private static final Duration TIMEOUT = Duration.ofSeconds(30);
+    private static final int SNAPSHOT_INTERVAL_ENTRIES = 20;
+
+    final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
+    private final Path directory;
+    private final Map<Integer, Address> addresses = new TreeMap<>();
+    private final Map<Integer, Voter> voters = new TreeMap<>();
+    private final NettyRuntime runtime = new NettyRuntime(fatalErrors::add);
+    private final EventLoop loop = runtime.createLoop("test-controller");
+
+    final class Voter implements ConsensusLog.Listener {
+        final List<String> entries = new CopyOnWriteArrayList<>();
+        final int nodeId;
+        final RatisConsensus consensus;
+        final ConsensusLog log;
+        volatile int leaderNodeId = ConsensusLog.NO_LEADER;
+        volatile int leaderChangeCount;
+        volatile boolean restored;
+
+        Voter(int nodeId, Map<Integer, Address> voterAddresses) throws IOException {
+            this.nodeId = nodeId;
+            var config = new RatisConfig(
+                    nodeId, voterAddresses, "127.0.0.1", getDirectory(nodeId), SNAPSHOT_INTERVAL_ENTRIES);
+            consensus = new RatisConsensus(config, fatalErrors::add);
+            log = CompletableFuture.supplyAsync(() -> consensus.openLog(loop, this), loop)
+                    .join();
+        }
+
+        @Override
+        public void applyEntry(byte[] entry) {
+            entries.add(new String(entry, StandardCharsets.UTF_8).strip());
+        }
+
+        @Override
+        @SuppressWarnings("NonAtomicVolatileUpdate") // Only the loop writes it.
+        public void onLeaderChanged(int newLeaderNodeId) {
+            leaderNodeId = newLeaderNodeId;
+            leaderChangeCount++;
+        }
+
+        @Override
+        public Supplier<byte[]> captureSnapshot() {
+            String text = String.join(",", entries);
+            return () -> text.getBytes(StandardCharsets.UTF_8);
+        }
+
+        @Override
+        public void restoreSnapshot(byte[] snapshot) {
+            restored = true;
+            entries.clear();
+            entries.addAll(List.of(new String(snapshot, StandardCharsets.UTF_8).split(",")));
+        }
+
+        void runOnLoop(Consumer<ConsensusLog> action) {
+            CompletableFuture.runAsync(() -> action.accept(log), loop).join();
+        }
+    }
+
+    RatisCluster(Path directory, int voterCount) throws IOException {
+        this.directory = directory;
+        List<ServerSocket> sockets = new ArrayList<>();
+        for (int nodeId = 1; nodeId <= voterCount; nodeId++) {
+            sockets.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
+            addresses.put(nodeId, new Address("127.0.0.1", sockets.getLast().getLocalPort()));
+        }
+        for (ServerSocket socket : sockets) {
+            socket.close();
+        }
+    }
+
+    Path getDirectory(int nodeId) {
+        return directory.resolve("voter-" + nodeId);
+    }
+
+    Voter getVoter(int nodeId) {
+        return voters.get(nodeId);
+    }
+
+    List<Integer> getOtherIds(int nodeId) {
+        return addresses.keySet().stream().filter(id -> id != nodeId).toList();
+    }
+
+    void startVoters(int... nodeIds) throws IOException {
+        for (int nodeId : nodeIds) {
+            voters.put(nodeId, new Voter(nodeId, addresses));
+        }
+    }
+
+    void startAsSingleVoter(int nodeId) throws IOException {
+        voters.put(nodeId, new Voter(nodeId, Map.of(nodeId, addresses.get(nodeId))));
+    }
+
+    void stopVoters(int... nodeIds) {
+        try (ExecutorService executor = Executors.newCachedThreadPool()) { // Ratis takes up to a second to close.
+            for (int nodeId : nodeIds) {
+                Voter voter = voters.remove(nodeId);
+                voter.runOnLoop(ConsensusLog::close);
+                executor.execute(voter.consensus::close);
+            }
+        }
+    }
+
+    void stopAllVoters() {
+        stopVoters(voters.keySet().stream().mapToInt(nodeId -> nodeId).toArray());
+    }
+
+    Voter findLeader() {
+        return voters.values().stream()
+                .filter(voter -> voter.leaderNodeId == voter.nodeId)
+                .findFirst()
+                .orElse(null);
+    }
+
+    Voter awaitLeader() {
+        var leader = new AtomicReference<Voter>();
+        waitUntil("a leader is elected", () -> leader.updateAndGet(_ -> findLeader()) != null);
+        return leader.get();
+    }
+
+    /** Commits {@code text}, padded with {@code paddingBytes} spaces, and repeats it after a change of leader. */
+    void commitEntry(String text, int paddingBytes) {
+        byte[] entry = (text + " ".repeat(paddingBytes)).getBytes(StandardCharsets.UTF_8);
+        for (Voter leader = awaitLeader(); !leader.entries.contains(text); leader = awaitLeader()) {
+            Voter proposer = leader;
+            int changeCount = proposer.leaderChangeCount;
+            proposer.runOnLoop(log -> log.propose(entry));
+            waitUntil(
+                    "the proposal ends",
+                    () -> proposer.entries.contains(text) || proposer.leaderChangeCount != changeCount);
+        }
+    }
+
+    void commitEntries(String... texts) {
+        Arrays.stream(texts).forEach(text -> commitEntry(text, 0));
+    }
+
+    /** Waits until every running voter has applied exactly {@code expected}. */
+    void awaitEntries(List<String> expected) {
+        for (Voter voter : voters.values()) {
+            waitUntil("voter %d applies %s".formatted(voter.nodeId, expected), () -> voter.entries.equals(expected));
+        }
+    }
+
+    void waitUntil(String description, BooleanSupplier condition) {
+        if (!tryWaitUntil(condition, TIMEOUT)) {
+            throw new AssertionError("timeout before %s; fatalErrors=%s".formatted(description, fatalErrors));
+        }
+    }
+
+    boolean tryWaitUntil(BooleanSupplier condition, Duration timeout) {
+        long startNanos = System.nanoTime();
+        while (!condition.getAsBoolean()) {
+            if (System.nanoTime() - startNanos > timeout.toNanos()) {
+                return false;
+            }
+            LockSupport.parkNanos(500_000);
+        }
+        return true;
+    }
+
+    @Override
+    public void close() {
+        stopAllVoters();
+        runtime.close();
+    }
+}

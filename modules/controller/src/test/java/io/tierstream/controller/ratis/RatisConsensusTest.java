@@ -1,0 +1,223 @@
+package io.tierstream.controller.ratis;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierstream.protocol.runtime.ConsensusLog;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.ratis.util.FileUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RatisConsensusTest {
+    /** Several election timeouts, in which voters that were allowed to elect a leader would have done so. */
+    private static final Duration ELECTION_WINDOW = Duration.ofSeconds(2);
+
+    @TempDir
+    Path directory;
+
+    private RatisCluster cluster;
+
+    @AfterEach
+    void closeCluster() {
+        cluster.close();
+        assertThat(cluster.fatalErrors).isEmpty();
+    }
+
+    @Test
+    void singleVoterKeepsItsLogAcrossRestart() throws IOException {
+        cluster = new RatisCluster(directory, 1);
+        cluster.startVoters(1);
+        cluster.commitEntries("a");
+        cluster.commitEntry("largest", ConsensusLog.MAX_ENTRY_BYTES - "largest".length());
+        cluster.stopVoters(1);
+
+        cluster.startVoters(1);
+        assertThat(cluster.awaitLeader().entries).containsExactly("a", "largest");
+    }
+
+    @Test
+    void survivesLossOfLeaderAndRestartOfAllVoters() throws IOException {
+        startCluster("a");
+        cluster.stopVoters(cluster.awaitLeader().nodeId);
+        cluster.commitEntries("b");
+        cluster.stopAllVoters();
+
+        cluster.startVoters(1, 2, 3);
+        cluster.commitEntries("c");
+        cluster.awaitEntries(List.of("a", "b", "c"));
+    }
+
+    @Test
+    void wipedFollowerCatchesUpFromIdleLeaderAndVotesAgain() throws IOException {
+        startCluster("a", "b");
+        int leaderId = cluster.awaitLeader().nodeId;
+        int followerId = cluster.getOtherIds(leaderId).getFirst();
+        cluster.stopVoters(followerId);
+        FileUtils.deleteFully(cluster.getDirectory(followerId));
+
+        cluster.startVoters(followerId);
+        cluster.awaitEntries(List.of("a", "b"));
+        cluster.stopVoters(leaderId);
+        cluster.commitEntries("c");
+        cluster.awaitEntries(List.of("a", "b", "c"));
+    }
+
+    @Test
+    void wipedFollowerReceivesSnapshotOfPurgedLog() throws IOException {
+        startCluster();
+        List<String> expected =
+                IntStream.range(0, 70).mapToObj(index -> "entry-" + index).toList();
+        expected.forEach(text -> cluster.commitEntry(text, 100_000));
+        int followerId = cluster.getOtherIds(cluster.awaitLeader().nodeId).getFirst();
+        cluster.stopVoters(followerId);
+        FileUtils.deleteFully(cluster.getDirectory(followerId));
+
+        cluster.startVoters(followerId);
+        cluster.awaitEntries(expected);
+        assertThat(cluster.getVoter(followerId).restored).isTrue();
+
+        cluster.stopAllVoters();
+        cluster.startVoters(1, 2, 3);
+        cluster.awaitEntries(expected);
+    }
+
+    /** Plain Raft would let the lagging voter and the restored one elect a leader that lacks "b". */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void voterThatLostCommittedEntryDoesNotElectLaggingVoter(boolean wiped) throws IOException {
+        startCluster("a");
+        cluster.stopAllVoters();
+        Path backup = directory.resolve("backup");
+        copyDirectory(cluster.getDirectory(2), backup);
+        cluster.startVoters(1, 2, 3);
+        cluster.awaitEntries(List.of("a"));
+        cluster.stopVoters(3);
+        cluster.commitEntries("b");
+        cluster.stopVoters(1, 2);
+        FileUtils.deleteFully(cluster.getDirectory(2));
+        if (!wiped) {
+            Files.move(backup, cluster.getDirectory(2));
+        }
+
+        cluster.startVoters(2, 3);
+        awaitCondition(2, "until voters [1] answer");
+        assertNoLeaderIsElected();
+
+        cluster.startVoters(1);
+        cluster.commitEntries("c");
+        cluster.awaitEntries(List.of("a", "b", "c"));
+    }
+
+    @Test
+    void restartedMajorityProceedsOnceMissingVoterIsDeclaredLost() throws IOException {
+        startCluster("a");
+        cluster.stopAllVoters();
+        cluster.startVoters(1, 2);
+        awaitCondition(1, "declare-lost");
+
+        cluster.getVoter(1).runOnLoop(log -> log.declareVoterLost(3));
+        cluster.getVoter(2).runOnLoop(log -> log.declareVoterLost(3));
+        cluster.commitEntries("b");
+        cluster.awaitEntries(List.of("a", "b"));
+    }
+
+    @Test
+    void twoWipedVotersNeverStartSecondCluster() throws IOException {
+        startCluster("a");
+        cluster.stopVoters(1, 2);
+        FileUtils.deleteFully(cluster.getDirectory(1));
+        FileUtils.deleteFully(cluster.getDirectory(2));
+        cluster.waitUntil("voter 3 steps down", () -> cluster.findLeader() == null);
+
+        cluster.startVoters(1, 2);
+        awaitCondition(1, "voters [1, 2] have empty disks");
+        assertNoLeaderIsElected();
+
+        cluster.getVoter(1).runOnLoop(log -> log.declareVoterLost(1));
+        cluster.commitEntries("b");
+        cluster.awaitEntries(List.of("a", "b"));
+    }
+
+    @Test
+    void voterOfAnotherClusterReceivesNoEntries() throws IOException {
+        startCluster("a");
+        cluster.getVoter(1).runOnLoop(log -> log.bindClusterId("ours"));
+        cluster.getVoter(2).runOnLoop(log -> log.bindClusterId("ours"));
+        cluster.stopVoters(3);
+        Files.writeString(cluster.getDirectory(3).resolve("cluster-id"), "theirs");
+        cluster.commitEntries("b");
+
+        cluster.startVoters(3);
+        assertThat(cluster.tryWaitUntil(() -> !cluster.getVoter(3).entries.isEmpty(), ELECTION_WINDOW))
+                .isFalse();
+        awaitCondition(3, "until voters [1, 2] answer");
+    }
+
+    @Test
+    void refusesLogOfDifferentVoters() throws IOException {
+        startCluster("a");
+        cluster.stopAllVoters();
+
+        cluster.startAsSingleVoter(1);
+        cluster.waitUntil("the start fails", () -> !cluster.fatalErrors.isEmpty());
+        assertThat(cluster.fatalErrors.removeFirst())
+                .hasMessageContaining("has the voters [1, 2, 3], but the configured voters are [1]");
+    }
+
+    @Test
+    void followerRepairsTornLogTail() throws IOException {
+        startCluster("a", "torn-entry");
+        int followerId = cluster.getOtherIds(cluster.awaitLeader().nodeId).getFirst();
+        cluster.stopVoters(followerId);
+        try (Stream<Path> files = Files.walk(cluster.getDirectory(followerId))) {
+            Path segment = files.filter(file -> file.getFileName().toString().startsWith("log_inprogress"))
+                    .findFirst()
+                    .orElseThrow();
+            byte[] bytes = Files.readAllBytes(segment);
+            bytes[bytes.length - 1] ^= 1;
+            Files.write(segment, bytes);
+        }
+
+        cluster.startVoters(followerId);
+        cluster.awaitEntries(List.of("a", "torn-entry"));
+    }
+
+    private void startCluster(String... entries) throws IOException {
+        cluster = new RatisCluster(directory, 3);
+        cluster.startVoters(1, 2, 3);
+        cluster.commitEntries(entries);
+        cluster.awaitEntries(List.of(entries));
+        IntStream.of(1, 2, 3)
+                .forEach(nodeId -> cluster.waitUntil(
+                        "voter %d recovers".formatted(nodeId),
+                        () -> cluster.getVoter(nodeId).log.getAwaitedCondition().isEmpty()));
+    }
+
+    private void awaitCondition(int nodeId, String text) {
+        cluster.waitUntil(
+                "voter %d awaits '%s'".formatted(nodeId, text),
+                () -> cluster.getVoter(nodeId).log.getAwaitedCondition().contains(text));
+    }
+
+    private void assertNoLeaderIsElected() {
+        assertThat(cluster.tryWaitUntil(() -> cluster.findLeader() != null, ELECTION_WINDOW))
+                .isFalse();
+    }
+
+    private static void copyDirectory(Path source, Path destination) throws IOException {
+        try (Stream<Path> files = Files.walk(source)) {
+            for (Path file : files.toList()) {
+                Files.copy(file, destination.resolve(source.relativize(file)));
+            }
+        }
+    }
+}
