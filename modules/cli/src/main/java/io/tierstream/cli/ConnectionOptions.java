@@ -76,9 +76,7 @@ final class ConnectionOptions {
             return null;
         }
         try {
-            if (Address.parseList(addresses).isEmpty()) {
-                throw new IllegalArgumentException("the list has no address");
-            }
+            Address.parseList(addresses);
             return addresses;
         } catch (IllegalArgumentException exception) {
             throw Converters.createUsageError("endpoints='%s': %s".formatted(addresses, exception.getMessage()));

@@ -10,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -29,14 +30,6 @@ import picocli.CommandLine.UnmatchedArgumentException;
         name = "tierstream",
         description = "A distributed stream store that tiers to Parquet in object storage.",
         synopsisSubcommandLabel = "COMMAND",
-        subcommands = {
-            ClusterCommand.class,
-            StreamCommand.class,
-            AppendCommand.class,
-            ReadCommand.class,
-            ObjectStoreCommand.class,
-            BenchCommand.class,
-        },
         footer = {
             "%nExamples:",
             "  tierstream demo",
@@ -46,6 +39,16 @@ import picocli.CommandLine.UnmatchedArgumentException;
             "  tierstream read fleet --key-prefix us-west/ --from 15m"
         })
 public final class Main {
+    private static final List<Class<?>> COMMANDS = List.of(
+            DemoCommand.class,
+            ClusterCommand.class,
+            StreamCommand.class,
+            AppendCommand.class,
+            ReadCommand.class,
+            NodeCommand.class,
+            ObjectStoreCommand.class,
+            BenchCommand.class);
+
     @Option(
             names = {"-h", "--help"},
             usageHelp = true,
@@ -54,11 +57,18 @@ public final class Main {
     boolean helpRequested;
 
     public static void main(String[] arguments) {
-        System.exit(createCommandLine().execute(arguments));
+        System.exit(createCommandLine(arguments).execute(arguments));
     }
 
-    static CommandLine createCommandLine() {
-        return new CommandLine(new Main())
+    /** Builds the model of only the command that {@code arguments} name, if they name one, to shorten the start-up. */
+    static CommandLine createCommandLine(String... arguments) {
+        List<Class<?>> namedCommands = COMMANDS.stream()
+                .filter(type -> arguments.length > 0
+                        && type.getAnnotation(Command.class).name().equals(arguments[0]))
+                .toList();
+        var commandLine = new CommandLine(new Main());
+        (namedCommands.isEmpty() ? COMMANDS : namedCommands).forEach(commandLine::addSubcommand);
+        return commandLine
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false) // A key can start with '@'.
                 .setUsageHelpWidth(110)

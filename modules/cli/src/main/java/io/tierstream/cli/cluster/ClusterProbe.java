@@ -13,6 +13,7 @@ import io.tierstream.protocol.netty.NettyRuntime;
 import io.tierstream.protocol.rpc.ControllerClient;
 import io.tierstream.protocol.runtime.EventLoop;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -71,6 +72,14 @@ public final class ClusterProbe implements AutoCloseable {
                         status.view().containers().get(report.containerId()).nodeId() == nodeId)
                 .mapToInt(ContainerStatus::segmentCount)
                 .sum();
+    }
+
+    /** Returns the id of the node with the most active segments. */
+    public static int findBusiestNode(ClusterStatus status) {
+        return status.view().members().stream()
+                .map(member -> member.node().nodeId())
+                .max(Comparator.comparingInt(nodeId -> countSegments(status, nodeId)))
+                .orElseThrow();
     }
 
     @Override
