@@ -13,7 +13,7 @@ import java.time.Duration;
  */
 public record ClientOptions(int threadCount, Duration connectTimeout, Duration requestTimeout, Duration maxBatchDelay) {
     public static final ClientOptions DEFAULT =
-            new ClientOptions(2, Duration.ofSeconds(10), Duration.ofSeconds(30), Duration.ofMillis(3));
+            new ClientOptions(2, Duration.ofSeconds(10), Duration.ofSeconds(30), Duration.ofMillis(5));
 
     public ClientOptions {
         OptionChecks.checkRange("threadCount", threadCount, 1, 1024);

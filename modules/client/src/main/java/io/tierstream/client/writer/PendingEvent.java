@@ -16,6 +16,9 @@ final class PendingEvent {
     private static final Logger LOGGER = LoggerFactory.getLogger(PendingEvent.class);
 
     final byte[] record;
+    /** A copy, because the array is rarely in the cache when a batch is sized or acknowledged. */
+    private final int recordLength;
+
     private final AppendCallback callback;
     private final long context;
     long sequence;
@@ -27,18 +30,19 @@ final class PendingEvent {
 
     PendingEvent(byte[] record, AppendCallback callback, long context) {
         this.record = record;
+        this.recordLength = record.length;
         this.callback = callback;
         this.context = context;
     }
 
     /** Returns the bytes that the event occupies in an {@link AppendBatch}. */
     int getBatchBytes() {
-        return Long.BYTES + record.length;
+        return Long.BYTES + recordLength;
     }
 
     /** Returns the bytes that count against {@link WriterOptions#bufferBytes}. */
     int getBufferBytes() {
-        return OVERHEAD_BYTES + record.length;
+        return OVERHEAD_BYTES + recordLength;
     }
 
     /** Runs the caller's callback, whose failure must not affect other events. */

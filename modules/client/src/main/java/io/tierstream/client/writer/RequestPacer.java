@@ -6,7 +6,7 @@ package io.tierstream.client.writer;
  * that waits for each acknowledgement is not delayed either, since there is nothing to batch its events with.
  */
 final class RequestPacer {
-    private static final int BURST_REQUEST_COUNT = 3;
+    private static final int BURST_REQUEST_COUNT = 8;
 
     private final long maxDelayNanos;
     private long nextSendNanos;

@@ -50,8 +50,8 @@ class WriterFlowTest {
             fixture.world.runFor(Duration.ofNanos(100_000));
         }
 
-        assertThat(cluster.appendRequestSizes).hasSizeBetween(95, 110);
-        fixture.world.runUntil(writer::isFullyAcknowledged, Duration.ofMillis(4));
+        assertThat(cluster.appendRequestSizes).hasSizeBetween(60, 70);
+        fixture.world.runUntil(writer::isFullyAcknowledged, Duration.ofMillis(6));
     }
 
     @Test
