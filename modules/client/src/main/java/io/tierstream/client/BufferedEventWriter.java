@@ -1,6 +1,5 @@
 package io.tierstream.client;
 
-import io.tierstream.client.writer.AppendBuffer;
 import io.tierstream.client.writer.StreamWriter;
 import io.tierstream.protocol.event.EventRecord;
 import io.tierstream.protocol.event.Header;

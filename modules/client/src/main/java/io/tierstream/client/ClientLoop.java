@@ -2,8 +2,6 @@ package io.tierstream.client;
 
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.cluster.Failures;
-import io.tierstream.client.writer.AppendBuffer;
-import io.tierstream.client.writer.DrainScheduler;
 import io.tierstream.client.writer.StreamWriter;
 import io.tierstream.client.writer.WriterFactory;
 import io.tierstream.protocol.model.Address;
@@ -107,7 +105,7 @@ final class ClientLoop {
             throw Failures.copyError(Failures.unwrapError(exception));
         } catch (InterruptedException interrupt) {
             result.thenAcceptAsync(discard, loop);
-            throw Failures.convertInterrupt(interrupt);
+            throw Interrupts.convertInterrupt(interrupt);
         } finally {
             pendingCalls.remove(failCall);
         }

@@ -147,7 +147,7 @@ final class QueuedEventReader implements EventReader, StreamReader.Listener {
             }
             return taken;
         } catch (InterruptedException interrupt) {
-            throw Failures.convertInterrupt(interrupt);
+            throw Interrupts.convertInterrupt(interrupt);
         } finally {
             lock.unlock();
         }

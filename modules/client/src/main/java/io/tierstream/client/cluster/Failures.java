@@ -37,10 +37,4 @@ public final class Failures {
     public static TierstreamException copyError(TierstreamException error) {
         return new TierstreamException(error.getCode(), String.valueOf(error.getMessage()), error);
     }
-
-    /** Restores the calling thread's interrupt status, and returns the exception to throw. */
-    public static TierstreamException convertInterrupt(InterruptedException interrupt) {
-        Thread.currentThread().interrupt();
-        return new TierstreamException(ErrorCode.INTERRUPTED, "the thread was interrupted while waiting", interrupt);
-    }
 }

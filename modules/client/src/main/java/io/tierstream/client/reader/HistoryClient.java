@@ -35,7 +35,8 @@ import org.jspecify.annotations.Nullable;
 final class HistoryClient implements ViewTracker.Listener {
     private static final long MIN_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
     private static final long MAX_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
-    private static final long AVOIDANCE_NANOS = TimeUnit.SECONDS.toNanos(10);
+    private static final long SILENT_NODE_AVOIDANCE_NANOS = TimeUnit.SECONDS.toNanos(10);
+    private static final long FAILED_NODE_AVOIDANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final long INITIAL_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
     private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -55,11 +56,11 @@ final class HistoryClient implements ViewTracker.Listener {
     private static final class Source {
         final RequestChannel channel;
         int requestCount;
-        long lastFailureNanos;
+        long avoidanceEndNanos;
 
         Source(RequestChannel channel, long nowNanos) {
             this.channel = channel;
-            this.lastFailureNanos = nowNanos - AVOIDANCE_NANOS;
+            this.avoidanceEndNanos = nowNanos;
         }
     }
 
@@ -105,7 +106,7 @@ final class HistoryClient implements ViewTracker.Listener {
                 .toList();
     }
 
-    /** Prefers nodes without a recent failure, then the longest time since one, then the fewest requests. */
+    /** Prefers nodes that are not avoided after a failure, and among those the one with the fewest requests. */
     private @Nullable Source selectSource() {
         long nowNanos = loop.getNanos();
         List<Source> candidates = new ArrayList<>();
@@ -115,8 +116,7 @@ final class HistoryClient implements ViewTracker.Listener {
         }
         Collections.rotate(candidates, loop.getRandom().nextInt(Integer.MAX_VALUE));
         return candidates.stream()
-                .min(Comparator.comparingLong(
-                                (Source source) -> Math.max(source.lastFailureNanos + AVOIDANCE_NANOS - nowNanos, 0))
+                .min(Comparator.comparingLong((Source source) -> Math.max(source.avoidanceEndNanos - nowNanos, 0))
                         .thenComparingInt(source -> source.requestCount))
                 .orElse(null);
     }
@@ -165,8 +165,10 @@ final class HistoryClient implements ViewTracker.Listener {
         private void handleResult(Source source, long startNanos, Message result) {
             source.requestCount--;
             if (result instanceof Failure failure && failure.code() != ErrorCode.OBJECT_NOT_FOUND) {
-                source.lastFailureNanos = loop.getNanos();
-                if (failure.code() == ErrorCode.TIMEOUT) {
+                boolean silent = failure.code() == ErrorCode.TIMEOUT;
+                source.avoidanceEndNanos =
+                        loop.getNanos() + (silent ? SILENT_NODE_AVOIDANCE_NANOS : FAILED_NODE_AVOIDANCE_NANOS);
+                if (silent) {
                     timeoutNanos = Math.min(2 * timeoutNanos, MAX_TIMEOUT_NANOS);
                 }
                 if (failure.code().isRetryable() || ++permanentFailureCount < MAX_PERMANENT_FAILURE_COUNT) {

@@ -3,13 +3,14 @@ package io.tierstream.client.writer;
 import io.tierstream.client.AppendCallback;
 import io.tierstream.client.WriterOptions;
 import io.tierstream.protocol.event.AppendBatch;
+import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** An accepted, unacknowledged event. It is in one linked list at a time: the append buffer's, then a segment queue's. */
-final class PendingEvent {
+public final class PendingEvent {
     /** An estimate of the memory that an event occupies besides its record. */
     private static final int OVERHEAD_BYTES = 72;
 
@@ -28,11 +29,29 @@ final class PendingEvent {
     @Nullable
     PendingEvent next;
 
-    PendingEvent(byte[] record, AppendCallback callback, long context) {
+    public PendingEvent(byte[] record, AppendCallback callback, long context) {
         this.record = record;
         this.recordLength = record.length;
         this.callback = callback;
         this.context = context;
+    }
+
+    /** Sets the sequence, or throws {@code INVALID_ARGUMENT} unless it follows {@code previousSequence}, which starts at -1. */
+    public void assignSequence(long newSequence, long previousSequence) {
+        if (newSequence <= previousSequence) {
+            throw new TierstreamException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    newSequence < 0
+                            ? "sequence=%d must not be negative".formatted(newSequence)
+                            : "sequence=%d must be greater than the previous sequence=%d"
+                                    .formatted(newSequence, previousSequence));
+        }
+        sequence = newSequence;
+    }
+
+    /** Extends a list that has not been passed to a writer yet. */
+    public void linkNext(PendingEvent event) {
+        next = event;
     }
 
     /** Returns the bytes that the event occupies in an {@link AppendBatch}. */
@@ -41,7 +60,7 @@ final class PendingEvent {
     }
 
     /** Returns the bytes that count against {@link WriterOptions#bufferBytes}. */
-    int getBufferBytes() {
+    public int getBufferBytes() {
         return OVERHEAD_BYTES + recordLength;
     }
 

@@ -117,10 +117,22 @@ public final class StreamWriter {
      * @param record from {@link EventRecord#encode}; the caller must not modify it afterwards
      */
     public void append(long sequence, byte[] record, AppendCallback callback, long context) {
-        checkSequence(sequence, lastSequence);
         var event = new PendingEvent(record, callback, context);
-        event.sequence = sequence;
+        event.assignSequence(sequence, lastSequence);
         addEvent(event, loop.getNanos());
+    }
+
+    /** Appends the events that are linked from {@code first}, whose sequences are assigned, and returns their number. */
+    public int appendAll(PendingEvent first, long nowNanos) {
+        int eventCount = 0;
+        PendingEvent event = first;
+        while (event != null) {
+            PendingEvent next = event.next;
+            addEvent(event, nowNanos);
+            eventCount++;
+            event = next;
+        }
+        return eventCount;
     }
 
     /** Returns a future that completes after the callbacks of all events appended so far, or fails with the session. */
@@ -159,27 +171,16 @@ public final class StreamWriter {
         }
     }
 
-    static void checkSequence(long sequence, long previousSequence) {
-        if (sequence <= previousSequence) {
-            throw new TierstreamException(
-                    ErrorCode.INVALID_ARGUMENT,
-                    sequence < 0
-                            ? "sequence=%d must not be negative".formatted(sequence)
-                            : "sequence=%d must be greater than the previous sequence=%d"
-                                    .formatted(sequence, previousSequence));
-        }
-    }
-
     int getHandle() {
         return handle;
     }
 
     /** Sets the listener that receives the buffer bytes of acknowledged events, before their callbacks run. */
-    void setReleaseListener(LongConsumer listener) {
+    public void setReleaseListener(LongConsumer listener) {
         releaseListener = listener;
     }
 
-    void addEvent(PendingEvent event, long nowNanos) {
+    private void addEvent(PendingEvent event, long nowNanos) {
         if (failure != null) {
             event.complete(failure);
             return;

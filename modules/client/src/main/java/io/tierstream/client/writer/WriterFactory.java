@@ -31,7 +31,7 @@ public final class WriterFactory {
         this.sharedChannels = new ChannelPool(cluster, maxBatchDelayNanos);
     }
 
-    /** Opens a session. The buffer settings of {@code options} are applied by {@link AppendBuffer}, not here. */
+    /** Opens a session. The buffer settings of {@code options} apply only to the blocking API. */
     public CompletableFuture<StreamWriter> openWriter(String streamName, WriterOptions options) {
         return cluster.fetchLayout(streamName, false)
                 .thenCompose(layout -> createSession(options).thenApply(session -> {

@@ -1,8 +1,8 @@
-package io.tierstream.client.writer;
+package io.tierstream.client;
 
-import io.tierstream.client.AppendCallback;
-import io.tierstream.client.WriterOptions;
 import io.tierstream.client.cluster.Failures;
+import io.tierstream.client.writer.PendingEvent;
+import io.tierstream.client.writer.StreamWriter;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
 import java.util.concurrent.TimeUnit;
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * The thread-safe, bounded entrance to a {@link StreamWriter}. Callers assign sequences and link their events under one
  * lock; the event loop takes the whole list at once. An event occupies the buffer until it is acknowledged.
  */
-public final class AppendBuffer {
+final class AppendBuffer {
     private final StreamWriter writer;
     private final DrainScheduler scheduler;
     private final WriterOptions options;
@@ -40,8 +40,7 @@ public final class AppendBuffer {
      *
      * @param mayBlock tells whether the calling thread may wait for space
      */
-    public AppendBuffer(
-            StreamWriter writer, DrainScheduler scheduler, WriterOptions options, BooleanSupplier mayBlock) {
+    AppendBuffer(StreamWriter writer, DrainScheduler scheduler, WriterOptions options, BooleanSupplier mayBlock) {
         this.writer = writer;
         this.scheduler = scheduler;
         this.options = options;
@@ -58,7 +57,7 @@ public final class AppendBuffer {
      *
      * @param callerSequence ignored unless the writer has caller sequences
      */
-    public void append(long callerSequence, byte[] record, AppendCallback callback, long context) {
+    void append(long callerSequence, byte[] record, AppendCallback callback, long context) {
         var event = new PendingEvent(record, callback, context);
         lock.lock();
         try {
@@ -68,15 +67,15 @@ public final class AppendBuffer {
             if (rejection != null) {
                 throw Failures.copyError(rejection);
             }
-            event.sequence = options.callerSequences() ? callerSequence : lastSequence + 1;
-            StreamWriter.checkSequence(event.sequence, lastSequence);
-            lastSequence = event.sequence;
+            long sequence = options.callerSequences() ? callerSequence : lastSequence + 1;
+            event.assignSequence(sequence, lastSequence);
+            lastSequence = sequence;
             acceptedBytes += event.getBufferBytes();
             if (tail == null) {
                 head = event;
                 scheduler.scheduleDrain(this);
             } else {
-                tail.next = event;
+                tail.linkNext(event);
             }
             tail = event;
         } finally {
@@ -85,7 +84,7 @@ public final class AppendBuffer {
     }
 
     /** Makes waiting and later appends throw {@code error}, unless an earlier call has set one. */
-    public void rejectAppends(TierstreamException error) {
+    void rejectAppends(TierstreamException error) {
         lock.lock();
         try {
             if (rejection == null) {
@@ -98,7 +97,7 @@ public final class AppendBuffer {
     }
 
     /** Passes the accepted events to the writer, and returns their number. Called on the loop. */
-    public int drainEvents(long nowNanos) {
+    int drainEvents(long nowNanos) {
         PendingEvent event;
         lock.lock();
         try {
@@ -108,14 +107,7 @@ public final class AppendBuffer {
         } finally {
             lock.unlock();
         }
-        int eventCount = 0;
-        while (event != null) {
-            PendingEvent next = event.next;
-            writer.addEvent(event, nowNanos);
-            eventCount++;
-            event = next;
-        }
-        return eventCount;
+        return event == null ? 0 : writer.appendAll(event, nowNanos);
     }
 
     /** Reads the counter that the loop writes only when the last observed value does not suffice. */
@@ -146,7 +138,7 @@ public final class AppendBuffer {
                 remainingNanos = spaceReleased.awaitNanos(remainingNanos);
             }
         } catch (InterruptedException interrupt) {
-            throw Failures.convertInterrupt(interrupt);
+            throw Interrupts.convertInterrupt(interrupt);
         } finally {
             waiterCount.decrementAndGet();
         }

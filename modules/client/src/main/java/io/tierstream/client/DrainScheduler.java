@@ -1,4 +1,4 @@
-package io.tierstream.client.writer;
+package io.tierstream.client;
 
 import io.tierstream.protocol.runtime.EventLoop;
 import java.util.ArrayList;
@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
  * Brings the {@link AppendBuffer}s of one event loop to that loop. Thread-safe. A sporadic event wakes the loop at once.
  * While events arrive in quick succession, the loop polls instead, so that appending threads make no system call.
  */
-public final class DrainScheduler {
+final class DrainScheduler {
     private static final long POLL_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
 
     private final EventLoop loop;
@@ -23,7 +23,7 @@ public final class DrainScheduler {
     private List<AppendBuffer> drainedBuffers = new ArrayList<>();
     private long lastDrainNanos;
 
-    public DrainScheduler(EventLoop loop) {
+    DrainScheduler(EventLoop loop) {
         this.loop = loop;
         this.lastDrainNanos = loop.getNanos() - POLL_INTERVAL_NANOS;
     }
