@@ -137,6 +137,16 @@ class DuckDbTest {
                 .containsExactly("tierstream.format.version=1");
     }
 
+    @Test
+    void selectsKeyPrefixAndDecodesText() throws Exception {
+        storeChunk(List.of(SliceFixture.create(30, TelemetryGenerator::createKey, index -> Bytes.ofUtf8("v" + index))));
+
+        assertThat(queryStrings("""
+                        SELECT decode(value) FROM events
+                        WHERE key >= 'region-3/'::BLOB AND key < 'region-30'::BLOB
+                        ORDER BY key, segment_id, event_offset""")).containsExactly("v3", "v13", "v23");
+    }
+
     private List<SliceFixture> generateSlices(int sliceCount, int maxEventCount) {
         return IntStream.range(0, sliceCount)
                 .mapToObj(index -> SliceFixture.generate(random, maxEventCount))

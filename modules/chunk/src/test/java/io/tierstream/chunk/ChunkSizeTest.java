@@ -1,0 +1,71 @@
+package io.tierstream.chunk;
+
+import static io.tierstream.chunk.SliceFixture.generateBytes;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.github.luben.zstd.Zstd;
+import io.tierstream.protocol.model.Bytes;
+import java.io.ByteArrayOutputStream;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The stored size of whole chunks, footer included. */
+class ChunkSizeTest {
+    private static final int EVENT_COUNT = 8000;
+    private static final int VALUE_BYTES = 1000;
+
+    private final Random random = new Random(1);
+
+    @Test
+    void addsUnderOnePercentToIncompressibleValuesWithRepeatedKeys() {
+        var fixture = SliceFixture.create(
+                EVENT_COUNT,
+                index -> TelemetryGenerator.createKey(random.nextInt(80)),
+                index -> generateBytes(random, VALUE_BYTES, 256));
+
+        assertThat(measureStoredBytes(fixture)).isLessThan(1.01 * EVENT_COUNT * VALUE_BYTES);
+    }
+
+    @Test
+    void addsUnderThreePercentToIncompressibleValuesWithDistinctRandomKeys() {
+        var fixture = SliceFixture.create(
+                EVENT_COUNT, index -> generateBytes(random, 20, 256), index -> generateBytes(random, VALUE_BYTES, 256));
+
+        assertThat(measureStoredBytes(fixture)).isLessThan(1.03 * EVENT_COUNT * VALUE_BYTES);
+    }
+
+    /** With 80 trucks, each one's previous report is within zstd's window in append order too, so clustering gains little. */
+    @ParameterizedTest
+    @CsvSource({"500, 0.6", "80, 1.05"})
+    void storesTelemetryWithinRatioOfItsValuesCompressedInAppendOrder(int truckCount, double maxRatio) {
+        var generator = new TelemetryGenerator(truckCount);
+        int[] trucks = random.ints(EVENT_COUNT, 0, truckCount).toArray();
+        var fixture = SliceFixture.create(
+                EVENT_COUNT,
+                index -> TelemetryGenerator.createKey(trucks[index]),
+                index -> generator.generateStatusReport(trucks[index]));
+        var values = new ByteArrayOutputStream();
+        fixture.events().forEach(event -> values.writeBytes(event.value().getArray()));
+
+        assertThat(measureStoredBytes(fixture)).isLessThan(maxRatio * Zstd.compress(values.toByteArray(), 1).length);
+    }
+
+    @Test
+    void compressesPagesThatFollowIncompressibleOnes() {
+        var fixture = SliceFixture.create(
+                EVENT_COUNT,
+                index -> Bytes.ofUtf8(index % 2 == 0 ? "camera" : "status"),
+                index -> generateBytes(random, VALUE_BYTES, index % 2 == 0 ? 256 : 1));
+
+        assertThat(measureStoredBytes(fixture)).isLessThan(0.55 * EVENT_COUNT * VALUE_BYTES);
+    }
+
+    private static double measureStoredBytes(SliceFixture fixture) {
+        EncodedChunk chunk = SliceFixture.writeChunk(List.of(fixture));
+        assertThat(SliceFixture.decodeEvents(chunk, 0)).isEqualTo(fixture.events());
+        return chunk.content().readableBytes();
+    }
+}
