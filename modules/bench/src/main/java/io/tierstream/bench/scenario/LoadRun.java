@@ -63,10 +63,10 @@ final class LoadRun implements AutoCloseable {
         report.put("scenario", workload.scenarioName());
         int maxThreadCount = Math.max(1, Runtime.getRuntime().availableProcessors() / 4);
         int threadCount = Math.clamp(1 + options.rate() / EVENTS_PER_SECOND_PER_THREAD, 1, maxThreadCount);
-        ClientOptions clientOptions = ClientOptions.DEFAULT.withRequestTimeout(REQUEST_TIMEOUT);
-        writerClient = TierstreamClient.connect(
-                cluster.getEndpoints(), clientOptions.withThreadCount(Math.min(2 * threadCount, maxThreadCount)));
-        readerClient = TierstreamClient.connect(cluster.getEndpoints(), clientOptions.withThreadCount(maxThreadCount));
+        ClientOptions clientOptions =
+                ClientOptions.DEFAULT.withRequestTimeout(REQUEST_TIMEOUT).withThreadCount(maxThreadCount);
+        writerClient = TierstreamClient.connect(cluster.getEndpoints(), clientOptions);
+        readerClient = TierstreamClient.connect(cluster.getEndpoints(), clientOptions);
         getAdmin().createStream(streamName, workload.config(), workload.splitKeys());
         // Each writer stands for a separate gateway, so none shares a connection or a request with another.
         WriterOptions writerOptions = WriterOptions.DEFAULT.withDedicatedConnections(true);

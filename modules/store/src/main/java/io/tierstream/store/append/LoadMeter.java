@@ -15,9 +15,6 @@ import java.util.List;
 
 /** Measures the load of each segment between two reports, and samples its keys in proportion to their load. */
 public final class LoadMeter {
-    /** The bytes whose handling costs about as much as the fixed work for one event. */
-    private static final int EVENT_COST_BYTES = 128;
-
     private static final int SAMPLES_PER_SECOND_AT_TARGET = 128;
     private static final int MAX_SAMPLE_SIZE = 1024;
 
@@ -72,14 +69,14 @@ public final class LoadMeter {
             this.segment = segment;
             long targetBytesPerSecond = segment.getStream().config().segmentTargetBytesPerSecond();
             this.meanStride =
-                    Math.clamp(targetBytesPerSecond / SAMPLES_PER_SECOND_AT_TARGET, EVENT_COST_BYTES, 1 << 30);
+                    Math.clamp(targetBytesPerSecond / SAMPLES_PER_SECOND_AT_TARGET, SegmentLoad.EVENT_COST_BYTES, 1 << 30);
             this.costUntilSample = loop.getRandom().nextLong(meanStride);
         }
 
         void recordEvents(AcceptedEvents events) {
             eventCount += events.eventCount();
             byteCount += events.recordBytes();
-            long cost = events.recordBytes() + (long) events.eventCount() * EVENT_COST_BYTES;
+            long cost = events.recordBytes() + (long) events.eventCount() * SegmentLoad.EVENT_COST_BYTES;
             if (cost <= costUntilSample) {
                 costUntilSample -= cost;
                 return;
@@ -87,7 +84,7 @@ public final class LoadMeter {
             int recordIndex = events.recordsIndex();
             for (int eventIndex = 0; eventIndex < events.eventCount(); eventIndex++) {
                 int recordLength = EventRecord.getLength(events.buffer(), recordIndex);
-                costUntilSample -= recordLength + EVENT_COST_BYTES;
+                costUntilSample -= recordLength + SegmentLoad.EVENT_COST_BYTES;
                 while (costUntilSample < 0) {
                     scanner.loadKey(segment.getRouting(), events.buffer(), recordIndex);
                     addSample(scanner.copyKey());
