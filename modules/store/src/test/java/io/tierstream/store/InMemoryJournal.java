@@ -138,6 +138,11 @@ final class InMemoryJournal implements ContainerLog.Factory {
         }
 
         @Override
+        public int getSharingLogCount() {
+            return 3;
+        }
+
+        @Override
         public String getAwaitedCondition() {
             return "";
         }

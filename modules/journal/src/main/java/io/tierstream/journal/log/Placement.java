@@ -56,6 +56,16 @@ final class Placement {
         return chosen.stream().map(member -> member.node().nodeId()).toList();
     }
 
+    /** Returns the mean number of logs that write to one of the journal nodes that are up, rounded up. */
+    static int countLogsPerNode(ClusterView view, int replicationFactor) {
+        long nodeCount = view.members().stream()
+                .filter(member ->
+                        member.state() == NodeState.UP && member.node().roles().contains(Role.JOURNAL))
+                .count();
+        long slotCount = (long) view.containers().size() * replicationFactor;
+        return (int) Math.max(1, Math.ceilDiv(slotCount, Math.max(nodeCount, replicationFactor)));
+    }
+
     /** Returns the seed that spreads the extents of all containers over the nodes. */
     static long createSeed(int containerId, long extentId) {
         return new SplittableRandom(extentId).nextLong() + containerId;

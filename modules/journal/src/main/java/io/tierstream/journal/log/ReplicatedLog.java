@@ -31,6 +31,7 @@ final class ReplicatedLog implements ContainerLog {
     private final ExtentRoller roller;
     private final EntryFetcher fetcher;
     private final Set<Read> failingReads = new LinkedHashSet<>();
+    private int sharingLogCount;
     private @Nullable Recovery recovery;
     private @Nullable TruncationService truncationService;
 
@@ -51,6 +52,7 @@ final class ReplicatedLog implements ContainerLog {
         this.roller = new ExtentRoller(context, register, writer, this::handleFirstExtent, this::handleCommit);
         this.fetcher = new EntryFetcher(context, register::advanceStart);
         this.recovery = new Recovery(context, register, fetcher, this::handleRecoveredEnd);
+        this.sharingLogCount = Placement.countLogsPerNode(view, config.replicationFactor());
         recovery.start();
         roller.start();
     }
@@ -100,6 +102,11 @@ final class ReplicatedLog implements ContainerLog {
     }
 
     @Override
+    public int getSharingLogCount() {
+        return sharingLogCount;
+    }
+
+    @Override
     public String getAwaitedCondition() {
         String condition = recovery != null ? recovery.getAwaitedCondition() : roller.getAwaitedCondition();
         if (condition.isEmpty() && !failingReads.isEmpty()) {
@@ -117,6 +124,7 @@ final class ReplicatedLog implements ContainerLog {
         }
         ClusterView previousView = context.getView();
         context.setView(view);
+        sharingLogCount = Placement.countLogsPerNode(view, context.config.replicationFactor());
         register.onViewChanged();
         if (context.containerId < view.containers().size()
                 && view.containers().get(context.containerId).epoch() > context.ownerEpoch) {

@@ -107,15 +107,17 @@ final class FilePool {
     }
 
     /**
-     * Returns, by container id, the truncation indexes that would free the oldest files that hold {@code neededBytes}, and
-     * every file beyond the maximum age.
+     * Returns, by container id, the truncation indexes that would free the oldest files that hold {@code neededBytes}, or, if
+     * none are needed, every file beyond the maximum age. While space is short, age would make containers repeat checkpoints.
      */
     Map<Integer, Long> findTruncationIndexes(long neededBytes) {
         Map<Integer, Long> indexes = new TreeMap<>();
         long freedBytes = 0;
         for (DataFile file : files) {
-            if (!file.closed
-                    || (freedBytes >= neededBytes && loop.getNanos() - file.closedNanos < config.maxFileAgeNanos())) {
+            boolean selected = neededBytes > 0
+                    ? freedBytes < neededBytes
+                    : loop.getNanos() - file.closedNanos >= config.maxFileAgeNanos();
+            if (!file.closed || !selected) {
                 break;
             }
             file.forEachPin((containerId, index) -> indexes.merge(containerId, index, Math::max));

@@ -39,6 +39,9 @@ public interface ContainerLog {
     /** Returns the latest known space of the fullest replica that this log writes to. */
     Space getSpace();
 
+    /** Returns about how many logs share the space of one replica, according to the latest view. It is at least 1. */
+    int getSharingLogCount();
+
     /** Returns what blocks recovery or commits and how an operator resolves it, or an empty string. */
     String getAwaitedCondition();
 

@@ -35,6 +35,9 @@ final class ContainerServices {
     /** The part of the memory budget in which tiered entries stay cached for readers that lag slightly. */
     private static final int TIERED_CACHE_DIVISOR = 4;
 
+    private static final Failure JOURNAL_FULL =
+            new Failure(ErrorCode.THROTTLED, "the journal is full until tiering to the object store catches up");
+
     private final ContainerContext context;
     private final LoadMeter loadMeter;
     private final AppendService appendService;
@@ -50,11 +53,7 @@ final class ContainerServices {
         this.appendService = new AppendService(context, loadMeter);
         this.readService = new ReadService(context);
         this.tierer = new Tierer(context, target);
-        this.truncator = new LogTruncator(
-                context.log(),
-                context.writer(),
-                context.state(),
-                context.config().checkpointIntervalBytes());
+        this.truncator = new LogTruncator(context);
         this.lifecycle = new SegmentLifecycle(context, appendService, readService);
         this.queries = new StreamQueries(context.state(), target.objectStore());
     }
@@ -95,6 +94,7 @@ final class ContainerServices {
         try {
             switch (request.body()) {
                 case GetLoad _ -> sender.accept(loadMeter.createReport());
+                case Message _ when isJournalFull() -> sender.accept(JOURNAL_FULL);
                 case AwaitTiered(long endIndex) ->
                     tierer.runWhenTiered(connection, endIndex, () -> checkedSender.accept(new Success()));
                 case Message body -> checkedSender.accept(executeRequest(body));
@@ -112,6 +112,10 @@ final class ContainerServices {
         readService.close();
         tierer.close();
         context.writer().close();
+    }
+
+    private boolean isJournalFull() {
+        return context.writer().getUncommittedBytes() >= context.budget().getAdmissibleRequestBytes();
     }
 
     private Message executeRequest(Message body) {

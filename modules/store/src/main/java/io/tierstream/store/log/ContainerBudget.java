@@ -6,12 +6,16 @@ import io.tierstream.store.StoreConfig;
 
 /** One container's share of the node's memory and of the journal space, which changes as containers move. */
 public final class ContainerBudget {
-    /** A journal node has replicas of about this many containers for each one that a store node owns. */
-    private static final int REPLICAS_PER_OWNED_CONTAINER = 3;
+
+    private static final int FINAL_RESERVE_PERCENT = 7;
+
+    /** The space kept for checkpoints is limited to this part of the journal, so that some always remains for appends. */
+    private static final int CHECKPOINT_RESERVE_DIVISOR = 3;
 
     private final StoreConfig config;
     private final ContainerLog log;
     private int localContainerCount = 1;
+    private long checkpointBytes;
 
     public ContainerBudget(StoreConfig config, ContainerLog log) {
         this.config = config;
@@ -22,6 +26,11 @@ public final class ContainerBudget {
         localContainerCount = Math.max(count, 1);
     }
 
+    /** Sets the expected size of the next checkpoint, for which space is kept free. */
+    void setCheckpointBytes(long byteCount) {
+        checkpointBytes = byteCount;
+    }
+
     /** Returns the limit on cached entries, which is also the limit on windows that are being tiered. */
     public long getMemoryBytes() {
         return config.memoryBytes() / 2 / localContainerCount;
@@ -29,7 +38,7 @@ public final class ContainerBudget {
 
     /** Returns the window size: small enough that open windows fill only a part of the memory and of the journal. */
     public long getWindowBytes() {
-        long journalShareBytes = log.getSpace().capacityBytes() / getSharingContainerCount();
+        long journalShareBytes = log.getSpace().capacityBytes() / log.getSharingLogCount();
         return Math.min(config.windowBytes(), Math.min(getMemoryBytes() / 2, journalShareBytes / 4));
     }
 
@@ -43,16 +52,27 @@ public final class ContainerBudget {
      * is too full for them. All containers together then leave space for the records that advance truncation.
      */
     public long getAdmissibleBytes(Priority priority) {
-        ContainerLog.Space space = log.getSpace();
-        int reservedPercent = switch (priority) {
-            case LOW -> 35;
-            case NORMAL -> 20;
-            case HIGH -> 10;
-        };
-        return (space.freeBytes() - space.capacityBytes() / 100 * reservedPercent) / getSharingContainerCount();
+        return getShareOfFreeBytes(
+                switch (priority) {
+                    case LOW -> 35;
+                    case NORMAL -> 20;
+                    case HIGH -> 10;
+                });
     }
 
-    private int getSharingContainerCount() {
-        return REPLICAS_PER_OWNED_CONTAINER * localContainerCount;
+    /**
+     * Returns the uncommitted bytes that requests and optional checkpoints may add up to. The space below this level is the
+     * final reserve: it holds the chunk commits and one checkpoint of every container, without which nothing can be freed.
+     */
+    public long getAdmissibleRequestBytes() {
+        return getShareOfFreeBytes(FINAL_RESERVE_PERCENT);
+    }
+
+    private long getShareOfFreeBytes(int reservedPercent) {
+        ContainerLog.Space space = log.getSpace();
+        int sharingLogCount = log.getSharingLogCount();
+        long reservedBytes = space.capacityBytes() / 100 * reservedPercent
+                + Math.min(checkpointBytes * sharingLogCount, space.capacityBytes() / CHECKPOINT_RESERVE_DIVISOR);
+        return (space.freeBytes() - reservedBytes) / sharingLogCount;
     }
 }

@@ -14,15 +14,17 @@ public final class LogTruncator {
     private final ContainerLog log;
     private final LogWriter writer;
     private final ContainerState state;
+    private final ContainerBudget budget;
     private final long checkpointIntervalBytes;
     private long requestedIndex = -1;
     private long truncationIndex;
 
-    public LogTruncator(ContainerLog log, LogWriter writer, ContainerState state, long checkpointIntervalBytes) {
-        this.log = log;
-        this.writer = writer;
-        this.state = state;
-        this.checkpointIntervalBytes = checkpointIntervalBytes;
+    public LogTruncator(ContainerContext context) {
+        this.log = context.log();
+        this.writer = context.writer();
+        this.state = context.state();
+        this.budget = context.budget();
+        this.checkpointIntervalBytes = context.config().checkpointIntervalBytes();
     }
 
     /** Asks for a checkpoint at or beyond {@code index}, as soon as everything below it is tiered. */
@@ -33,10 +35,8 @@ public final class LogTruncator {
     /** Writes a checkpoint if one is due, and truncates when the changes that allow it have committed. */
     public void advanceTruncation() {
         long firstUntieredIndex = state.getFirstUntieredIndex();
-        long intervalBytes =
-                Math.max(checkpointIntervalBytes, LOG_BYTES_PER_CHECKPOINT_BYTE * writer.getCheckpointBytes());
-        if (writer.getBytesSinceCheckpoint() >= intervalBytes
-                || (writer.getCheckpointIndex() < requestedIndex && firstUntieredIndex >= requestedIndex)) {
+        budget.setCheckpointBytes(writer.estimateNextCheckpointBytes());
+        if (isCheckpointDue()) {
             writer.appendCheckpoint();
         }
         long index = Math.min(writer.getCheckpointIndex(), firstUntieredIndex);
@@ -44,5 +44,18 @@ public final class LogTruncator {
             truncationIndex = index;
             writer.runAfterCommit(() -> log.truncate(index));
         }
+    }
+
+    /** The final reserve holds one checkpoint, so it is spent only on the one that releases the whole log. */
+    private boolean isCheckpointDue() {
+        boolean requested =
+                writer.getCheckpointIndex() < requestedIndex && state.getFirstUntieredIndex() >= requestedIndex;
+        if (writer.getUncommittedBytes() + writer.estimateNextCheckpointBytes() > budget.getAdmissibleRequestBytes()) {
+            return requested && state.getWindows().isEmpty();
+        }
+        return requested
+                || writer.getBytesSinceCheckpoint()
+                        >= Math.max(
+                                checkpointIntervalBytes, LOG_BYTES_PER_CHECKPOINT_BYTE * writer.getCheckpointBytes());
     }
 }

@@ -41,6 +41,7 @@ public final class LogWriter {
     private long checkpointIndex;
     private long checkpointBytes;
     private long bytesSinceCheckpoint;
+    private long recordBytesSinceCheckpoint;
     private int nextSessionNumber;
     private boolean flushScheduled;
 
@@ -93,6 +94,11 @@ public final class LogWriter {
         return bytesSinceCheckpoint;
     }
 
+    /** Returns the size of the last checkpoint and of this owner's records since then, which is what a checkpoint grows by. */
+    public long estimateNextCheckpointBytes() {
+        return checkpointBytes + recordBytesSinceCheckpoint;
+    }
+
     /** Copies {@code events} into the log, and appends them to their active segment. */
     public void appendEvents(LoggedSession session, AcceptedEvents events, long appendTimeMicros, long nowNanos) {
         int blockBytes = EventBlock.HEADER_BYTES + events.recordBytes();
@@ -121,7 +127,7 @@ public final class LogWriter {
     }
 
     public void appendRecord(StoreRecord record) {
-        addFragments(record);
+        recordBytesSinceCheckpoint += addFragments(record);
         state.applyRecord(record, openIndex, loop.getNanos());
     }
 
@@ -133,6 +139,7 @@ public final class LogWriter {
         checkpointIndex = firstIndex; // Only now, so that no earlier fragment points to an incomplete checkpoint.
         cutEntry();
         bytesSinceCheckpoint = 0;
+        recordBytesSinceCheckpoint = 0;
         nextSessionNumber = 0;
     }
 
