@@ -69,6 +69,11 @@ public final class SimulatedDisk {
         failNextSync = true;
     }
 
+    /** Withdraws a {@link #failNextSync} that no write has met yet. */
+    public void cancelSyncFailure() {
+        failNextSync = false;
+    }
+
     /** Flips one bit, chosen uniformly from all stored bytes. Has no effect on an empty disk. */
     public void flipRandomBit() {
         long position = random.nextLong(Math.max(1, getUsedBytes()));

@@ -1,0 +1,133 @@
+package io.tierstream.simulation;
+
+import static io.tierstream.simulation.swarm.ProgressWaiter.waitForProgress;
+
+import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.message.Message.Request;
+import io.tierstream.protocol.message.Message.Response;
+import io.tierstream.protocol.model.Address;
+import io.tierstream.simulation.cluster.ClusterConfig;
+import io.tierstream.simulation.cluster.SimulatedCluster;
+import io.tierstream.simulation.cluster.SimulatedNode;
+import io.tierstream.simulation.fault.FaultScheduler;
+import io.tierstream.simulation.swarm.Choices;
+import io.tierstream.simulation.swarm.Coverage;
+import io.tierstream.simulation.workload.Verifier;
+import io.tierstream.simulation.workload.Workload;
+import io.tierstream.testkit.SimulatedWorld;
+import java.io.PrintStream;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run of a cluster, determined by its seed: a workload under faults, then progress without faults, then a flush and
+ * a final read, against which everything that the clients saw is checked.
+ */
+final class Simulation {
+    /** Exceeds the time for which a message of a closed connection or an object store request can still be under way. */
+    private static final Duration QUIESCENCE_DELAY = Duration.ofSeconds(1);
+
+    private static final Duration SHUTDOWN_DELAY = Duration.ofSeconds(10);
+
+    private final SimulatedWorld world;
+    private final Coverage coverage;
+    private final Choices choices;
+    private final SimulatedCluster cluster;
+    private final Verifier verifier;
+    private @Nullable FaultScheduler faults;
+
+    private Simulation(SimulatedWorld world, Coverage coverage) {
+        this.world = world;
+        this.coverage = coverage;
+        this.choices = new Choices(world.createRandom());
+        ClusterConfig config = ClusterConfig.choose(choices);
+        world.trace(config::toString);
+        world.setMaxSchedulingDelayNanos(choices.chooseOne(List.of(0, 50_000, 1_000_000)));
+        world.getNetwork().setSocketBufferBytes(choices.chooseMagnitude(1 << 10, 256 << 10));
+        coverage.incrementCounter("cluster.replicationFactor" + config.journal().replicationFactor());
+        this.cluster = new SimulatedCluster(world, config);
+        this.verifier = new Verifier(world, cluster.getAddresses());
+    }
+
+    /** Runs one seed. With a {@code traceOutput}, the run is the same but slower. */
+    static SeedResult runSeed(long seed, @Nullable PrintStream traceOutput) {
+        var world = new SimulatedWorld(seed);
+        world.setTraceOutput(traceOutput);
+        world.setAllocationStacksEnabled(traceOutput != null);
+        var coverage = new Coverage();
+        Throwable failure = null;
+        try {
+            new Simulation(world, coverage).runPhases();
+        } catch (RuntimeException | AssertionError | StackOverflowError error) {
+            failure = error;
+        }
+        coverage.addToCounter("virtualMillis", world.getNanos() / 1_000_000);
+        return new SeedResult(seed, world.getTraceHash(), failure, coverage.getCounts());
+    }
+
+    private void runPhases() {
+        world.getNetwork().addObserver(this::observeMessage);
+        waitUntilClusterIsReady();
+
+        var workload = new Workload(world, cluster.getAddresses(), coverage);
+        faults = new FaultScheduler(world, cluster, workload.getMachines(), coverage);
+        world.runFor(choices.chooseDuration(2000, 8000));
+
+        faults.healFaults();
+        cluster.getNodes().stream()
+                .filter(SimulatedNode::isLost)
+                .forEach(node -> verifier.declareNodeLost(node.getNodeId()));
+        workload.finishWrites();
+        waitForProgress(world, "the last appends", workload::describeUnfinishedActors);
+        workload.finishReads();
+        waitForProgress(world, "the open readers", workload::describeUnfinishedActors);
+        workload.close();
+        world.runFor(QUIESCENCE_DELAY);
+
+        verifyStreams(workload);
+        checkBufferRelease(workload);
+    }
+
+    private void verifyStreams(Workload workload) {
+        verifier.readStreams(workload);
+        verifier.flushStreams(workload);
+        waitForProgress(world, "the release of journal space", cluster::describeUnreleasedSpace);
+        if (choices.chooseBoolean(0.3)) {
+            coverage.incrementCounter("cluster.finalPowerCycles");
+            cluster.getNodes().forEach(node -> node.getProcess().losePower());
+            cluster.getNodes().forEach(SimulatedNode::start);
+        }
+        verifier.readStreams(workload);
+        workload.checkHistories();
+        verifier.checkAccounting(workload, cluster.getObjectStore());
+        waitUntilClusterIsReady();
+    }
+
+    private void checkBufferRelease(Workload workload) {
+        verifier.close();
+        cluster.close();
+        world.runFor(SHUTDOWN_DELAY);
+        cluster.checkNoLeaks();
+        verifier.checkNoLeaks();
+        workload.getMachines()
+                .forEach(machine -> machine.getProcess().getAllocator().checkNoLeaks());
+    }
+
+    private void waitUntilClusterIsReady() {
+        waitForProgress(world, "a ready cluster", () -> cluster.describeUnreadiness(verifier.getClusterStatus()));
+    }
+
+    private void observeMessage(Address source, Address destination, Message message) {
+        Message body = switch (message) {
+            case Request request -> request.body();
+            case Response response -> response.body();
+            default -> message;
+        };
+        coverage.countMessage(body);
+        cluster.observeMessage(source, body);
+        if (faults != null) {
+            faults.observeMessage(source, destination, body);
+        }
+    }
+}

@@ -1,0 +1,114 @@
+package io.tierstream.simulation.cluster;
+
+import io.tierstream.protocol.message.ControllerMessage.ClusterStatus;
+import io.tierstream.protocol.message.JournalMessage.SessionStatus;
+import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.model.Address;
+import io.tierstream.protocol.model.ClusterView;
+import io.tierstream.protocol.model.ClusterView.Member;
+import io.tierstream.protocol.model.ClusterView.NodeState;
+import io.tierstream.protocol.model.ContainerStatus;
+import io.tierstream.testkit.SimulatedConsensus;
+import io.tierstream.testkit.SimulatedObjectStore;
+import io.tierstream.testkit.SimulatedWorld;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The nodes of one cluster, with their consensus log and their bucket. */
+public final class SimulatedCluster {
+    private static final long MAX_REPORT_AGE_NANOS = Duration.ofSeconds(2).toNanos();
+
+    private record SpaceReport(long timeNanos, long capacityBytes, long freeBytes) {}
+
+    private final SimulatedWorld world;
+    private final ClusterConfig config;
+    private final SimulatedObjectStore objectStore;
+    private final List<SimulatedNode> nodes = new ArrayList<>();
+    private final Map<Address, SpaceReport> spaceReports = new HashMap<>();
+
+    /** Starts every node. */
+    public SimulatedCluster(SimulatedWorld world, ClusterConfig config) {
+        this.world = world;
+        this.config = config;
+        this.objectStore = new SimulatedObjectStore(world);
+        var consensus = new SimulatedConsensus(world, config.controller().getVoterIds());
+        for (int nodeId = 1; nodeId <= config.nodeCount(); nodeId++) {
+            nodes.add(new SimulatedNode(world, nodeId, config, consensus, objectStore));
+        }
+        nodes.forEach(SimulatedNode::start);
+    }
+
+    public ClusterConfig getConfig() {
+        return config;
+    }
+
+    public SimulatedObjectStore getObjectStore() {
+        return objectStore;
+    }
+
+    public List<SimulatedNode> getNodes() {
+        return nodes;
+    }
+
+    public List<SimulatedNode> getVoters() {
+        return nodes.stream().filter(SimulatedNode::isVoter).toList();
+    }
+
+    public List<Address> getAddresses() {
+        return nodes.stream().map(SimulatedNode::getAddress).toList();
+    }
+
+    public @Nullable SimulatedNode findNode(Address address) {
+        return nodes.stream()
+                .filter(node -> node.getAddress().equals(address))
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Notes the free space that journal replicas report to container owners. */
+    public void observeMessage(Address source, Message body) {
+        if (body instanceof SessionStatus status) {
+            spaceReports.put(source, new SpaceReport(world.getNanos(), status.capacityBytes(), status.freeBytes()));
+        }
+    }
+
+    /** Describes a replica in use that has less than half of its space free, or returns an empty string. */
+    public String describeUnreleasedSpace() {
+        for (SimulatedNode node : nodes) {
+            SpaceReport report = spaceReports.get(node.getAddress());
+            if (report != null
+                    && world.getNanos() - report.timeNanos < MAX_REPORT_AGE_NANOS
+                    && report.freeBytes < report.capacityBytes / 2) {
+                return "%s has %s".formatted(node.getAddress(), report);
+            }
+        }
+        return "";
+    }
+
+    /** Returns an empty string if every remaining node is up and every container is ready, and otherwise the status. */
+    public String describeUnreadiness(ClusterStatus status) {
+        ClusterView view = status.view();
+        boolean nodesUp = nodes.stream().filter(node -> !node.isLost()).allMatch(node -> {
+            Member member = view.findMember(node.getNodeId());
+            return member != null && member.state() == NodeState.UP;
+        });
+        long readyCount =
+                status.containers().stream().filter(ContainerStatus::ready).count();
+        return nodesUp && readyCount > 0 && readyCount == view.containers().size() ? "" : status.toString();
+    }
+
+    public void close() {
+        nodes.forEach(SimulatedNode::close);
+    }
+
+    /** Requires that the closed nodes whose processes are alive have released every buffer. */
+    public void checkNoLeaks() {
+        nodes.stream()
+                .filter(node -> node.getProcess().isAlive())
+                .forEach(node -> node.getProcess().getAllocator().checkNoLeaks());
+    }
+}

@@ -1,0 +1,164 @@
+package io.tierstream.simulation.cluster;
+
+import io.tierstream.protocol.model.Address;
+import io.tierstream.protocol.model.NodeInfo;
+import io.tierstream.protocol.model.NodeInfo.Role;
+import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.server.NodeAssembly;
+import io.tierstream.server.NodeResources;
+import io.tierstream.server.NodeSpec;
+import io.tierstream.testkit.SimulatedConsensus;
+import io.tierstream.testkit.SimulatedDisk;
+import io.tierstream.testkit.SimulatedObjectStore;
+import io.tierstream.testkit.SimulatedProcess;
+import io.tierstream.testkit.SimulatedWorld;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A server machine: its disk, and the successive processes that run the production {@link NodeAssembly} on it. */
+public final class SimulatedNode {
+    private static final long EXIT_DELAY_NANOS = Duration.ofMillis(5).toNanos();
+
+    private final SimulatedWorld world;
+    private final int nodeId;
+    private final ClusterConfig config;
+    private final SimulatedConsensus consensus;
+    private final SimulatedObjectStore objectStore;
+    private final SimulatedDisk disk;
+    private @Nullable Incarnation incarnation;
+    private String savedClusterId = "";
+    private boolean lost;
+
+    private record Incarnation(SimulatedProcess process, NodeAssembly assembly) {}
+
+    SimulatedNode(
+            SimulatedWorld world,
+            int nodeId,
+            ClusterConfig config,
+            SimulatedConsensus consensus,
+            SimulatedObjectStore objectStore) {
+        this.world = world;
+        this.nodeId = nodeId;
+        this.config = config;
+        this.consensus = consensus;
+        this.objectStore = objectStore;
+        this.disk = new SimulatedDisk(world);
+    }
+
+    public int getNodeId() {
+        return nodeId;
+    }
+
+    public Address getAddress() {
+        return ClusterConfig.getAddress(nodeId);
+    }
+
+    /** Returns the latest process, which may have terminated. */
+    public SimulatedProcess getProcess() {
+        return Objects.requireNonNull(incarnation).process;
+    }
+
+    public SimulatedDisk getDisk() {
+        return disk;
+    }
+
+    public boolean isLost() {
+        return lost;
+    }
+
+    /** Starts a process, unless one is alive or the machine is lost. */
+    public void start() {
+        if (lost || (incarnation != null && incarnation.process.isAlive())) {
+            return;
+        }
+        SimulatedProcess process = world.startProcess(getAddress());
+        var self = new NodeInfo(
+                nodeId,
+                world.getRandom().nextLong(),
+                getAddress(),
+                "zone" + nodeId,
+                isVoter() ? List.of(Role.values()) : List.of(Role.JOURNAL, Role.STORE),
+                config.containerLoopCount());
+        var spec = new NodeSpec(
+                self,
+                savedClusterId,
+                config.controller(),
+                config.journal(),
+                config.store(),
+                config.historyMemoryBytes());
+        var resources = new NodeResources(
+                _ -> process.createEventLoop(),
+                process.getServiceRegistry(),
+                disk.attach(process),
+                objectStore.createClient(process),
+                isVoter() ? consensus.createFactory(nodeId, process) : null,
+                process.getWorkers());
+        incarnation = new Incarnation(process, new NodeAssembly(spec, resources, new AssemblyListener()));
+    }
+
+    /** Kills the process if it is alive, and starts another. */
+    public void restart() {
+        getProcess().kill();
+        start();
+    }
+
+    /** Hands the containers over, closes the node and ends its process, as a termination signal does. */
+    public void stopGracefully() {
+        Incarnation stopping = Objects.requireNonNull(incarnation);
+        SimulatedProcess process = stopping.process;
+        stopping.assembly.startDrain(
+                () -> stopping.assembly.close(() -> process.schedule(EXIT_DELAY_NANOS, process::kill)));
+    }
+
+    /** Cuts the power for the rest of the run. */
+    public void loseMachine() {
+        lost = true;
+        getProcess().losePower();
+    }
+
+    /** Empties the data directory. No process may be alive. */
+    public void wipeStorage() {
+        disk.wipe();
+        savedClusterId = "";
+    }
+
+    /** Copies the data directory, and returns the action that restores the copy while no process is alive. */
+    public Runnable backUpStorage() {
+        SimulatedDisk.Snapshot snapshot = disk.createSnapshot();
+        String clusterId = savedClusterId;
+        return () -> {
+            disk.restoreSnapshot(snapshot);
+            savedClusterId = clusterId;
+        };
+    }
+
+    boolean isVoter() {
+        return config.controller().getVoterIds().contains(nodeId);
+    }
+
+    /** Closes the components, and leaves the process alive so that its buffers can be counted. */
+    void close() {
+        Objects.requireNonNull(incarnation).assembly.close(() -> {});
+    }
+
+    private final class AssemblyListener implements NodeAssembly.Listener {
+        @Override
+        public void onClusterJoined(String clusterId) {
+            savedClusterId = clusterId;
+        }
+
+        @Override
+        public void onJournalFailed(String cause) {
+            if (!cause.contains("injected sync failure")) {
+                throw new IllegalStateException("the journal of nodeId=%d failed: %s".formatted(nodeId, cause));
+            }
+        }
+
+        @Override
+        public void onRefused(TierstreamException cause) {
+            throw cause;
+        }
+    }
+}

@@ -1,0 +1,232 @@
+package io.tierstream.simulation.fault;
+
+import io.tierstream.protocol.model.Address;
+import io.tierstream.simulation.cluster.SimulatedCluster;
+import io.tierstream.simulation.cluster.SimulatedNode;
+import io.tierstream.simulation.swarm.Choices;
+import io.tierstream.simulation.workload.ClientMachine;
+import io.tierstream.testkit.Latency;
+import io.tierstream.testkit.SimulatedNetwork;
+import io.tierstream.testkit.SimulatedObjectStore;
+import io.tierstream.testkit.SimulatedProcess;
+import io.tierstream.testkit.SimulatedWorld;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Carries out faults, and undoes each after a seeded time. Any faults may overlap, since no guarantee but progress depends
+ * on their number. The exception is destroyed data, which is limited to one fixed minority of the nodes.
+ */
+final class FaultInjector {
+    private static final int MAX_FAULT_MILLIS = 3000;
+    private static final int MAX_CLOCK_JUMP_MILLIS = (int) Duration.ofDays(20).toMillis();
+    private static final Latency NETWORK_LATENCY = new Latency(50_000, 500_000, 0.002, 10_000_000);
+    private static final Latency DISK_LATENCY = new Latency(100_000, 2_000_000, 0.002, 20_000_000);
+    private static final Latency OBJECT_STORE_LATENCY = new Latency(1_000_000, 30_000_000, 0.01, 200_000_000);
+
+    private final SimulatedWorld world;
+    private final SimulatedNetwork network;
+    private final SimulatedCluster cluster;
+    private final List<ClientMachine> clients;
+    private final Choices choices;
+    private final List<Address> addresses = new ArrayList<>();
+    private final List<SimulatedNode> damageableNodes;
+    private final Map<Long, Runnable> undoActions = new LinkedHashMap<>();
+    private long undoCount;
+
+    FaultInjector(SimulatedWorld world, SimulatedCluster cluster, List<ClientMachine> clients, Choices choices) {
+        this.world = world;
+        this.network = world.getNetwork();
+        this.cluster = cluster;
+        this.clients = clients;
+        this.choices = choices;
+        this.damageableNodes =
+                chooseNodes(cluster.getNodes(), cluster.getConfig().journal().replicationFactor() / 2);
+        addresses.addAll(cluster.getAddresses());
+        clients.forEach(client -> addresses.add(client.getProcess().getAddress()));
+        network.setLatency(NETWORK_LATENCY);
+        cluster.getObjectStore().setLatency(OBJECT_STORE_LATENCY);
+        cluster.getNodes().forEach(node -> node.getDisk().setLatency(DISK_LATENCY));
+    }
+
+    /** Injects {@code fault}, at {@code node} if it affects one node and is allowed there. */
+    void injectFault(Fault fault, SimulatedNode node) {
+        switch (fault) {
+            case KILL -> terminateNode(node, SimulatedProcess::kill);
+            case POWER_LOSS -> terminateNode(node, SimulatedProcess::losePower);
+            case GRACEFUL_STOP -> {
+                node.stopGracefully();
+                scheduleUndo(node::restart);
+            }
+            case PAUSE -> pauseProcess(node.getProcess());
+            case CONTROLLER_QUORUM_LOSS -> {
+                List<SimulatedNode> voters = cluster.getVoters();
+                chooseNodes(voters, voters.size() / 2 + 1)
+                        .forEach(voter -> terminateNode(voter, SimulatedProcess::kill));
+            }
+            case CLUSTER_POWER_LOSS ->
+                cluster.getNodes().forEach(each -> terminateNode(each, SimulatedProcess::losePower));
+            case ISOLATION -> isolateMachine(node.getAddress());
+            case PARTITION -> {
+                List<Address> group = choices.chooseSubset(addresses, 0.5);
+                List<Address> others = addresses.stream()
+                        .filter(address -> !group.contains(address))
+                        .toList();
+                blockLinks(group, others, true);
+            }
+            case BLOCKED_LINKS ->
+                blockLinks(choices.chooseSubset(addresses, 0.4), choices.chooseSubset(addresses, 0.4), false);
+            case CONNECTION_RESETS -> resetConnections(node);
+            case NETWORK_DELAY -> {
+                network.setLatency(NETWORK_LATENCY.withSpikes(0.05, choices.chooseDuration(20, 800)));
+                scheduleUndo(() -> network.setLatency(NETWORK_LATENCY));
+            }
+            case CLOCK_JUMP -> {
+                Duration delta = Duration.ofMillis(choices.chooseMagnitude(1, MAX_CLOCK_JUMP_MILLIS));
+                node.getProcess().jumpWallClock(choices.chooseBoolean(0.5) ? delta : delta.negated());
+            }
+            case SLOW_DISK -> {
+                node.getDisk().setLatency(Latency.between(Duration.ofMillis(1), choices.chooseDuration(10, 1500)));
+                scheduleUndo(() -> node.getDisk().setLatency(DISK_LATENCY));
+            }
+            case FAILED_SYNC -> {
+                node.getDisk().failNextSync();
+                scheduleUndo(() -> {
+                    node.getDisk().cancelSyncFailure();
+                    node.restart();
+                });
+            }
+            case WIPED_DISK, OLD_DISK, BIT_FLIPS ->
+                damageDisk(fault, damageableNodes.contains(node) ? node : choices.chooseOne(damageableNodes));
+            case MACHINE_LOSS -> damageableNodes.getFirst().loseMachine();
+            case OBJECT_STORE_OUTAGE, OBJECT_STORE_ERRORS, SLOW_OBJECT_STORE -> degradeObjectStore(fault);
+            case CLIENT_KILL -> {
+                ClientMachine client = choices.chooseOne(clients);
+                chooseTermination().accept(client.getProcess());
+                scheduleUndo(client::restart);
+            }
+            case CLIENT_PAUSE -> pauseProcess(choices.chooseOne(clients).getProcess());
+        }
+    }
+
+    void undoAllFaults() {
+        List<Runnable> actions = List.copyOf(undoActions.values());
+        undoActions.clear();
+        actions.forEach(Runnable::run);
+    }
+
+    private void terminateNode(SimulatedNode node, Consumer<SimulatedProcess> termination) {
+        termination.accept(node.getProcess());
+        scheduleUndo(node::start);
+    }
+
+    private void pauseProcess(SimulatedProcess process) {
+        process.pause();
+        scheduleUndo(process::resume);
+    }
+
+    private void isolateMachine(Address address) {
+        List<Address> others = choices.chooseBoolean(0.5) ? addresses : cluster.getAddresses();
+        switch (choices.chooseInt(0, 2)) {
+            case 0 -> blockLinks(List.of(address), others, false);
+            case 1 -> blockLinks(others, List.of(address), false);
+            default -> blockLinks(List.of(address), others, true);
+        }
+    }
+
+    private void blockLinks(List<Address> sources, List<Address> destinations, boolean symmetric) {
+        List<Runnable> unblockActions = new ArrayList<>();
+        for (Address source : sources) {
+            for (Address destination : destinations) {
+                network.blockLink(source, destination);
+                unblockActions.add(() -> network.unblockLink(source, destination));
+                if (symmetric) {
+                    network.blockLink(destination, source);
+                    unblockActions.add(() -> network.unblockLink(destination, source));
+                }
+            }
+        }
+        scheduleUndo(() -> unblockActions.forEach(Runnable::run));
+    }
+
+    private void resetConnections(SimulatedNode node) {
+        switch (choices.chooseInt(0, 2)) {
+            case 0 -> network.resetConnections(node.getAddress());
+            case 1 ->
+                network.resetConnections(choices.chooseOne(clients).getProcess().getAddress());
+            default -> {
+                for (int count = choices.chooseMagnitude(1, 30); count > 0; count--) {
+                    network.resetRandomConnection();
+                }
+            }
+        }
+    }
+
+    private void damageDisk(Fault fault, SimulatedNode node) {
+        if (fault == Fault.BIT_FLIPS) {
+            for (int count = choices.chooseMagnitude(1, 30); count > 0; count--) {
+                node.getDisk().flipRandomBit();
+            }
+        } else if (fault == Fault.WIPED_DISK) {
+            terminateNode(node, chooseTermination());
+            node.wipeStorage();
+        } else {
+            Runnable restoreAction = node.backUpStorage();
+            scheduleUndo(() -> {
+                chooseTermination().accept(node.getProcess());
+                restoreAction.run();
+                node.start();
+            });
+        }
+    }
+
+    private void degradeObjectStore(Fault fault) {
+        SimulatedObjectStore objectStore = cluster.getObjectStore();
+        if (fault == Fault.OBJECT_STORE_OUTAGE) {
+            objectStore.setOutage(true);
+            scheduleUndo(choices.chooseNanos(300, 3 * MAX_FAULT_MILLIS), () -> objectStore.setOutage(false));
+        } else if (fault == Fault.SLOW_OBJECT_STORE) {
+            objectStore.setLatency(Latency.between(Duration.ofMillis(100), choices.chooseDuration(300, 2000)));
+            scheduleUndo(() -> objectStore.setLatency(OBJECT_STORE_LATENCY));
+        } else {
+            setObjectStoreFailureProbability(choices.chooseOne(List.of(0.1, 0.3)));
+            scheduleUndo(() -> setObjectStoreFailureProbability(0));
+        }
+    }
+
+    private void setObjectStoreFailureProbability(double probability) {
+        SimulatedObjectStore objectStore = cluster.getObjectStore();
+        objectStore.setErrorProbability(probability);
+        objectStore.setLostReplyProbability(probability);
+        objectStore.setLateWriteProbability(probability);
+    }
+
+    private Consumer<SimulatedProcess> chooseTermination() {
+        return choices.chooseBoolean(0.5) ? SimulatedProcess::kill : SimulatedProcess::losePower;
+    }
+
+    private List<SimulatedNode> chooseNodes(List<SimulatedNode> candidates, int count) {
+        List<SimulatedNode> nodes = new ArrayList<>(candidates);
+        Collections.shuffle(nodes, choices.getRandom());
+        return nodes.subList(0, count);
+    }
+
+    private void scheduleUndo(Runnable action) {
+        scheduleUndo(choices.chooseNanos(choices.chooseBoolean(0.3) ? 1 : 200, MAX_FAULT_MILLIS), action);
+    }
+
+    private void scheduleUndo(long delayNanos, Runnable action) {
+        long id = undoCount++;
+        undoActions.put(id, action);
+        world.schedule(delayNanos, () -> {
+            if (undoActions.remove(id) != null) {
+                action.run();
+            }
+        });
+    }
+}

@@ -1,0 +1,109 @@
+package io.tierstream.simulation.fault;
+
+import io.tierstream.protocol.message.ControllerMessage;
+import io.tierstream.protocol.message.JournalMessage;
+import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.message.SegmentMessage;
+import io.tierstream.protocol.model.Address;
+import io.tierstream.simulation.cluster.SimulatedCluster;
+import io.tierstream.simulation.cluster.SimulatedNode;
+import io.tierstream.simulation.swarm.Choices;
+import io.tierstream.simulation.swarm.Coverage;
+import io.tierstream.simulation.workload.ClientMachine;
+import io.tierstream.testkit.SimulatedWorld;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when and where faults happen. Half of them come at a random time. The others wait for a message of a short
+ * protocol step, such as a fence or a seal, and hit its sender or receiver, which random timing would rarely do.
+ */
+public final class FaultScheduler {
+    private static final List<Class<? extends Message>> RECOVERY_TRIGGERS = List.of(
+            ControllerMessage.Extents.class,
+            ControllerMessage.UpdateExtents.class,
+            JournalMessage.Fence.class,
+            JournalMessage.Inventory.class,
+            JournalMessage.ReadEntries.class,
+            JournalMessage.WriteEntries.class,
+            JournalMessage.OpenSession.class);
+    private static final List<Class<? extends Message>> OTHER_TRIGGERS = List.of(
+            JournalMessage.AppendEntry.class,
+            JournalMessage.LogStart.class,
+            SegmentMessage.CreateSegments.class,
+            SegmentMessage.SealSegment.class,
+            SegmentMessage.SegmentSealed.class,
+            SegmentMessage.ActivateSegment.class,
+            SegmentMessage.ReleaseHandoff.class,
+            SegmentMessage.GetSegmentTails.class);
+
+    private final SimulatedWorld world;
+    private final SimulatedCluster cluster;
+    private final Coverage coverage;
+    private final Choices choices;
+    private final FaultInjector injector;
+    private final List<Fault> enabledFaults;
+    private final int maxIntervalMillis;
+    private @Nullable Class<? extends Message> trigger;
+    private boolean stopped;
+
+    /** Starts injecting faults. */
+    public FaultScheduler(
+            SimulatedWorld world, SimulatedCluster cluster, List<ClientMachine> clients, Coverage coverage) {
+        this.world = world;
+        this.cluster = cluster;
+        this.coverage = coverage;
+        this.choices = new Choices(world.createRandom());
+        this.injector = new FaultInjector(world, cluster, clients, choices);
+        this.enabledFaults = choices.chooseSubset(List.of(Fault.values()), choices.chooseOne(List.of(0.1, 0.25, 0.6)));
+        this.maxIntervalMillis = choices.chooseMagnitude(400, 3000);
+        world.trace(() -> "enabled faults: " + enabledFaults);
+        if (!enabledFaults.isEmpty()) {
+            scheduleNextFault();
+        }
+    }
+
+    /** Injects a fault if {@code body} is of the awaited type. */
+    public void observeMessage(Address source, Address destination, Message body) {
+        if (body.getClass() != trigger) {
+            return;
+        }
+        coverage.incrementCounter(
+                RECOVERY_TRIGGERS.contains(trigger) ? "fault.duringRecovery" : "fault.duringOtherStep");
+        trigger = null;
+        SimulatedNode node = cluster.findNode(choices.chooseBoolean(0.5) ? source : destination);
+        world.schedule(
+                choices.chooseMagnitude(10_000, 5_000_000),
+                () -> injectFault(node != null ? node : choices.chooseOne(cluster.getNodes())));
+    }
+
+    /** Stops injecting faults, and undoes those that are in effect. Data that was destroyed stays destroyed. */
+    public void healFaults() {
+        stopped = true;
+        trigger = null;
+        injector.undoAllFaults();
+    }
+
+    private void scheduleNextFault() {
+        world.schedule(choices.chooseNanos(20, maxIntervalMillis), () -> {
+            if (stopped) {
+                return;
+            }
+            if (choices.chooseBoolean(0.5)) {
+                trigger = choices.chooseOne(choices.chooseBoolean(0.5) ? RECOVERY_TRIGGERS : OTHER_TRIGGERS);
+            } else {
+                injectFault(choices.chooseOne(cluster.getNodes()));
+            }
+            scheduleNextFault();
+        });
+    }
+
+    private void injectFault(SimulatedNode node) {
+        if (!stopped) {
+            Fault fault = choices.chooseOne(enabledFaults);
+            world.trace(() -> "FAULT %s at %s".formatted(fault, node.getAddress()));
+            coverage.incrementCounter("fault." + fault);
+            injector.injectFault(fault, node);
+        }
+    }
+}

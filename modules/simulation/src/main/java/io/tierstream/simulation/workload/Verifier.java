@@ -1,0 +1,121 @@
+package io.tierstream.simulation.workload;
+
+import static io.tierstream.simulation.swarm.ProgressWaiter.waitForProgress;
+
+import io.tierstream.client.ReaderOptions;
+import io.tierstream.client.StreamDescription;
+import io.tierstream.protocol.message.ControllerMessage.ClusterStatus;
+import io.tierstream.protocol.model.Address;
+import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.ClusterView.Member;
+import io.tierstream.protocol.model.ClusterView.NodeState;
+import io.tierstream.simulation.history.Violation;
+import io.tierstream.simulation.swarm.Choices;
+import io.tierstream.testkit.SimulatedObjectStore;
+import io.tierstream.testkit.SimulatedWorld;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** A client that no fault touches. Each method runs the world until its operations have succeeded. */
+public final class Verifier {
+    private final SimulatedWorld world;
+    private final ClientProcess client;
+
+    public Verifier(SimulatedWorld world, List<Address> endpoints) {
+        this.world = world;
+        this.client =
+                ClientProcess.create(world.startProcess("verifier"), endpoints, new Choices(world.createRandom()));
+    }
+
+    public ClusterStatus getClusterStatus() {
+        return runOperation("getClusterStatus", client.admin()::getClusterStatus);
+    }
+
+    /** Does what an operator must do when a machine will not return. The controller refuses until it suspects the node. */
+    public void declareNodeLost(int nodeId) {
+        waitForProgress(world, "the suspicion of a lost node", () -> {
+            Member member = getClusterStatus().view().findMember(nodeId);
+            return member != null && member.state() == NodeState.DOWN ? "" : String.valueOf(member);
+        });
+        runOperation(
+                "declareNodeLost", () -> client.admin().declareNodeLost(nodeId).thenApply(_ -> true));
+    }
+
+    /** Flushes every stream. No writer may be active. */
+    public void flushStreams(Workload workload) {
+        for (TestStream stream : workload.getStreams()) {
+            runOperation(
+                    "flushStream", () -> client.admin().flushStream(stream.name).thenApply(_ -> true));
+        }
+    }
+
+    /** Reads every stream from its start to its end, and records that in its history. */
+    public void readStreams(Workload workload) {
+        workload.getStreams().forEach(this::readStream);
+    }
+
+    /** Compares the totals and the chunk list of each flushed stream with its last read and with the bucket. */
+    public void checkAccounting(Workload workload, SimulatedObjectStore bucket) {
+        List<String> storedUrls = bucket.getKeys().stream()
+                .map(bucket.createClient(client.process())::getUrl)
+                .toList();
+        for (TestStream stream : workload.getStreams()) {
+            int eventCount = stream.history.getReads().getLast().getEventCount();
+            StreamDescription description =
+                    runOperation("describeStream", () -> client.admin().describeStream(stream.name));
+            List<String> urls = runOperation(
+                    "listChunkUrls", () -> client.admin().listChunkUrls(stream.name, Bytes.EMPTY, null, null));
+            if (description.untieredBytes() != 0
+                    || description.eventCount() != eventCount
+                    || urls.isEmpty()
+                    || !storedUrls.containsAll(urls)) {
+                throw new Violation(
+                        Violation.Kind.WRONG_ACCOUNTING,
+                        "a flushed stream of %d events has %s and the chunks %s"
+                                .formatted(eventCount, description, urls));
+            }
+        }
+    }
+
+    public void close() {
+        client.cluster().close();
+    }
+
+    /** Closes the client, and requires that it has released every buffer. */
+    public void checkNoLeaks() {
+        client.process().getAllocator().checkNoLeaks();
+    }
+
+    private void readStream(TestStream stream) {
+        RecordingReader[] reader = {openReader(stream)};
+        waitForProgress(world, "a full read", () -> {
+            if (reader[0].isClosed() && !reader[0].isEnded()) {
+                reader[0] = openReader(stream);
+            }
+            return reader[0].isEnded() ? "" : reader[0].toString();
+        });
+    }
+
+    private RecordingReader openReader(TestStream stream) {
+        return new RecordingReader(stream, client, "verifier", ReaderOptions.DEFAULT, 0);
+    }
+
+    /** Repeats {@code operation} after each retryable error. */
+    private <T> T runOperation(String name, Supplier<CompletableFuture<T>> operation) {
+        var result = new CompletableFuture<T>();
+        startAttempt(name, operation, result);
+        waitForProgress(world, name, () -> result.isDone() ? "" : "no result");
+        return result.join();
+    }
+
+    private <T> void startAttempt(String name, Supplier<CompletableFuture<T>> operation, CompletableFuture<T> result) {
+        client.handleOutcome(operation.get(), result::complete, error -> {
+            if (!error.isRetryable()) {
+                throw new Violation(
+                        Violation.Kind.UNEXPECTED_ERROR, "%s failed: %s".formatted(name, error.getMessage()));
+            }
+            startAttempt(name, operation, result);
+        });
+    }
+}

@@ -1,0 +1,81 @@
+package io.tierstream.simulation.workload;
+
+import io.tierstream.protocol.model.Address;
+import io.tierstream.simulation.history.HistoryChecker;
+import io.tierstream.simulation.swarm.Choices;
+import io.tierstream.simulation.swarm.Coverage;
+import io.tierstream.simulation.workload.TestStream.Phase;
+import io.tierstream.testkit.SimulatedWorld;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A seeded set of streams, with their writers, readers and administrators spread over a few client machines. */
+public final class Workload {
+    /** Enough small streams for a container to put them in one shared chunk. */
+    private static final int MANY_STREAMS = 7;
+
+    private final List<ClientMachine> machines = new ArrayList<>();
+    private final List<TestStream> streams = new ArrayList<>();
+    private final List<Actor> actors = new ArrayList<>();
+
+    /** Starts the client machines and their actors. */
+    public Workload(SimulatedWorld world, List<Address> endpoints, Coverage coverage) {
+        var choices = new Choices(world.createRandom());
+        for (int index = choices.chooseInt(1, 3); index > 0; index--) {
+            machines.add(new ClientMachine(world, "client" + index, endpoints, choices));
+        }
+        int streamCount = choices.chooseBoolean(0.03) ? MANY_STREAMS : choices.chooseOne(List.of(1, 1, 1, 2));
+        for (int streamIndex = 0; streamIndex < streamCount; streamIndex++) {
+            var stream = new TestStream("stream" + streamIndex, choices, coverage);
+            streams.add(stream);
+            int maxActorCount = Math.max(1, 4 / streamCount);
+            for (int index = choices.chooseInt(1, maxActorCount); index > 0; index--) {
+                actors.add(new WriterActor(stream, stream.name + "-writer" + index));
+            }
+            for (int index = choices.chooseInt(1, maxActorCount); index > 0; index--) {
+                actors.add(new ReaderActor(stream, stream.name + "-reader" + index));
+            }
+            for (int index = choices.chooseOne(List.of(1, 1, 2)); index > 0; index--) {
+                actors.add(new AdminActor(stream));
+            }
+        }
+        actors.forEach(actor -> choices.chooseOne(machines).addActor(actor));
+    }
+
+    public List<ClientMachine> getMachines() {
+        return machines;
+    }
+
+    /** Makes each writer append to each of its keys once more and stop, and each administrator stop. */
+    public void finishWrites() {
+        streams.forEach(stream -> stream.phase = Phase.FINISHING_WRITES);
+    }
+
+    /** Requires each open reader to reach its end, or the last acknowledged event. */
+    public void finishReads() {
+        streams.forEach(stream -> stream.phase = Phase.FINISHING_READS);
+    }
+
+    /** Describes the actors that still owe work in the current phase, or returns an empty string. */
+    public String describeUnfinishedActors() {
+        return String.join(
+                "; ",
+                actors.stream()
+                        .filter(actor -> !actor.isFinished())
+                        .map(Actor::toString)
+                        .toList());
+    }
+
+    public void close() {
+        machines.forEach(ClientMachine::close);
+    }
+
+    /** Checks the history of each stream, after a {@link Verifier} has read it to the end. */
+    public void checkHistories() {
+        streams.forEach(stream -> HistoryChecker.checkHistory(stream.history));
+    }
+
+    List<TestStream> getStreams() {
+        return streams;
+    }
+}

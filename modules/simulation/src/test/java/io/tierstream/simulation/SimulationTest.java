@@ -1,0 +1,94 @@
+package io.tierstream.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SimulationTest {
+    private static final int SEED_COUNT = 600;
+    private static final int DETERMINISM_SEED_COUNT = 20;
+    private static final int THREAD_COUNT = Math.min(Runtime.getRuntime().availableProcessors(), 8);
+
+    /** Paths that at least one seed in a hundred must reach. */
+    private static final List<String> REQUIRED_COUNTERS = List.of(
+            "admin.FLUSH",
+            "admin.MERGE",
+            "admin.SPLIT",
+            "cluster.replicationFactor5",
+            "failure.FENCED",
+            "fault.duringRecovery",
+            "journal.recoveryWrites",
+            "journal.repairWrites",
+            "message.Entries",
+            "message.Events",
+            "message.Fence",
+            "message.RequestTruncation",
+            "message.SegmentEnd",
+            "message.SliceData",
+            "reader.ended",
+            "reader.fromTail",
+            "reader.fromTime",
+            "reader.keyPrefix",
+            "reader.slow",
+            "refusal.OUT_OF_ORDER",
+            "refusal.SEGMENT_NOT_READY",
+            "refusal.SEGMENT_SEALED",
+            "refusal.SESSION_SUPERSEDED",
+            "refusal.THROTTLED",
+            "scaling.merges",
+            "scaling.splits",
+            "stream.HASHED",
+            "writer.acknowledged.RUNNING",
+            "writer.duplicatesSuppressed");
+
+    @Test
+    void keepsEveryGuaranteeUnderFaults() {
+        SeedSummary summary = SeedSummary.runSeeds(0, SEED_COUNT, THREAD_COUNT, failure -> {});
+
+        assertThat(summary.getFailures())
+                .extracting(SeedResult::describeFailure)
+                .isEmpty();
+        assertThat(summary.getPassedCount()).isEqualTo(SEED_COUNT);
+        assertThat(REQUIRED_COUNTERS)
+                .allSatisfy(name -> assertThat(summary.getCoveringSeedCount(name))
+                        .as("seeds that reached %s", name)
+                        .isGreaterThanOrEqualTo(SEED_COUNT / 100));
+    }
+
+    @Test
+    void givesTheSameExecutionWithATrace() {
+        SeedResult result = Simulation.runSeed(1, null);
+        var traceOutput = new PrintStream(OutputStream.nullOutputStream(), false, StandardCharsets.UTF_8);
+
+        assertThat(Simulation.runSeed(1, traceOutput)).isEqualTo(result);
+        assertThat(Simulation.runSeed(2, null).traceHash()).isNotEqualTo(result.traceHash());
+    }
+
+    /** Another JVM has other identity hashes, and another iteration order of {@code Set.of} and {@code Map.of}. */
+    @Test
+    void givesTheSameExecutionInAnotherJvm() throws IOException, InterruptedException {
+        String outcome = SeedSummary.runSeeds(0, DETERMINISM_SEED_COUNT, THREAD_COUNT, failure -> {})
+                .formatOutcome();
+        Process child = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "--enable-native-access=ALL-UNNAMED",
+                        "-XX:TieredStopAtLevel=1",
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        SimulateCommand.class.getName(),
+                        "--seeds=" + DETERMINISM_SEED_COUNT,
+                        "--threads=1")
+                .redirectErrorStream(true)
+                .start();
+
+        assertThat(new String(child.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
+                .contains(outcome);
+        assertThat(child.waitFor()).isZero();
+    }
+}
