@@ -39,6 +39,7 @@ public final class SimulatedConsensus {
     private final Map<Integer, Snapshot> snapshots = new TreeMap<>();
     private @Nullable Voter leader;
     private long electionDeadlineNanos;
+    private boolean quorumBlocked;
 
     private record Snapshot(int entryCount, byte[] bytes) {}
 
@@ -68,8 +69,9 @@ public final class SimulatedConsensus {
         return leader != null && hasQuorum(leader) ? leader.nodeId : ConsensusLog.NO_LEADER;
     }
 
-    public int getCommittedEntryCount() {
-        return committedEntries.size();
+    /** Prevents elections and commits, as a fault of only the Raft ports would. */
+    public void setQuorumBlocked(boolean blocked) {
+        quorumBlocked = blocked;
     }
 
     private void runTick() {
@@ -136,7 +138,7 @@ public final class SimulatedConsensus {
         for (Voter peer : voters.values()) {
             connectedCount += isConnected(voter, peer) ? 1 : 0;
         }
-        return connectedCount > voterIds.size() / 2;
+        return !quorumBlocked && connectedCount > voterIds.size() / 2;
     }
 
     private boolean isConnected(Voter first, Voter second) {

@@ -14,9 +14,13 @@ import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+/** Most of the time here is spent waiting for timeouts, so the tests run concurrently. */
+@Execution(ExecutionMode.CONCURRENT)
 class RatisConsensusTest {
     /** Several election timeouts, in which voters that were allowed to elect a leader would have done so. */
     private static final Duration ELECTION_WINDOW = Duration.ofSeconds(2);

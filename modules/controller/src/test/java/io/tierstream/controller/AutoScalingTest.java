@@ -1,0 +1,168 @@
+package io.tierstream.controller;
+
+import static io.tierstream.controller.TestCluster.getStarts;
+import static io.tierstream.controller.TestCluster.toKeys;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierstream.controller.FakeContainers.Status;
+import io.tierstream.protocol.message.ControllerMessage.Layout;
+import io.tierstream.protocol.message.SegmentMessage.GetLoad;
+import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.KeyRange;
+import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.model.StreamConfig;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+
+/** The scaling policy in a closed loop with simulated load. All durations are virtual time. */
+class AutoScalingTest {
+    private static final double TARGET = (double) StreamConfig.DEFAULT.segmentTargetBytesPerSecond();
+
+    private final TestCluster cluster = TestCluster.startCluster(1);
+    private final FakeContainers containers = cluster.containers;
+
+    @Test
+    void newStreamUnderFullLoadSpreadsWithinSecondsAndThenStays() {
+        cluster.createStream("fleet");
+        setUniformLoad("region", 20_000, 500e6);
+        runForSeconds(5);
+
+        assertThat(getLayout().segments())
+                .hasSizeBetween(125, 400)
+                .allMatch(segment -> containers.getLoad(segment) <= TARGET * 1.05);
+        assertStoresAreBalanced();
+        runForSeconds(10);
+        assertLayoutStaysFor(45);
+    }
+
+    @Test
+    void loadJustBelowTargetNeverSplitsAndJustAboveSplitsInTwo() {
+        cluster.createStream("fleet");
+        setUniformLoad("region", 1000, TARGET * 0.95);
+        assertLayoutStaysFor(10);
+
+        setUniformLoad("region", 1000, TARGET * 1.1);
+        runForSeconds(2.5);
+        assertThat(getLayout().segments()).hasSizeBetween(2, 3);
+        assertLayoutStaysFor(120);
+    }
+
+    @Test
+    void hotKeyIsIsolatedOnce() {
+        cluster.createStream("fleet");
+        setUniformLoad("region", 1000, TARGET / 4);
+        Bytes hotKey = Bytes.ofUtf8("region/truck-00500");
+        containers.keyLoads.put(hotKey, TARGET * 10);
+        runForSeconds(2);
+
+        assertThat(getLayout().segments())
+                .extracting(SegmentInfo::range)
+                .hasSize(3)
+                .contains(KeyRange.ofKey(hotKey));
+        assertLayoutStaysFor(120);
+    }
+
+    @Test
+    void coldSegmentsMergeLazilyAndKeepUserBoundaries() {
+        cluster.createStream("fleet", "m");
+        setUniformLoad("east", 1000, TARGET * 5);
+        setUniformLoad("west", 1000, TARGET * 5);
+        runForSeconds(3);
+        String automaticBoundary = getStarts(getLayout()).get(2);
+        cluster.callController(cluster.createScaleRequest("fleet", toKeys(automaticBoundary, "z"), List.of()));
+        setUniformLoad("east", 1000, TARGET / 10);
+        setUniformLoad("west", 1000, TARGET / 10);
+
+        assertLayoutStaysFor(25);
+        runForSeconds(60);
+        assertThat(getStarts(getLayout())).containsExactly("", automaticBoundary, "m", "z");
+    }
+
+    @Test
+    void periodicLoadDoesNotOscillate() {
+        cluster.createStream("fleet");
+        setUniformLoad("region", 1000, TARGET * 4);
+        runForSeconds(5);
+        for (int cycle = 0; cycle < 4; cycle++) {
+            containers.keyLoads.clear();
+            assertLayoutStaysFor(20);
+            setUniformLoad("region", 1000, TARGET * 4);
+            assertLayoutStaysFor(5);
+        }
+    }
+
+    @Test
+    void missingReportsDoNotCauseMerges() {
+        cluster.createStream("fleet");
+        setUniformLoad("region", 1000, TARGET * 4);
+        runForSeconds(5);
+        containers.refusedRequests = GetLoad.class::isInstance;
+
+        assertLayoutStaysFor(90);
+    }
+
+    @Test
+    void growingKeysLeaveBoundedSegmentCount() {
+        cluster.createStream("fleet");
+        for (int step = 0; step < 200; step++) {
+            containers.keyLoads.clear();
+            setUniformLoad("east/%05d".formatted(step), 100, TARGET * 3);
+            setUniformLoad("west/%05d".formatted(step), 100, TARGET * 3);
+            runForSeconds(0.5);
+        }
+
+        assertThat(getLayout().segments()).hasSizeLessThan(8);
+        assertThat(containers.segments).hasSizeLessThan(60);
+    }
+
+    @Test
+    void loadMovesToAddedStoreWithoutChangingBoundaries() {
+        cluster.createStream("fleet");
+        setUniformLoad("region", 5000, 120e6);
+        runForSeconds(10);
+        List<String> starts = getStarts(getLayout());
+        cluster.startNode(4);
+        runForSeconds(10);
+
+        assertStoresAreBalanced();
+        assertThat(getStarts(getLayout())).isEqualTo(starts);
+        assertLayoutStaysFor(20);
+    }
+
+    private void assertStoresAreBalanced() {
+        Map<Integer, Double> loadsByNode = containers.getSegments(Status.ACTIVE).stream()
+                .collect(Collectors.groupingBy(
+                        segment -> cluster.getView()
+                                .containers()
+                                .get(segment.info.containerId())
+                                .nodeId(),
+                        Collectors.summingDouble(segment -> containers.getLoad(segment.info))));
+        assertThat(loadsByNode).hasSameSizeAs(cluster.nodes);
+        assertThat(Collections.max(loadsByNode.values()) / Collections.min(loadsByNode.values()))
+                .isLessThan(1.25);
+    }
+
+    private void assertLayoutStaysFor(double seconds) {
+        long epoch = getLayout().epoch();
+        runForSeconds(seconds);
+        assertThat(getLayout().epoch()).isEqualTo(epoch);
+    }
+
+    private void setUniformLoad(String prefix, int keyCount, double totalLoad) {
+        for (int index = 0; index < keyCount; index++) {
+            containers.keyLoads.put(Bytes.ofUtf8("%s/truck-%05d".formatted(prefix, index)), totalLoad / keyCount);
+        }
+    }
+
+    private void runForSeconds(double seconds) {
+        cluster.world.runFor(Duration.ofMillis((long) (seconds * 1000)));
+    }
+
+    private Layout getLayout() {
+        return cluster.getLayout("fleet");
+    }
+}

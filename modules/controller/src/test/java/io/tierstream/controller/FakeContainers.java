@@ -1,0 +1,207 @@
+package io.tierstream.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.message.Message.Failure;
+import io.tierstream.protocol.message.Message.Success;
+import io.tierstream.protocol.message.SegmentMessage.ActivateSegment;
+import io.tierstream.protocol.message.SegmentMessage.CreateSegments;
+import io.tierstream.protocol.message.SegmentMessage.GetLoad;
+import io.tierstream.protocol.message.SegmentMessage.LoadReport;
+import io.tierstream.protocol.message.SegmentMessage.ReleaseHandoff;
+import io.tierstream.protocol.message.SegmentMessage.SealSegment;
+import io.tierstream.protocol.message.SegmentMessage.SegmentLoad;
+import io.tierstream.protocol.message.SegmentMessage.SegmentSealed;
+import io.tierstream.protocol.message.SegmentMessage.UpdateStream;
+import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.Handoff;
+import io.tierstream.protocol.model.KeyRange;
+import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.model.StreamInfo;
+import io.tierstream.protocol.model.WriterEntry;
+import io.tierstream.protocol.model.WriterSession;
+import io.tierstream.testkit.SimulatedWorld;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/** The durable state of all containers. It asserts the order of the scaling steps, and reports a configurable load. */
+final class FakeContainers {
+    private static final int EVENT_BYTES = 1024;
+
+    final Map<Long, FakeSegment> segments = new TreeMap<>();
+    final Map<Integer, Long> ownerEpochs = new TreeMap<>();
+    final Map<Integer, StreamInfo> streamsByContainer = new TreeMap<>();
+
+    /** The cost bytes per second of each key, in every stream. */
+    final NavigableMap<Bytes, Double> keyLoads = new TreeMap<>();
+
+    /** Requests for which containers answer with a retryable failure. */
+    Predicate<Message> refusedRequests = _ -> false;
+
+    private final SimulatedWorld world;
+    private final Map<Integer, Long> lastReportNanos = new TreeMap<>();
+
+    enum Status {
+        PENDING,
+        ACTIVE,
+        SEALED,
+        RELEASED
+    }
+
+    static final class FakeSegment {
+        final StreamInfo stream;
+        final SegmentInfo info;
+        Status status;
+        List<SegmentInfo> successors = List.of();
+
+        FakeSegment(StreamInfo stream, SegmentInfo info, Status status) {
+            this.stream = stream;
+            this.info = info;
+            this.status = status;
+        }
+    }
+
+    FakeContainers(SimulatedWorld world) {
+        this.world = world;
+    }
+
+    List<FakeSegment> getSegments(Status status) {
+        return segments.values().stream()
+                .filter(segment -> segment.status == status)
+                .toList();
+    }
+
+    boolean isSettled() {
+        return getSegments(Status.PENDING).isEmpty()
+                && getSegments(Status.SEALED).isEmpty();
+    }
+
+    double getLoad(SegmentInfo segment) {
+        return getKeyLoads(segment.range()).values().stream()
+                .mapToDouble(load -> load)
+                .sum();
+    }
+
+    Message handleRequest(int containerId, Message request) {
+        if (refusedRequests.test(request)) {
+            return new Failure(ErrorCode.UNAVAILABLE, "refused by the test");
+        }
+        switch (request) {
+            case CreateSegments create -> createSegments(containerId, create);
+            case SealSegment seal -> {
+                return sealSegment(getSegment(containerId, seal.segmentId()), seal.successors());
+            }
+            case ActivateSegment activate ->
+                activateSegment(getSegment(containerId, activate.segmentId()), activate.handoffs());
+            case ReleaseHandoff(long segmentId) -> {
+                FakeSegment parent = getSegment(containerId, segmentId);
+                assertThat(parent.status).isIn(Status.SEALED, Status.RELEASED);
+                assertThat(parent.successors)
+                        .noneMatch(info -> segments.get(info.segmentId()).status == Status.PENDING);
+                parent.status = Status.RELEASED;
+            }
+            case UpdateStream(StreamInfo stream) ->
+                streamsByContainer.computeIfPresent(
+                        containerId, (_, known) -> stream.configVersion() > known.configVersion() ? stream : known);
+            case GetLoad _ -> {
+                return createReport(containerId);
+            }
+            default -> throw new AssertionError("unexpected request " + request);
+        }
+        return new Success();
+    }
+
+    private FakeSegment getSegment(int containerId, long segmentId) {
+        FakeSegment segment = segments.get(segmentId);
+        assertThat(segment.info.containerId()).isEqualTo(containerId);
+        return segment;
+    }
+
+    private void createSegments(int containerId, CreateSegments request) {
+        streamsByContainer.putIfAbsent(containerId, request.stream());
+        for (SegmentInfo info : request.segments()) {
+            segments.putIfAbsent(
+                    info.segmentId(),
+                    new FakeSegment(request.stream(), info, request.active() ? Status.ACTIVE : Status.PENDING));
+            assertThat(getSegment(containerId, info.segmentId()).info).isEqualTo(info);
+        }
+    }
+
+    private SegmentSealed sealSegment(FakeSegment parent, List<SegmentInfo> successors) {
+        assertThat(successors).allMatch(info -> segments.containsKey(info.segmentId()));
+        if (parent.status == Status.ACTIVE) {
+            parent.status = Status.SEALED;
+            parent.successors = successors;
+        }
+        assertThat(parent.successors).isEqualTo(successors);
+        List<WriterEntry> entries = parent.status == Status.RELEASED
+                ? List.of()
+                : List.of(new WriterEntry(new WriterSession("writer", 1, true), parent.info.range(), 1, 0));
+        return new SegmentSealed(new Handoff(parent.info.segmentId(), 0, entries));
+    }
+
+    private void activateSegment(FakeSegment segment, List<Handoff> handoffs) {
+        if (segment.status != Status.PENDING) {
+            return;
+        }
+        List<Long> parentIds = new ArrayList<>();
+        for (FakeSegment other : segments.values()) {
+            if (other.stream.streamId() == segment.stream.streamId()
+                    && other.info.range().overlaps(segment.info.range())) {
+                assertThat(other.status).isNotEqualTo(Status.ACTIVE);
+                if (other.successors.contains(segment.info)) {
+                    parentIds.add(other.info.segmentId());
+                }
+            }
+        }
+        assertThat(handoffs).extracting(Handoff::segmentId).isNotEmpty().containsExactlyInAnyOrderElementsOf(parentIds);
+        assertThat(handoffs).allMatch(handoff -> handoff.writerEntries().size() == 1);
+        segment.status = Status.ACTIVE;
+    }
+
+    private LoadReport createReport(int containerId) {
+        long intervalNanos = world.getNanos() - lastReportNanos.getOrDefault(containerId, 0L);
+        lastReportNanos.put(containerId, world.getNanos());
+        List<SegmentLoad> loads = new ArrayList<>();
+        for (FakeSegment segment : getSegments(Status.ACTIVE)) {
+            double load = segment.info.containerId() == containerId ? getLoad(segment.info) : 0;
+            long eventCount = (long) (load * intervalNanos / 1e9 / (EVENT_BYTES + SegmentLoad.EVENT_COST_BYTES));
+            if (eventCount > 0) {
+                double overload = load / segment.stream.config().segmentTargetBytesPerSecond();
+                List<Bytes> sample = sampleKeys(segment.info.range(), load, Math.clamp((long) (96 * overload), 1, 768));
+                loads.add(new SegmentLoad(
+                        segment.stream.streamId(),
+                        segment.info.segmentId(),
+                        eventCount,
+                        eventCount * EVENT_BYTES,
+                        sample));
+            }
+        }
+        return new LoadReport(intervalNanos, loads);
+    }
+
+    /** Draws independent keys in proportion to their load. */
+    private List<Bytes> sampleKeys(KeyRange range, double totalLoad, int sampleSize) {
+        double[] positions =
+                world.getRandom().doubles(sampleSize, 0, totalLoad).sorted().toArray();
+        List<Bytes> sample = new ArrayList<>();
+        double cumulativeLoad = 0;
+        for (Map.Entry<Bytes, Double> entry : getKeyLoads(range).entrySet()) {
+            cumulativeLoad += entry.getValue();
+            while (sample.size() < sampleSize && positions[sample.size()] < cumulativeLoad) {
+                sample.add(entry.getKey());
+            }
+        }
+        return sample;
+    }
+
+    private Map<Bytes, Double> getKeyLoads(KeyRange range) {
+        return range.end() == null ? keyLoads.tailMap(range.start()) : keyLoads.subMap(range.start(), range.end());
+    }
+}

@@ -1,0 +1,253 @@
+package io.tierstream.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierstream.protocol.message.ControllerMessage.ClusterStatus;
+import io.tierstream.protocol.message.ControllerMessage.DeclareNodeLost;
+import io.tierstream.protocol.message.ControllerMessage.GetClusterStatus;
+import io.tierstream.protocol.message.ControllerMessage.GetView;
+import io.tierstream.protocol.message.ControllerMessage.Heartbeat;
+import io.tierstream.protocol.message.ControllerMessage.ListStreams;
+import io.tierstream.protocol.message.ControllerMessage.Redirect;
+import io.tierstream.protocol.message.ControllerMessage.View;
+import io.tierstream.protocol.message.Message.Failure;
+import io.tierstream.protocol.message.Message.Success;
+import io.tierstream.protocol.model.ClusterView;
+import io.tierstream.protocol.model.ClusterView.NodeState;
+import io.tierstream.protocol.model.ClusterView.Ownership;
+import io.tierstream.protocol.model.ContainerStatus;
+import io.tierstream.protocol.model.NodeInfo;
+import io.tierstream.protocol.model.NodeInfo.Role;
+import io.tierstream.protocol.runtime.ConsensusLog;
+import io.tierstream.protocol.runtime.Service;
+import io.tierstream.testkit.RecordingHandler;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+
+/** Failure detection and container ownership. All durations are virtual time. */
+class MembershipTest {
+    private final TestCluster cluster = TestCluster.startCluster(1);
+
+    @Test
+    void firstViewWaitsForAllVotersAndIsBalanced() {
+        var fresh = new TestCluster(2);
+        fresh.startNode(1);
+        fresh.startNode(2);
+        fresh.world.runFor(Duration.ofSeconds(2));
+        fresh.startNode(3);
+        fresh.awaitBalancedOwnership();
+
+        assertThat(fresh.getView().version()).isEqualTo(1);
+        assertThat(fresh.getView().containers()).hasSize(6);
+    }
+
+    @Test
+    void closedConnectionSpreadsContainersAtOnce() {
+        TestNode victim = cluster.getFollower();
+        victim.process.kill();
+
+        assertThat(cluster.runUntil(() -> cluster.getState(victim) == NodeState.DOWN))
+                .isLessThan(Duration.ofMillis(30));
+        assertThat(cluster.nodes.values()).extracting(cluster::countContainers).containsExactlyInAnyOrder(0L, 3L, 3L);
+    }
+
+    @Test
+    void silentNodeIsSuspectedAfterFailureTimeout() {
+        TestNode victim = cluster.getFollower();
+        victim.process.pause();
+
+        assertThat(cluster.runUntil(() -> cluster.countContainers(victim) == 0))
+                .isBetween(Duration.ofMillis(490), Duration.ofMillis(620));
+    }
+
+    @Test
+    void detectionOfPausedLeaderOverlapsElection() {
+        TestNode victim = cluster.getLeader();
+        victim.process.pause();
+
+        assertThat(cluster.runUntil(() -> cluster.countContainers(victim) == 0)).isLessThan(Duration.ofMillis(750));
+    }
+
+    @Test
+    void votersSuspectNobodyAfterTheirOwnPause() {
+        long version = cluster.getView().version();
+        cluster.nodes.values().forEach(node -> node.process.pause());
+        cluster.world.runFor(Duration.ofSeconds(10));
+        cluster.nodes.values().forEach(node -> node.process.resume());
+        cluster.world.runFor(Duration.ofSeconds(5));
+
+        assertThat(cluster.getView().version()).isEqualTo(version);
+    }
+
+    @Test
+    void nodeThatReconnectedToPausedVotersIsNotSuspected() {
+        cluster.startNode(4);
+        cluster.awaitBalancedOwnership();
+        long version = cluster.getView().version();
+        TestCluster.VOTER_IDS.forEach(id -> cluster.nodes.get(id).process.pause());
+        cluster.world.runFor(Duration.ofSeconds(10));
+        TestCluster.VOTER_IDS.forEach(id -> cluster.nodes.get(id).process.resume());
+        cluster.world.runFor(Duration.ofSeconds(5));
+
+        assertThat(cluster.getView().version()).isEqualTo(version);
+    }
+
+    @Test
+    void containersReturnOneAtATimeAfterNodeIsStable() {
+        TestNode victim = cluster.getFollower();
+        victim.process.kill();
+        cluster.runUntil(() -> cluster.getState(victim) == NodeState.DOWN);
+        TestNode restarted = cluster.startNode(victim.info.nodeId());
+
+        assertThat(cluster.runUntil(() -> cluster.countContainers(restarted) == 1))
+                .isGreaterThan(Duration.ofMillis(2900));
+        assertThat(cluster.runUntil(() -> cluster.countContainers(restarted) == 2))
+                .isGreaterThan(Duration.ofMillis(80));
+        long version = cluster.getView().version();
+        cluster.world.runFor(Duration.ofSeconds(10));
+        assertThat(cluster.getView().version()).isEqualTo(version);
+    }
+
+    @Test
+    void restartOfAllNodesKeepsOwnersAndRaisesEpochs() {
+        ClusterView before = cluster.getView();
+        cluster.nodes.values().forEach(node -> node.process.losePower());
+        cluster.startNode(1);
+        cluster.startNode(2);
+        cluster.world.runFor(Duration.ofSeconds(2));
+        cluster.startNode(3);
+        cluster.awaitBalancedOwnership();
+
+        assertThat(cluster.getView().clusterId()).isEqualTo(before.clusterId());
+        assertThat(cluster.getView().containers()).zipSatisfy(before.containers(), (current, previous) -> {
+            assertThat(current.nodeId()).isEqualTo(previous.nodeId());
+            assertThat(current.epoch()).isEqualTo(previous.epoch() + 1);
+        });
+    }
+
+    @Test
+    void delayedHeartbeatOfEndedIncarnationDoesNotDisplaceLiveOne() {
+        TestNode node = cluster.getFollower();
+        long version = cluster.getView().version();
+        sendHeartbeatOfOtherIncarnation(node);
+        cluster.world.runFor(Duration.ofSeconds(2));
+
+        assertThat(cluster.getView().version()).isEqualTo(version);
+        assertThat(node.refusal).isNull();
+    }
+
+    @Test
+    void liveIncarnationRegainsItsIdAfterDelayedHeartbeatHasWon() {
+        TestNode node = cluster.getFollower();
+        node.process.pause();
+        cluster.runUntil(() -> cluster.getState(node) == NodeState.DOWN);
+        sendHeartbeatOfOtherIncarnation(node);
+        cluster.runUntil(() -> cluster.getState(node) == NodeState.UP);
+        node.process.resume();
+
+        cluster.awaitBalancedOwnership();
+        assertThat(node.refusal).isNull();
+    }
+
+    @Test
+    void drainMovesContainersBeforeCallback() {
+        TestNode node = cluster.getFollower();
+        var containerCount = new AtomicLong(-1);
+        node.agent.startDrain(() -> containerCount.set(cluster.countContainers(node)));
+        cluster.runUntil(() -> containerCount.get() >= 0);
+
+        assertThat(containerCount).hasValue(0);
+        assertThat(cluster.getState(node)).isEqualTo(NodeState.DRAINING);
+    }
+
+    @Test
+    void roleChangeKeepsContainerEpochs() {
+        TestNode node = cluster.getFollower();
+        List<Ownership> containers = cluster.getView().containers();
+        node.agent.setRoles(List.of(Role.STORE));
+        cluster.runUntil(() ->
+                !cluster.getView().findMember(node.info.nodeId()).node().roles().contains(Role.JOURNAL));
+
+        assertThat(cluster.getView().containers()).isEqualTo(containers);
+    }
+
+    @Test
+    void nonVoterAddsContainersAndServesView() {
+        TestNode node = cluster.startNode(4);
+        cluster.awaitBalancedOwnership();
+
+        assertThat(cluster.getView().containers()).hasSize(8);
+        assertThat(cluster.callNode(node, new GetView())).isEqualTo(new View(cluster.getView()));
+        assertThat(cluster.callNode(node, new ListStreams("")))
+                .isEqualTo(new Redirect(cluster.config.getVoterAddresses(), -1));
+    }
+
+    @Test
+    void refusesNodeOfAnotherCluster() {
+        var node = new TestNode(cluster, 4, TestCluster.getAddress(4), "other");
+        cluster.runUntil(() -> node.refusal != null);
+
+        assertThat(node.refusal).hasMessageContaining("nodeId=4 belongs to clusterId=other");
+        assertThat(node.views).isEmpty();
+        assertThat(cluster.getView().findMember(4)).isNull();
+    }
+
+    @Test
+    void refusesDuplicateNodeId() {
+        cluster.startNode(4);
+        cluster.awaitBalancedOwnership();
+        long version = cluster.getView().version();
+        var duplicate = new TestNode(cluster, 4, TestCluster.getAddress(5), "");
+        cluster.runUntil(() -> duplicate.refusal != null);
+
+        assertThat(duplicate.refusal).hasMessage("nodeId=4 is in use by the running node at address=node4:7400");
+        assertThat(cluster.getView().version()).isEqualTo(version);
+    }
+
+    @Test
+    void onlyNodeThatIsDownCanBeDeclaredLost() {
+        TestNode node = cluster.getFollower();
+        var request = new DeclareNodeLost(node.info.nodeId());
+        assertThat(cluster.callController(request)).isInstanceOf(Failure.class);
+        assertThat(cluster.callController(new DeclareNodeLost(9))).isInstanceOf(Failure.class);
+
+        node.process.kill();
+        cluster.runUntil(() -> cluster.getState(node) == NodeState.DOWN);
+        assertThat(cluster.callController(request)).isEqualTo(new Success());
+        assertThat(cluster.callController(request)).isEqualTo(new Success());
+        assertThat(((ClusterStatus) cluster.callController(new GetClusterStatus()))
+                        .view()
+                        .findMember(node.info.nodeId())
+                        .state())
+                .isEqualTo(NodeState.LOST);
+    }
+
+    @Test
+    void statusReportsContainersAndMissingQuorum() {
+        var status = (ClusterStatus) cluster.callController(new GetClusterStatus());
+        assertThat(status.leaderNodeId()).isEqualTo(cluster.consensus.getLeaderId());
+        assertThat(status.containers()).hasSize(6).allMatch(ContainerStatus::ready);
+
+        cluster.nodes.get(1).process.kill();
+        cluster.nodes.get(2).process.kill();
+        status = (ClusterStatus) cluster.callController(new GetClusterStatus());
+        assertThat(status.leaderNodeId()).isEqualTo(ConsensusLog.NO_LEADER);
+        assertThat(status.awaited()).contains("a majority of the voters [1, 2, 3]");
+    }
+
+    private void sendHeartbeatOfOtherIncarnation(TestNode node) {
+        NodeInfo info = node.info;
+        var ended = new NodeInfo(
+                info.nodeId(),
+                info.incarnation() + 1,
+                info.address(),
+                info.zone(),
+                info.roles(),
+                info.containerCapacity());
+        cluster.clientLoop
+                .connect(cluster.getLeader().info.address(), Service.CONTROLLER, new RecordingHandler())
+                .send(new Heartbeat(ended, "", 0, false, List.of()));
+    }
+}

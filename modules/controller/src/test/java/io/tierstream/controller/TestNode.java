@@ -1,0 +1,104 @@
+package io.tierstream.controller;
+
+import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.message.Message.Request;
+import io.tierstream.protocol.message.Message.Response;
+import io.tierstream.protocol.model.Address;
+import io.tierstream.protocol.model.ClusterView;
+import io.tierstream.protocol.model.ClusterView.Ownership;
+import io.tierstream.protocol.model.ContainerStatus;
+import io.tierstream.protocol.model.NodeInfo;
+import io.tierstream.protocol.model.NodeInfo.Role;
+import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.runtime.Connection;
+import io.tierstream.protocol.runtime.ConnectionHandler;
+import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.protocol.runtime.Service;
+import io.tierstream.testkit.SimulatedProcess;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** One incarnation of a node: a real agent, a real controller on a voter, and fake containers. */
+final class TestNode implements NodeAgent.Listener {
+    static final int CONTAINER_CAPACITY = 2;
+    private static final long RECOVERY_NANOS = Duration.ofMillis(80).toNanos();
+
+    final SimulatedProcess process;
+    final NodeInfo info;
+    final NodeAgent agent;
+    final List<ClusterView> views = new ArrayList<>();
+    TierstreamException refusal;
+    private final EventLoop loop;
+    private final FakeContainers containers;
+    private final Map<Integer, ContainerStatus> statuses = new TreeMap<>();
+
+    TestNode(TestCluster cluster, int nodeId, Address address, String clusterId) {
+        process = cluster.world.startProcess(address);
+        loop = process.createEventLoop();
+        containers = cluster.containers;
+        info = new NodeInfo(
+                nodeId,
+                cluster.world.getRandom().nextLong(),
+                address,
+                "zone",
+                List.of(Role.JOURNAL, Role.STORE),
+                CONTAINER_CAPACITY);
+        agent = new NodeAgent(loop, info, clusterId, cluster.config, process.getServiceRegistry(), this);
+        if (cluster.config.getVoterAddresses().contains(address)) {
+            new Controller(
+                    loop,
+                    cluster.config,
+                    process.getServiceRegistry(),
+                    agent,
+                    cluster.consensus.createFactory(nodeId, process));
+        }
+    }
+
+    @Override
+    public void onViewChanged(ClusterView view) {
+        views.add(view);
+        for (Ownership container : view.containers()) {
+            ContainerStatus status = statuses.get(container.containerId());
+            if (container.nodeId() != info.nodeId() || container.incarnation() != info.incarnation()) {
+                statuses.remove(container.containerId());
+            } else if (status == null || status.epoch() != container.epoch()) {
+                openContainer(container.containerId(), container.epoch());
+            }
+        }
+    }
+
+    @Override
+    public List<ContainerStatus> getContainerStatuses() {
+        return List.copyOf(statuses.values());
+    }
+
+    @Override
+    public void onRefused(TierstreamException cause) {
+        refusal = cause;
+    }
+
+    private void openContainer(int containerId, long epoch) {
+        var recovering = new ContainerStatus(containerId, epoch, false, 0, "");
+        statuses.put(containerId, recovering);
+        containers.ownerEpochs.merge(containerId, epoch, Math::max);
+        loop.schedule(
+                RECOVERY_NANOS,
+                () -> statuses.replace(containerId, recovering, new ContainerStatus(containerId, epoch, true, 0, "")));
+        process.getServiceRegistry().register(Service.ofContainer(containerId), loop, _ -> new ConnectionHandler() {
+            @Override
+            public void onMessage(Connection connection, Message message) {
+                if (containers.ownerEpochs.get(containerId) != epoch) {
+                    connection.close();
+                } else if (message instanceof Request(long requestId, Message body)) {
+                    connection.send(new Response(requestId, containers.handleRequest(containerId, body)));
+                }
+            }
+
+            @Override
+            public void onClosed(Connection connection) {}
+        });
+    }
+}

@@ -1,0 +1,221 @@
+package io.tierstream.controller.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tierstream.controller.state.Command.Assignment;
+import io.tierstream.controller.state.Command.NewSegment;
+import io.tierstream.controller.state.Command.Replacement;
+import io.tierstream.protocol.codec.RecordCodec;
+import io.tierstream.protocol.message.ControllerMessage.Extents;
+import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.message.Message.Failure;
+import io.tierstream.protocol.message.Message.Success;
+import io.tierstream.protocol.model.Address;
+import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.ClusterView.Member;
+import io.tierstream.protocol.model.ClusterView.NodeState;
+import io.tierstream.protocol.model.NodeInfo;
+import io.tierstream.protocol.model.NodeInfo.Role;
+import io.tierstream.protocol.model.Priority;
+import io.tierstream.protocol.model.StreamConfig;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class MetadataStateTest {
+    private static final int COMMAND_COUNT = 300;
+
+    @Property(seed = "1", tries = 60)
+    void replicaFromSnapshotStaysIdenticalAndFailuresChangeNothing(@ForAll long seed) {
+        var random = new Random(seed);
+        MetadataState state = createState();
+        MetadataState replica = createState();
+        for (int index = 0; index < COMMAND_COUNT; index++) {
+            byte[] before = state.captureSnapshot().get();
+            Supplier<byte[]> lateEncoder = state.captureSnapshot();
+            if (random.nextInt(20) == 0) {
+                replica = createState();
+                replica.restoreSnapshot(before);
+            }
+            Command command = drawCommand(state, random);
+            Message result = state.applyCommand(command);
+
+            assertThat(replica.applyCommand(
+                            RecordCodec.decode(Command.class, RecordCodec.encodeToArray(Command.class, command))))
+                    .isEqualTo(result);
+            assertThat(replica.captureSnapshot().get())
+                    .isEqualTo(state.captureSnapshot().get());
+            assertThat(lateEncoder.get()).isEqualTo(before);
+            if (result instanceof Failure) {
+                assertThat(state.captureSnapshot().get()).isEqualTo(before);
+            }
+            assertCatalogIsConsistent(state);
+        }
+    }
+
+    @Test
+    void automaticMergeCannotRemoveUserBoundary() {
+        MetadataState state = createStateWithContainer();
+        state.applyCommand(new Command.AddStream(
+                1,
+                "fleet",
+                StreamConfig.DEFAULT,
+                List.of(new NewSegment(Bytes.EMPTY, 0), new NewSegment(Bytes.ofUtf8("m"), 0))));
+        List<Replacement> merge = List.of(new Replacement(List.of(1L, 2L), List.of(new NewSegment(Bytes.EMPTY, 0))));
+        var manualMerge = new Command.StartEpoch(1, merge, new Command.UserRequest(2, List.of()));
+        assertThat(state.applyCommand(manualMerge))
+                .as("the parents are pending")
+                .isInstanceOf(Failure.class);
+        state.applyCommand(new Command.FinishPhase(1, Operation.Phase.ACTIVATE));
+
+        assertThat(state.applyCommand(new Command.StartEpoch(1, merge, null))).isInstanceOf(Failure.class);
+        assertThat(state.applyCommand(manualMerge)).isEqualTo(new Success());
+    }
+
+    @Test
+    void holdsHundredThousandStreams() {
+        MetadataState state = createStateWithContainer();
+        for (int index = 1; index <= 100_000; index++) {
+            state.applyCommand(new Command.AddStream(
+                    index, "stream-" + index, StreamConfig.DEFAULT, List.of(new NewSegment(Bytes.EMPTY, 0))));
+            state.applyCommand(new Command.FinishPhase(index, Operation.Phase.ACTIVATE));
+        }
+        MetadataState replica = createState();
+        replica.restoreSnapshot(state.captureSnapshot().get());
+
+        assertThat(replica.getStreams().getSegmentCount(0)).isEqualTo(100_000);
+        assertThat(replica.getStreams().getOperations()).isEmpty();
+    }
+
+    @Test
+    void splitsStreamUpToSegmentLimit() {
+        MetadataState state = createStateWithContainer();
+        state.applyCommand(
+                new Command.AddStream(1, "fleet", StreamConfig.DEFAULT, List.of(new NewSegment(Bytes.EMPTY, 0))));
+        StreamState stream = state.getStreams().getStream("fleet");
+        Message result = new Success();
+        for (int index = 1; result instanceof Success; index++) {
+            Bytes boundary = Bytes.ofUtf8(Integer.toString(index));
+            Segment parent = stream.getSegmentAt(boundary);
+            state.applyCommand(new Command.FinishPhase(index, Operation.Phase.ACTIVATE));
+            state.applyCommand(new Command.FinishPhase(index, Operation.Phase.RELEASE));
+            var split = new Replacement(
+                    List.of(parent.getId()),
+                    List.of(new NewSegment(parent.getStart(), 0), new NewSegment(boundary, 0)));
+            result = state.applyCommand(new Command.StartEpoch(1, List.of(split), null));
+        }
+
+        assertThat(stream.getSegmentCount()).isEqualTo(Validation.MAX_SEGMENTS_PER_STREAM);
+        assertThat(((Failure) result).message()).contains("segment count is 100001");
+    }
+
+    @Test
+    void refusesUnknownFormatVersion() {
+        byte[] snapshot = createState().captureSnapshot().get();
+        snapshot[0] = 9;
+
+        assertThatThrownBy(() -> createState().restoreSnapshot(snapshot)).hasMessageContaining("formatVersion=9");
+    }
+
+    private static void assertCatalogIsConsistent(MetadataState state) {
+        StreamCatalog catalog = state.getStreams();
+        int segmentCount = 0;
+        for (StreamState stream : catalog.getStreamsAfter("")) {
+            Bytes expectedStart = Bytes.EMPTY;
+            for (Segment segment : stream.getSegments()) {
+                assertThat(segment.getStart()).isEqualTo(expectedStart);
+                assertThat(catalog.findSegment(segment.getId())).isEqualTo(segment);
+                expectedStart = segment.info().range().end();
+                segmentCount++;
+            }
+            assertThat(expectedStart).isNull();
+        }
+        assertThat(IntStream.range(0, state.getView().containers().size())
+                        .map(catalog::getSegmentCount)
+                        .sum())
+                .isEqualTo(segmentCount);
+        for (Operation operation : catalog.getOperations()) {
+            if (operation.phase() == Operation.Phase.ACTIVATE) {
+                assertThat(operation.successors()).allMatch(info -> catalog.findSegment(info.segmentId()) != null);
+            }
+        }
+    }
+
+    /** Draws commands that are mostly valid, and otherwise stale or malformed. */
+    private static Command drawCommand(MetadataState state, Random random) {
+        String name = "stream-" + random.nextInt(3);
+        StreamState stream = state.getStreams().findStream(name);
+        List<Operation> operations = state.getStreams().getOperations();
+        int choice = random.nextInt(12);
+        if (choice < 4 && stream != null) {
+            List<Replacement> replacements = Stream.generate(() -> drawReplacement(stream, random))
+                    .limit(random.nextInt(3))
+                    .toList();
+            var request = new Command.UserRequest(random.nextInt(50), List.of(drawKey(random)));
+            return new Command.StartEpoch(
+                    stream.getInfo().streamId(), replacements, random.nextBoolean() ? request : null);
+        } else if (choice < 8 && !operations.isEmpty()) {
+            Operation operation = operations.get(random.nextInt(operations.size()));
+            return new Command.FinishPhase(
+                    operation.operationId(), choice == 7 ? Operation.Phase.ACTIVATE : operation.phase());
+        }
+        return switch (random.nextInt(6)) {
+            case 0 ->
+                new Command.UpdateCluster(
+                        "cluster",
+                        state.getView().version() - random.nextInt(2),
+                        List.of(createMember(random.nextInt(3), NodeState.values()[random.nextInt(4)])),
+                        List.of(new Assignment(random.nextInt(3), random.nextInt(3))));
+            case 1 -> new Command.MarkNodeLost(random.nextInt(4));
+            case 2 ->
+                new Command.ReplaceExtents(
+                        random.nextInt(-1, 4), random.nextInt(4), new Extents(random.nextInt(9), 0, List.of()));
+            case 3 ->
+                new Command.AddStream(
+                        random.nextInt(2), name, StreamConfig.DEFAULT, drawSuccessors(Bytes.EMPTY, random));
+            case 4 -> new Command.ChangeStreamConfig(name, random.nextLong(3), null, Priority.HIGH);
+            default -> new Command.IncrementSessionEpoch();
+        };
+    }
+
+    private static Replacement drawReplacement(StreamState stream, Random random) {
+        Segment first = stream.getSegmentAt(drawKey(random));
+        Segment second = random.nextInt(8) == 0 ? stream.getSegmentAt(drawKey(random)) : stream.findNextSegment(first);
+        List<Long> parentIds = second != null && random.nextBoolean()
+                ? List.of(first.getId(), second.getId())
+                : List.of(first.getId());
+        return new Replacement(parentIds, drawSuccessors(first.getStart(), random));
+    }
+
+    private static List<NewSegment> drawSuccessors(Bytes start, Random random) {
+        return Stream.concat(
+                        Stream.of(start), Stream.generate(() -> drawKey(random)).limit(random.nextInt(3)))
+                .map(key -> new NewSegment(key, random.nextInt(2)))
+                .toList();
+    }
+
+    private static Bytes drawKey(Random random) {
+        return Bytes.ofUtf8(Character.toString(random.nextInt('a', 'z')));
+    }
+
+    private static Member createMember(int nodeId, NodeState state) {
+        return new Member(new NodeInfo(nodeId, 1, new Address("host", 1), "zone", List.of(Role.STORE), 1), state);
+    }
+
+    private static MetadataState createStateWithContainer() {
+        MetadataState state = createState();
+        state.applyCommand(new Command.UpdateCluster(
+                "cluster", 0, List.of(createMember(1, NodeState.UP)), List.of(new Assignment(0, 1))));
+        return state;
+    }
+
+    private static MetadataState createState() {
+        return new MetadataState(List.of(), new MetadataState.Observer() {});
+    }
+}
