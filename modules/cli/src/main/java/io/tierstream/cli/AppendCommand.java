@@ -87,8 +87,9 @@ final class AppendCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         LineParser parser = createParser();
         WriterOptions options = createWriterOptions();
-        try (var lines = new LinePipeline(openInput(), parser);
-                TierstreamClient client = connection.connectClient()) {
+        try (InputStream input = openInput();
+                TierstreamClient client = connection.connectClient();
+                var lines = new LinePipeline(input, parser)) {
             EventWriter writer = client.createWriter(streamName, options);
             long eventCount = new LineAppender(writer, options.callerSequences()).appendLines(lines);
             writer.close();

@@ -31,7 +31,7 @@ public final class LinePipeline implements AutoCloseable {
     record Batch(
             List<LineEvent> events, boolean last, @Nullable IOException failure) {}
 
-    /** Starts reading {@code input}, and takes ownership of it. */
+    /** Starts reading {@code input}, which the caller closes after the pipeline. */
     public LinePipeline(InputStream input, LineParser parser) {
         this.parser = parser;
         readerThread = Thread.ofPlatform().daemon().name("line-reader").start(() -> {
@@ -61,7 +61,7 @@ public final class LinePipeline implements AutoCloseable {
 
     /** Queues every batch except the last one, which it returns. */
     private CompletableFuture<Batch> readInput(InputStream input) throws InterruptedException {
-        try (input) {
+        try {
             var reader = new LineReader(input, Limits.MAX_EVENT_BYTES);
             while (true) {
                 List<Line> lines = reader.readLines();
