@@ -1,0 +1,172 @@
+package io.tierstream.journal.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierstream.journal.JournalConfig;
+import io.tierstream.journal.log.TestCluster.Node;
+import io.tierstream.protocol.message.ControllerMessage.UpdateExtents;
+import io.tierstream.protocol.model.ClusterView.NodeState;
+import io.tierstream.protocol.model.Extent;
+import io.tierstream.testkit.SimulatedDisk;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Each test starts with an owner on node 0 that has committed 5 entries on nodes 0, 1 and 2. */
+class RecoveryTest {
+    private static final Duration LONG_WAIT = Duration.ofMinutes(1);
+
+    private final TestCluster cluster = new TestCluster(1, 3, JournalConfig.createSmall(3, 4 << 20));
+    private final TestOwner owner = cluster.recoverOwner(0);
+
+    RecoveryTest() {
+        cluster.commitEntries(owner, 5, 100);
+        cluster.world.runFor(Duration.ofMillis(10));
+    }
+
+    @AfterEach
+    void checkLeaks() {
+        cluster.closeAndCheckLeaks();
+    }
+
+    @Test
+    void readsOnlyTheUncommittedTailWhateverTheBacklog() {
+        cluster.commitEntries(owner, 400, 1_000);
+        cluster.getNode(0).stop();
+        long startNanos = cluster.world.getNanos();
+        TestOwner next = cluster.openOwner(1, 0);
+        cluster.waitUntil(() -> next.recovered);
+        assertThat(next.recoveredIndex).isEqualTo(405);
+        assertThat(Duration.ofNanos(cluster.world.getNanos() - startNanos)).isLessThan(Duration.ofMillis(20));
+        assertThat(cluster.nodes).allMatch(node -> node.disk.getReadBytes() <= 1_000);
+    }
+
+    @Test
+    void aPausedOwnerDelaysRecoveryByOneTickAndCommitsNothingAfterwards() {
+        owner.process.pause();
+        long startNanos = cluster.world.getNanos();
+        TestOwner next = cluster.openOwner(1, 0);
+        cluster.waitUntil(() -> next.recovered);
+        assertThat(Duration.ofNanos(cluster.world.getNanos() - startNanos)).isLessThan(Duration.ofMillis(70));
+        owner.appendEntry(100);
+        owner.process.resume();
+        cluster.waitUntil(() -> owner.fenced);
+        assertThat(owner.commitIndex).isEqualTo(5);
+    }
+
+    @Test
+    void copiesAnEntryThatOneReplicaHoldsToAMajorityBeforeExposingIt() {
+        isolateFromOwner(1);
+        isolateFromOwner(2);
+        owner.appendEntry(100);
+        cluster.world.runFor(Duration.ofMillis(10));
+        cluster.getNode(0).restart();
+        cluster.getNode(2).restart();
+        cluster.world.getNetwork().heal();
+        cluster.getNode(1).restart();
+        assertThat(cluster.recoverOwner(1).recoveredIndex).isEqualTo(6);
+
+        cluster.getNode(0).stop();
+        assertThat(cluster.recoverOwner(2).recoveredIndex).isEqualTo(6);
+    }
+
+    @Test
+    void recoversUnattendedAfterAPowerLossOfAllNodesAndOneWipedDisk() {
+        cluster.nodes.forEach(node -> node.process.losePower());
+        cluster.getNode(1).disk.wipe();
+        cluster.nodes.forEach(Node::restart);
+        assertThat(cluster.recoverOwner(1).recoveredIndex).isEqualTo(5);
+    }
+
+    @Test
+    void doesNotBelieveAnOldDiskThatHasNoMoreEntries() {
+        SimulatedDisk.Snapshot snapshot = cluster.getNode(1).disk.createSnapshot();
+        cluster.controller.setAvailable(false);
+        isolateFromOwner(2);
+        cluster.commitEntries(owner, 3, 100);
+        cluster.getNode(0).process.losePower();
+        cluster.getNode(1).process.losePower();
+        cluster.getNode(1).disk.restoreSnapshot(snapshot);
+        cluster.getNode(1).restart();
+        TestOwner next = cluster.openOwner(2, 0);
+        cluster.controller.setAvailable(true);
+        cluster.world.runFor(LONG_WAIT);
+        assertThat(next.recovered).isFalse();
+
+        cluster.world.getNetwork().heal();
+        cluster.getNode(0).restart();
+        cluster.awaitRecovery(next);
+        assertThat(next.recoveredIndex).isEqualTo(8);
+    }
+
+    @Test
+    void waitsForAnOperatorWhenAMajorityRestartedAndAMemberIsMissing() {
+        cluster.getNode(0).stop();
+        cluster.getNode(1).restart();
+        cluster.getNode(2).restart();
+        TestOwner next = cluster.openOwner(1, 0);
+        cluster.world.runFor(LONG_WAIT);
+        assertThat(next.recovered).isFalse();
+        assertThat(next.log.getAwaitedCondition()).contains("nodes [0]").endsWith("tierstream cluster declare-lost 0");
+
+        cluster.getNode(0).setState(NodeState.LOST);
+        cluster.awaitRecovery(next);
+        assertThat(next.recoveredIndex).isEqualTo(5);
+        assertThat(next.log.getAwaitedCondition()).isEmpty();
+    }
+
+    @Test
+    void waitsWhenAMajorityLostItsDataUntilAnIntactDiskReturns() {
+        cluster.nodes.forEach(node -> node.process.kill());
+        SimulatedDisk.Snapshot intact = cluster.getNode(0).disk.createSnapshot();
+        cluster.getNode(0).disk.wipe();
+        cluster.getNode(1).disk.wipe();
+        cluster.nodes.forEach(Node::restart);
+        TestOwner next = cluster.openOwner(2, 0);
+        cluster.world.runFor(LONG_WAIT);
+        assertThat(next.log.getAwaitedCondition()).contains("nodes [0, 1], which is lost or damaged");
+
+        cluster.getNode(0).process.kill();
+        cluster.getNode(0).disk.restoreSnapshot(intact);
+        cluster.getNode(0).restart();
+        cluster.awaitRecovery(next);
+        assertThat(next.recoveredIndex).isEqualTo(5);
+    }
+
+    @Test
+    void recoversAcrossTwoUnsealedExtentsWhenTheSealOfARollWasNotStored() {
+        cluster.addNode();
+        cluster.controller.isIgnored = request -> request instanceof UpdateExtents update
+                && update.ownerEpoch() == 1
+                && update.extents().extents().getFirst().isSealed();
+        cluster.getNode(2).setState(NodeState.DRAINING);
+        cluster.world.runFor(Duration.ofMillis(100));
+        isolateFromOwner(1);
+        cluster.commitEntries(owner, 3, 100);
+        assertThat(cluster.getExtents())
+                .extracting(Extent::getNodeIds)
+                .containsExactly(List.of(0, 1, 2), List.of(0, 1, 3));
+
+        cluster.getNode(0).stop();
+        assertThat(cluster.recoverOwner(1).recoveredIndex).isEqualTo(8);
+    }
+
+    @Test
+    void recoversBeyondEntriesThatWereDiscardedWithoutTheController() {
+        cluster.controller.setAvailable(false);
+        for (int count = 0; count < 100; count++) {
+            cluster.commitEntries(owner, 1, 60_000);
+            owner.truncate(owner.commitIndex - 1);
+        }
+        cluster.nodes.forEach(Node::restart);
+        TestOwner next = cluster.openOwner(1, 0);
+        cluster.controller.setAvailable(true);
+        cluster.awaitRecovery(next);
+        assertThat(next.recoveredIndex).isEqualTo(105);
+    }
+
+    private void isolateFromOwner(int nodeId) {
+        cluster.world.getNetwork().blockLink(cluster.getNode(0).address, cluster.getNode(nodeId).address);
+    }
+}

@@ -1,0 +1,212 @@
+package io.tierstream.journal.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.tierstream.journal.JournalConfig;
+import io.tierstream.protocol.model.ClusterView.NodeState;
+import io.tierstream.protocol.model.Extent;
+import io.tierstream.testkit.Latency;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Commits, rolls, reads, repair and truncation. Each test starts with an owner on node 0 and replicas on 0, 1 and 2. */
+class ReplicationTest {
+    private static final JournalConfig CONFIG = JournalConfig.createSmall(3, 1 << 20);
+
+    private final TestCluster cluster = new TestCluster(1, 3, CONFIG);
+    private final TestOwner owner = cluster.recoverOwner(0);
+
+    @AfterEach
+    void checkLeaks() {
+        cluster.closeAndCheckLeaks();
+    }
+
+    @Test
+    void commitsOnlyWhileAMajoritySyncs() {
+        cluster.getNode(1).process.pause();
+        cluster.commitEntries(owner, 3, 100);
+        cluster.getNode(2).process.pause();
+        owner.appendEntry(100);
+        cluster.world.runFor(Duration.ofSeconds(10));
+        assertThat(owner.commitIndex).isEqualTo(3);
+        assertThat(owner.log.getAwaitedCondition()).contains("2 journal nodes", "only nodes [0] answer");
+
+        cluster.getNode(1).process.resume();
+        cluster.waitUntil(() -> owner.commitIndex == 4);
+    }
+
+    @Test
+    void dropsASlowReplicaWithoutDelayingCommits() {
+        cluster.addNode();
+        cluster.getNode(2).disk.setLatency(Latency.between(Duration.ofMillis(400), Duration.ofMillis(400)));
+        assertThat(measureSlowestCommit(100, 3_000)).isLessThan(Duration.ofMillis(10));
+        cluster.awaitActiveReplicas(0, 1, 3);
+    }
+
+    @Test
+    void vacatesTheSlotOfADeadReplicaAndRefillsItWhenTheNodeReturns() {
+        cluster.getNode(2).stop();
+        assertThat(measureSlowestCommit(20, 100)).isLessThan(Duration.ofMillis(5));
+        cluster.awaitActiveReplicas(0, 1);
+        cluster.getNode(2).restart();
+        assertThat(measureSlowestCommit(200, 100)).isLessThan(Duration.ofMillis(5));
+        cluster.awaitActiveReplicas(0, 1, 2);
+    }
+
+    @Test
+    void replacesASilentReplicaThatTheViewStillListsAsUp() {
+        cluster.addNode();
+        cluster.getNode(1).process.losePower();
+        cluster.awaitActiveReplicas(0, 2, 3);
+    }
+
+    @Test
+    void movesOffADrainingNode() {
+        cluster.commitEntries(owner, 10, 100);
+        cluster.addNode();
+        cluster.getNode(1).setState(NodeState.DRAINING);
+        cluster.awaitActiveReplicas(0, 2, 3);
+        cluster.waitUntil(() -> cluster.getExtents().stream().noneMatch(extent -> extent.getNodeIds().contains(1)));
+    }
+
+    @Test
+    void rollsOnSizeAndKeepsTheListShort() {
+        cluster.commitEntries(owner, 300, 2_000);
+        cluster.world.runFor(Duration.ofSeconds(1));
+        assertThat(cluster.getExtents()).hasSizeBetween(2, 3);
+        assertThat(cluster.getExtents().getLast().firstIndex()).isGreaterThan(100);
+    }
+
+    @Test
+    void commitsWithoutAControllerAcrossConnectionResets() {
+        cluster.controller.setAvailable(false);
+        for (int round = 0; round < 5; round++) {
+            owner.appendEntry(100);
+            cluster.world.getNetwork().resetConnections(cluster.getNode(0).address);
+            cluster.commitEntries(owner, 20, 3_000);
+        }
+        cluster.verifyLog(owner);
+        assertThat(owner.commitIndex).isEqualTo(105);
+    }
+
+    @Test
+    void aRestartedReplicaCountsOnlyInANewExtent() {
+        cluster.controller.setAvailable(false);
+        cluster.getNode(1).restart();
+        cluster.getNode(2).restart();
+        owner.appendEntry(100);
+        cluster.world.runFor(Duration.ofSeconds(10));
+        assertThat(owner.commitIndex).isZero();
+        assertThat(owner.log.getAwaitedCondition()).contains("controller quorum");
+
+        cluster.controller.setAvailable(true);
+        cluster.waitUntil(() -> owner.commitIndex == 1);
+    }
+
+    @Test
+    void readsFromTheLocalReplica() {
+        cluster.commitEntries(owner, 10, 100);
+        cluster.world.runFor(Duration.ofMillis(10));
+        cluster.verifyLog(owner);
+        assertThat(cluster.nodes).extracting(node -> node.disk.getReadBytes()).containsExactly(1_000L, 0L, 0L);
+    }
+
+    @Test
+    void readsPastAWipedLocalReplicaAndAPausedOne() {
+        cluster.commitEntries(owner, 10, 100);
+        cluster.world.runFor(Duration.ofMillis(10));
+        cluster.getNode(0).disk.wipe();
+        cluster.getNode(1).process.pause();
+        long startNanos = cluster.world.getNanos();
+        cluster.verifyLog(owner);
+        assertThat(Duration.ofNanos(cluster.world.getNanos() - startNanos)).isLessThan(Duration.ofMillis(60));
+        cluster.getNode(1).process.resume();
+    }
+
+    @Test
+    void returnsNothingForTruncatedEntries() {
+        cluster.commitEntries(owner, 10, 100);
+        var result = new AtomicReference<List<ByteBuf>>();
+        owner.log.read(2, 10, 1_000, result::set);
+        owner.truncate(5);
+        cluster.waitUntil(() -> result.get() != null);
+        assertThat(result.get()).isEmpty();
+    }
+
+    @Test
+    void repairLetsEveryDiskBeReplacedInTurn() {
+        cluster.commitEntries(owner, 50, 2_000);
+        TestOwner current = owner;
+        for (TestCluster.Node node : cluster.nodes) {
+            node.process.kill();
+            node.disk.wipe();
+            node.restart();
+            current = current.process.isAlive() ? current : cluster.recoverOwner(2);
+            cluster.world.runFor(Duration.ofSeconds(2));
+        }
+        cluster.verifyLog(current);
+        assertThat(current.commitIndex).isEqualTo(50);
+        assertThat(cluster.getExtents()).extracting(Extent::getNodeIds).allMatch(nodeIds -> nodeIds.size() == 3);
+    }
+
+    @Test
+    void reportsTheSpaceOfTheFullestReplica() {
+        long initialFreeBytes = owner.log.getSpace().freeBytes();
+        cluster.commitEntries(cluster.recoverOwner(1, 1), 100, 2_000);
+        cluster.world.runFor(Duration.ofMillis(100));
+        assertThat(initialFreeBytes).isGreaterThan(CONFIG.capacityBytes() - CONFIG.reserveBytes() - 1_000);
+        assertThat(initialFreeBytes - owner.log.getSpace().freeBytes()).isBetween(200_000L, 240_000L);
+    }
+
+    @Test
+    void aReplicaThatLeftTheLogAndRestartedStillReclaimsItsFilesUnderANewOwner() {
+        cluster.commitEntries(owner, 100, 2_000);
+        cluster.addNode();
+        cluster.getNode(2).stop();
+        cluster.awaitActiveReplicas(0, 1, 3);
+        TestOwner next = cluster.recoverOwner(1);
+        cluster.world.runFor(Duration.ofSeconds(1));
+        next.truncate(99);
+        cluster.getNode(2).restart();
+        cluster.world.runFor(Duration.ofSeconds(1));
+
+        cluster.commitEntries(cluster.recoverOwner(2, 1), 50, 2_000);
+        assertThat(cluster.getNode(2).replica.getRecycledFileCount()).isPositive();
+    }
+
+    @Test
+    void asksAnIdleOwnerToTruncateOnceItsFileIsOld() {
+        cluster.commitEntries(owner, 1, 100);
+        cluster.commitEntries(cluster.recoverOwner(1, 1), 20, 2_000);
+        cluster.world.runFor(Duration.ofSeconds(1));
+        assertThat(owner.requestedIndexes).isEmpty();
+        cluster.world.runFor(Duration.ofNanos(CONFIG.maxFileAgeNanos()));
+        assertThat(owner.requestedIndexes).containsExactly(1L);
+        assertThat(owner.history.startIndex).isEqualTo(1);
+    }
+
+    @Test
+    void asksForTruncationWhenHalfTheSpaceIsUsed() {
+        owner.obeysTruncationRequests = false;
+        cluster.commitEntries(owner, 20, 20_000);
+        cluster.world.runFor(Duration.ofMillis(200));
+        assertThat(owner.requestedIndexes).isEmpty();
+        cluster.commitEntries(owner, 5, 20_000);
+        cluster.world.runFor(Duration.ofMillis(200));
+        assertThat(owner.requestedIndexes).isNotEmpty().allMatch(index -> index < 10);
+    }
+
+    private Duration measureSlowestCommit(int entryCount, int length) {
+        long slowestNanos = 0;
+        for (int count = 0; count < entryCount; count++) {
+            long startNanos = cluster.world.getNanos();
+            cluster.commitEntries(owner, 1, length);
+            slowestNanos = Math.max(slowestNanos, cluster.world.getNanos() - startNanos);
+        }
+        return Duration.ofNanos(slowestNanos);
+    }
+}

@@ -1,0 +1,169 @@
+package io.tierstream.journal.replica;
+
+import static io.tierstream.journal.replica.ReplicaFixture.createContent;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.tierstream.journal.Checksums;
+import io.tierstream.journal.replica.ReplicaFixture.Session;
+import io.tierstream.protocol.message.JournalMessage.AppendEntry;
+import io.tierstream.protocol.message.JournalMessage.Entries;
+import io.tierstream.protocol.message.JournalMessage.EntryInfo;
+import io.tierstream.protocol.message.JournalMessage.Fence;
+import io.tierstream.protocol.message.JournalMessage.LogStart;
+import io.tierstream.protocol.message.JournalMessage.Origin;
+import io.tierstream.protocol.message.JournalMessage.SessionStatus;
+import io.tierstream.protocol.message.JournalMessage.WriteEntries;
+import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.message.Message.Failure;
+import io.tierstream.protocol.message.Message.Success;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.testkit.Latency;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ReplicaProtocolTest {
+    private final ReplicaFixture fixture = new ReplicaFixture(1);
+    private final Session session = fixture.openSession(0, 1);
+
+    @Test
+    void acknowledgesABurstWithFewSyncs() {
+        fixture.disk.setLatency(Latency.between(Duration.ofMillis(10), Duration.ofMillis(10)));
+        for (int index = 0; index < 30; index++) {
+            session.sendEntry(index, 20);
+        }
+        fixture.world.runFor(Duration.ofMillis(9));
+        assertThat(session.getStatus().syncedEndIndex()).isZero();
+        fixture.world.runFor(Duration.ofMillis(20));
+        assertThat(session.getStatus().syncedEndIndex()).isEqualTo(30);
+    }
+
+    @Test
+    void neverAcknowledgesAnEntryThatWasUnsyncedAtTheFence() {
+        fixture.disk.setLatency(Latency.between(Duration.ofMillis(20), Duration.ofMillis(20)));
+        session.sendEntry(0, 100);
+        fixture.world.runFor(Duration.ofMillis(5));
+        fixture.fenceContainer(2);
+        fixture.world.runFor(Duration.ofSeconds(1));
+        assertThat(session.handler.getMessages(SessionStatus.class)).allMatch(status -> status.syncedEndIndex() == 0);
+        assertRefused(session, ErrorCode.FENCED);
+    }
+
+    @Test
+    void keepsAFenceThroughAPowerLossAndOnlyForItsContainer() {
+        fixture.fenceContainer(2);
+        fixture.restart();
+        assertRefused(fixture.openSession(0, 1), ErrorCode.FENCED);
+        assertFailure(fixture.readEntry(1, 0), ErrorCode.FENCED);
+        assertThat(fixture.openSession(1, 1).getStatus().incarnation()).isEqualTo(2);
+    }
+
+    @Test
+    void aReadFencesEarlierOwners() {
+        fixture.readEntry(2, 0);
+        assertRefused(session, ErrorCode.FENCED);
+    }
+
+    @Test
+    void refusesAGapInASession() {
+        session.syncEntries(7, 8, 10);
+        session.sendEntry(9, 10);
+        assertRefused(session, ErrorCode.OUT_OF_ORDER);
+    }
+
+    @Test
+    void refusesAnEntryThatChangedInTransit() {
+        session.connection.send(new AppendEntry(0, 0, 12_345, createContent(0, 10)));
+        assertRefused(session, ErrorCode.DATA_CORRUPT);
+        assertThat(fixture.fenceContainer(1).epochs()).isEmpty();
+    }
+
+    @Test
+    void refusesMisdirectedAndMalformedRequestsWithoutFencing() {
+        assertFailure(fixture.sendRequest(new Fence(new Origin("other", 1, 0, 9), List.of())), ErrorCode.INVALID_ARGUMENT);
+        assertFailure(fixture.sendRequest(new Fence(new Origin("test", 2, 0, 9), List.of())), ErrorCode.INVALID_ARGUMENT);
+        assertFailure(fixture.sendRequest(new Success()), ErrorCode.INVALID_ARGUMENT);
+        var truncated = new Entries(1, 0, List.of(new EntryInfo(99, 0)), createContent(0, 10));
+        assertFailure(fixture.sendRequest(new WriteEntries(fixture.createOrigin(1), true, truncated)), ErrorCode.DATA_CORRUPT);
+        session.syncEntries(0, 1, 10);
+        assertFailure(fixture.readEntry(1, -5), ErrorCode.UNAVAILABLE);
+    }
+
+    @Test
+    void leavesServiceAfterAFailedSync() {
+        fixture.world.runFor(Duration.ofSeconds(1));
+        fixture.disk.failNextSync();
+        session.sendEntry(0, 100);
+        fixture.world.runFor(Duration.ofSeconds(1));
+        assertThat(fixture.outOfServiceCause).contains("sync failure");
+        assertThat(session.getStatus().syncedEndIndex()).isZero();
+        assertThat(session.handler.isClosed()).isTrue();
+        assertThat(fixture.openSession(0, 1).handler.getMessages()).isEmpty();
+        fixture.process.getAllocator().checkNoLeaks();
+    }
+
+    @Test
+    void aFullJournalHoldsAppendsBackButStillFencesAndRecovers() {
+        for (int index = 0; index < 100; index++) {
+            session.sendEntry(index, 3_000);
+        }
+        fixture.world.runFor(Duration.ofSeconds(1));
+        assertThat(session.getStatus().syncedEndIndex()).isBetween(60L, 99L);
+        assertThat(session.getStatus().freeBytes()).isLessThanOrEqualTo(3_000);
+
+        fixture.fenceContainer(2);
+        assertFailure(writeCopy(false), ErrorCode.THROTTLED);
+        assertThat(writeCopy(true)).isEqualTo(new Success());
+        assertThat(fixture.disk.getUsedBytes()).isLessThan(fixture.config.capacityBytes());
+    }
+
+    @Test
+    void waitingAppendsResumeWhenAnotherContainerTruncates() {
+        session.syncEntries(0, 50, 3_000);
+        Session other = fixture.openSession(1, 1);
+        for (int index = 0; index < 40; index++) {
+            other.sendEntry(index, 3_000);
+        }
+        fixture.world.runFor(Duration.ofSeconds(1));
+        assertThat(other.getStatus().syncedEndIndex()).isLessThan(40);
+        session.connection.send(new LogStart(1, 49));
+        other.awaitSync(40);
+    }
+
+    @Test
+    void recyclesFilesAroundAPinnedOneInsteadOfGrowing() {
+        session.syncEntries(0, 1, 100);
+        Session busy = fixture.openSession(1, 1);
+        for (int index = 0; index < 300; index++) {
+            busy.syncEntries(index, index + 1, 2_000);
+            busy.connection.send(new LogStart(1, index));
+        }
+        assertThat(fixture.replica.getRecycledFileCount()).isGreaterThan(60);
+        assertThat(fixture.disk.getUsedBytes()).isLessThan(6L * fixture.config.fileBytes());
+        assertThat(((Entries) fixture.readEntry(1, 0)).content()).isEqualTo(createContent(0, 100));
+    }
+
+    @Test
+    void answersAReadOfDiscardedEntriesWithTheLogStart() {
+        session.syncEntries(0, 3, 100);
+        session.connection.send(new LogStart(1, 2));
+        fixture.world.runFor(Duration.ofMillis(10));
+        assertThat(fixture.readEntry(1, 1)).isEqualTo(new LogStart(1, 2));
+    }
+
+    private Message writeCopy(boolean recovery) {
+        ByteBuf content = createContent(500, 10_000);
+        var entries = new Entries(1, 500, List.of(new EntryInfo(10_000, Checksums.computeChecksum(content))), content);
+        return fixture.sendRequest(new WriteEntries(fixture.createOrigin(2), recovery, entries));
+    }
+
+    private void assertRefused(Session refused, ErrorCode code) {
+        fixture.world.runUntil(refused.handler::isClosed, Duration.ofSeconds(1));
+        assertFailure(refused.handler.getMessages().getLast(), code);
+    }
+
+    private static void assertFailure(Message message, ErrorCode code) {
+        assertThat(message).isInstanceOfSatisfying(Failure.class, failure -> assertThat(failure.code()).isEqualTo(code));
+    }
+}
