@@ -9,7 +9,9 @@ import org.junit.jupiter.api.Test;
 class JournalConfigTest {
     @Test
     void reserveHoldsAnEntryOfTheMaximumSizeAtEveryCapacity() {
-        for (long capacityBytes = JournalConfig.MIN_CAPACITY_BYTES; capacityBytes < 1L << 42; capacityBytes += capacityBytes / 3) {
+        for (long capacityBytes = JournalConfig.MIN_CAPACITY_BYTES;
+                capacityBytes < 1L << 42;
+                capacityBytes += capacityBytes / 3) {
             assertThat(JournalConfig.createDefault(3, capacityBytes).reserveBytes())
                     .isGreaterThan(ContainerLog.MAX_ENTRY_BYTES);
         }

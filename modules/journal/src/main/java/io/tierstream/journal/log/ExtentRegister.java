@@ -97,6 +97,7 @@ final class ExtentRegister {
 
     /** Joins adjacent sealed extents of one epoch and replica set, which bounds the list while nothing is truncated. */
     void mergeSealed() {
+        int extentCount = extents.size();
         for (int index = extents.size() - 1; index > 0; index--) {
             Extent first = extents.get(index - 1);
             Extent second = extents.get(index);
@@ -106,6 +107,9 @@ final class ExtentRegister {
                 extents.set(index - 1, first.withRange(first.firstIndex(), second.endIndex()));
                 extents.remove(index);
             }
+        }
+        if (extents.size() < extentCount) {
+            store(() -> {});
         }
     }
 

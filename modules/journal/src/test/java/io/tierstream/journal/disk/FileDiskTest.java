@@ -52,13 +52,15 @@ class FileDiskTest {
         }
         try (FileDisk disk = FileDisk.create(directory.resolve("new/journal"), directIo)) {
             assertThat(openDisk(disk)).containsExactly(new FileInfo("data", content.length));
-            assertThat(readBytes(disk, List.of(new Span("data", 0, content.length)))).isEqualTo(content);
+            assertThat(readBytes(disk, List.of(new Span("data", 0, content.length))))
+                    .isEqualTo(content);
             List<Span> spans = new ArrayList<>();
             var expected = new ByteArrayOutputStream();
             int position = 0;
             while (spans.size() < 300) {
                 int length = random.nextInt(30_000);
-                position = (position + random.nextInt(random.nextInt(20) == 0 ? 200_000 : 5_000)) % (content.length - length);
+                position = (position + random.nextInt(random.nextInt(20) == 0 ? 200_000 : 5_000))
+                        % (content.length - length);
                 spans.add(new Span("data", position, length));
                 expected.write(content, position, length);
                 position += length;
@@ -91,7 +93,9 @@ class FileDiskTest {
     @Test
     void refusesADirectoryThatIsInUse() throws IOException {
         FileDisk disk = FileDisk.create(directory, true);
-        assertThatIOException().isThrownBy(() -> FileDisk.create(directory, true)).withMessageContaining("is in use");
+        assertThatIOException()
+                .isThrownBy(() -> FileDisk.create(directory, true))
+                .withMessageContaining("is in use");
         disk.close();
         FileDisk.create(directory, true).close();
     }
@@ -101,7 +105,8 @@ class FileDiskTest {
         try (FileDisk disk = FileDisk.create(directory, true)) {
             openDisk(disk);
             Files.createDirectory(directory.resolve("unwritable"));
-            loop.execute(() -> disk.write("unwritable", 0, disk.allocateBuffer(4096).writeZero(4096), () -> {}));
+            loop.execute(
+                    () -> disk.write("unwritable", 0, disk.allocateBuffer(4096).writeZero(4096), () -> {}));
             assertThat(failure.get(30, TimeUnit.SECONDS)).contains("unwritable");
             awaitCallback(done -> {
                 disk.write("later", 0, disk.allocateBuffer(4096).writeZero(4096), () -> {});
@@ -116,8 +121,8 @@ class FileDiskTest {
     }
 
     private void writeBytes(FileDisk disk, String fileName, long position, byte[] bytes) {
-        awaitCallback(done ->
-                disk.write(fileName, position, disk.allocateBuffer(bytes.length).writeBytes(bytes), () -> done.accept(true)));
+        awaitCallback(done -> disk.write(
+                fileName, position, disk.allocateBuffer(bytes.length).writeBytes(bytes), () -> done.accept(true)));
     }
 
     private byte[] readBytes(FileDisk disk, List<Span> spans) {

@@ -61,7 +61,8 @@ class InventoriesTest {
             }
         }
         var extent = new Extent(1, 1, 0, Extent.UNSEALED, states.size(), replicas);
-        assertThat(inventories.provesEnd(extent, END_INDEX, nodeId -> states.get(nodeId).equals("lost")))
+        assertThat(inventories.provesEnd(
+                        extent, END_INDEX, nodeId -> states.get(nodeId).equals("lost")))
                 .isEqualTo(expected);
     }
 

@@ -61,7 +61,8 @@ class PlacementTest {
 
     private void addNodes(NodeState state, String... zones) {
         for (String zone : zones) {
-            members.add(new Member(new NodeInfo(members.size(), 1, new Address("host", 1), zone, List.of(Role.JOURNAL), 1), state));
+            members.add(new Member(
+                    new NodeInfo(members.size(), 1, new Address("host", 1), zone, List.of(Role.JOURNAL), 1), state));
         }
     }
 

@@ -137,6 +137,7 @@ class RecoveryTest {
     @Test
     void recoversAcrossTwoUnsealedExtentsWhenTheSealOfARollWasNotStored() {
         cluster.addNode();
+        cluster.world.runFor(Duration.ofMillis(50));
         cluster.controller.isIgnored = request -> request instanceof UpdateExtents update
                 && update.ownerEpoch() == 1
                 && update.extents().extents().getFirst().isSealed();

@@ -70,7 +70,8 @@ class ReplicationTest {
         cluster.addNode();
         cluster.getNode(1).setState(NodeState.DRAINING);
         cluster.awaitActiveReplicas(0, 2, 3);
-        cluster.waitUntil(() -> cluster.getExtents().stream().noneMatch(extent -> extent.getNodeIds().contains(1)));
+        cluster.waitUntil(() -> cluster.getExtents().stream()
+                .noneMatch(extent -> extent.getNodeIds().contains(1)));
     }
 
     @Test

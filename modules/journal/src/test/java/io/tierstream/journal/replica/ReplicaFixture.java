@@ -110,7 +110,10 @@ final class ReplicaFixture {
     Session openSession(int containerId, long ownerEpoch) {
         var session = new Session();
         session.connection.send(new OpenSession(new Origin(clusterId, 1, containerId, ownerEpoch)));
-        world.runUntil(() -> session.handler.isClosed() || !session.handler.getMessages().isEmpty(), TIMEOUT);
+        world.runUntil(
+                () -> session.handler.isClosed()
+                        || !session.handler.getMessages().isEmpty(),
+                TIMEOUT);
         return session;
     }
 

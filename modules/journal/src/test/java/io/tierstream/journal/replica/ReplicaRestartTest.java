@@ -47,7 +47,8 @@ class ReplicaRestartTest {
             Inventory inventory = torn.fenceContainer(2);
             IndexRange range = getRanges(inventory).getFirst();
             assertThat(inventory.knownIncarnations()).containsExactly(1L);
-            assertThat(range.endIndex()).isGreaterThanOrEqualTo(tornSession.getStatus().syncedEndIndex());
+            assertThat(range.endIndex())
+                    .isGreaterThanOrEqualTo(tornSession.getStatus().syncedEndIndex());
             for (long index = 0; index < range.endIndex(); index++) {
                 assertThat(((Entries) torn.readEntry(2, index)).content()).isEqualTo(createContent(index, 1_500));
             }
@@ -166,7 +167,18 @@ class ReplicaRestartTest {
         session.connection.send(new LogStart(1, 59));
         fixture.world.runFor(Duration.ofSeconds(1));
         fixture.config = new JournalConfig(
-                3, 64 << 10, 8192, 8192, 4096, 1 << 20, 1 << 20, 1 << 20, 50_000_000, 500_000_000, 1_000_000_000, 1_000_000_000);
+                3,
+                64 << 10,
+                8192,
+                8192,
+                4096,
+                1 << 20,
+                1 << 20,
+                1 << 20,
+                50_000_000,
+                500_000_000,
+                1_000_000_000,
+                1_000_000_000);
         fixture.restart();
         assertIntact(59, 60);
         assertThat(fixture.disk.getUsedBytes()).isLessThan(11 * 8192);
