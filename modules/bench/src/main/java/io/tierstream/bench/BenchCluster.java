@@ -3,6 +3,7 @@ package io.tierstream.bench;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** The cluster under test. */
 public interface BenchCluster extends AutoCloseable {
@@ -13,6 +14,9 @@ public interface BenchCluster extends AutoCloseable {
 
     /** Describes the journal's storage, and says so when it is not durable. */
     String describeStorage() throws IOException;
+
+    /** Returns the means to inject faults, which only a cluster that was started for the run has. */
+    Optional<FaultControl> findFaultControl();
 
     /** Stops a cluster that was started for the run, and deletes its data. */
     @Override

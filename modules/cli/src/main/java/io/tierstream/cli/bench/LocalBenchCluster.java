@@ -1,6 +1,7 @@
 package io.tierstream.cli.bench;
 
 import io.tierstream.bench.BenchCluster;
+import io.tierstream.bench.FaultControl;
 import io.tierstream.cli.Output;
 import io.tierstream.cli.cluster.LocalCluster;
 import io.tierstream.cli.cluster.TemporaryCluster;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +23,7 @@ public final class LocalBenchCluster implements BenchCluster {
 
     private final TemporaryCluster temporary;
     private final LocalCluster cluster;
+    private final LocalFaultControl faultControl;
 
     /** Starts clusters in new subdirectories of the given ones, with the user's {@code overrides}. */
     public record Launcher(
@@ -49,6 +52,7 @@ public final class LocalBenchCluster implements BenchCluster {
     private LocalBenchCluster(TemporaryCluster temporary) {
         this.temporary = temporary;
         this.cluster = temporary.getCluster();
+        this.faultControl = new LocalFaultControl(cluster);
     }
 
     @Override
@@ -72,7 +76,13 @@ public final class LocalBenchCluster implements BenchCluster {
     }
 
     @Override
+    public Optional<FaultControl> findFaultControl() {
+        return Optional.of(faultControl);
+    }
+
+    @Override
     public void close() {
+        faultControl.close();
         temporary.close();
     }
 }

@@ -1,7 +1,9 @@
 package io.tierstream.cli.bench;
 
 import io.tierstream.bench.BenchCluster;
+import io.tierstream.bench.FaultControl;
 import java.util.List;
+import java.util.Optional;
 
 /** A cluster that the user runs, of which a benchmark knows only the endpoints. */
 public record RemoteBenchCluster(String endpoints) implements BenchCluster {
@@ -18,6 +20,11 @@ public record RemoteBenchCluster(String endpoints) implements BenchCluster {
     @Override
     public String describeStorage() {
         return "unknown";
+    }
+
+    @Override
+    public Optional<FaultControl> findFaultControl() {
+        return Optional.empty();
     }
 
     @Override

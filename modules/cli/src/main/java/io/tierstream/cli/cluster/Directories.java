@@ -26,6 +26,15 @@ public final class Directories {
         }
     }
 
+    /** Copies {@code source} and its contents to {@code target}, which must not exist. */
+    public static void copyRecursively(Path source, Path target) throws IOException {
+        try (Stream<Path> paths = Files.walk(source)) {
+            for (Path path : paths.toList()) {
+                Files.copy(path, target.resolve(source.relativize(path)));
+            }
+        }
+    }
+
     /** Replaces {@code file} atomically with a UTF-8 properties file, and creates its directory. */
     static void writeProperties(Path file, Map<String, String> values, String comment) throws IOException {
         var properties = new Properties();

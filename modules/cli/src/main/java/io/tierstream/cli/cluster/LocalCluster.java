@@ -87,6 +87,10 @@ public final class LocalCluster {
         return directory;
     }
 
+    public Path getLogDirectory() {
+        return Objects.requireNonNull(objectStore.getLogFile().getParent());
+    }
+
     public ClusterSpec getSpec() {
         return spec;
     }
@@ -142,6 +146,15 @@ public final class LocalCluster {
             }
             startProcesses(stoppedProcesses);
             return stoppedProcesses;
+        }
+    }
+
+    /** Launches one node of a cluster that has been started before, unless it is running. Does not wait for it. */
+    public synchronized void launchNode(int nodeId) throws IOException {
+        ManagedProcess node = getNode(nodeId);
+        if (!destroyed && !node.isRunning()) {
+            node.checkPortsAreFree();
+            node.launch(launchArguments);
         }
     }
 
@@ -232,7 +245,7 @@ public final class LocalCluster {
                         .formatted(
                                 START_TIMEOUT.toSeconds(),
                                 findPendingStep(startedProcesses, probe).orElse("its state is unstable"),
-                                objectStore.getLogFile().getParent()));
+                                getLogDirectory()));
             }
         }
     }

@@ -80,6 +80,11 @@ public final class ManagedProcess {
         Files.deleteIfExists(pidFile);
     }
 
+    /** Sends SIGTERM, and SIGKILL after a timeout. Returns when the process has ended. */
+    public void terminate() throws IOException {
+        terminateAll(List.of(this));
+    }
+
     /** Sends SIGSTOP. Has no effect if the process is not running. */
     public void pause() throws IOException {
         sendSignal("STOP");

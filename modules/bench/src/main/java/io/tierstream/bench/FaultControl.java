@@ -1,0 +1,63 @@
+package io.tierstream.bench;
+
+import io.tierstream.protocol.message.ControllerMessage.ClusterStatus;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/** Injects faults into a cluster that a benchmark started. Its methods block. Thread-safe for distinct nodes. */
+public interface FaultControl {
+    List<Integer> getNodeIds();
+
+    /** Returns the number of journal copies. */
+    int getReplicationFactor();
+
+    /** Returns whether the node's process is running or paused. */
+    boolean isNodeRunning(int nodeId) throws IOException;
+
+    /** Sends SIGKILL, and waits until the process has ended. */
+    void killNode(int nodeId) throws IOException;
+
+    /** Sends SIGTERM, and waits until the process has ended. */
+    void stopNode(int nodeId) throws IOException;
+
+    /** Sends SIGSTOP. */
+    void pauseNode(int nodeId) throws IOException;
+
+    /** Sends SIGCONT. */
+    void resumeNode(int nodeId) throws IOException;
+
+    /** Launches a node that is not running, and returns without waiting for it to serve. */
+    void startNode(int nodeId) throws IOException;
+
+    /** Deletes the data directory of a node that is not running. */
+    void wipeDisk(int nodeId) throws IOException;
+
+    /** Copies the data directory of a node that is not running, and replaces its previous copy. */
+    void saveDiskCopy(int nodeId) throws IOException;
+
+    /** Replaces the data directory of a node that is not running with its copy, which this consumes. */
+    void restoreDiskCopy(int nodeId) throws IOException;
+
+    /** Replaces all faults of the object store. */
+    void setObjectStoreFaults(ObjectStoreFaults faults) throws IOException;
+
+    /** Returns the status if a voter answers within {@code timeout}. It includes the id of the controller's leader. */
+    Optional<ClusterStatus> fetchStatus(Duration timeout);
+
+    /** Copies the logs of all processes to a new directory that outlives the cluster, and returns it. */
+    Path saveLogs() throws IOException;
+
+    /**
+     * The behaviour of the object store.
+     *
+     * @param writeBytesPerSecond the limit of all uploads together, or 0 for none
+     * @param errorRate the fraction of requests that fail; 1 is an outage
+     */
+    record ObjectStoreFaults(Duration putLatency, Duration getLatency, long writeBytesPerSecond, double errorRate) {
+        public static final ObjectStoreFaults NONE = new ObjectStoreFaults(Duration.ZERO, Duration.ZERO, 0, 0);
+        public static final ObjectStoreFaults OUTAGE = new ObjectStoreFaults(Duration.ZERO, Duration.ZERO, 0, 1);
+    }
+}

@@ -1,0 +1,114 @@
+package io.tierstream.cli.bench;
+
+import io.tierstream.bench.FaultControl;
+import io.tierstream.cli.cluster.ClusterProbe;
+import io.tierstream.cli.cluster.Directories;
+import io.tierstream.cli.cluster.LocalCluster;
+import io.tierstream.protocol.message.ControllerMessage.ClusterStatus;
+import io.tierstream.s3emulator.FaultSettings;
+import io.tierstream.server.config.Settings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/** Injects faults into a local cluster, with signals and file operations. */
+final class LocalFaultControl implements FaultControl, AutoCloseable {
+    private final LocalCluster cluster;
+    private final ClusterProbe probe;
+
+    LocalFaultControl(LocalCluster cluster) {
+        this.cluster = cluster;
+        this.probe = new ClusterProbe(cluster.getEndpoints());
+    }
+
+    @Override
+    public List<Integer> getNodeIds() {
+        return cluster.getSpec().getNodeIds();
+    }
+
+    @Override
+    public int getReplicationFactor() {
+        return cluster.getNodeConfig(1).getValue(Settings.REPLICATION_FACTOR);
+    }
+
+    @Override
+    public boolean isNodeRunning(int nodeId) throws IOException {
+        return cluster.getNode(nodeId).isRunning();
+    }
+
+    @Override
+    public void killNode(int nodeId) throws IOException {
+        cluster.getNode(nodeId).kill();
+    }
+
+    @Override
+    public void stopNode(int nodeId) throws IOException {
+        cluster.getNode(nodeId).terminate();
+    }
+
+    @Override
+    public void pauseNode(int nodeId) throws IOException {
+        cluster.getNode(nodeId).pause();
+    }
+
+    @Override
+    public void resumeNode(int nodeId) throws IOException {
+        cluster.getNode(nodeId).resume();
+    }
+
+    @Override
+    public void startNode(int nodeId) throws IOException {
+        cluster.launchNode(nodeId);
+    }
+
+    @Override
+    public void wipeDisk(int nodeId) throws IOException {
+        Directories.deleteRecursively(cluster.getNodeDataDirectory(nodeId));
+    }
+
+    @Override
+    public void saveDiskCopy(int nodeId) throws IOException {
+        Directories.deleteRecursively(getCopyDirectory(nodeId));
+        Directories.copyRecursively(cluster.getNodeDataDirectory(nodeId), getCopyDirectory(nodeId));
+    }
+
+    @Override
+    public void restoreDiskCopy(int nodeId) throws IOException {
+        wipeDisk(nodeId);
+        Files.move(getCopyDirectory(nodeId), cluster.getNodeDataDirectory(nodeId));
+    }
+
+    @Override
+    public void setObjectStoreFaults(ObjectStoreFaults faults) throws IOException {
+        cluster.createObjectStoreClient()
+                .setFaults(new FaultSettings(
+                        faults.putLatency(), faults.getLatency(), faults.writeBytesPerSecond(), faults.errorRate()));
+    }
+
+    @Override
+    public Optional<ClusterStatus> fetchStatus(Duration timeout) {
+        return probe.fetchStatus(timeout);
+    }
+
+    @Override
+    public Path saveLogs() throws IOException {
+        Path directory = cluster.getDirectory();
+        Path copy = directory.resolveSibling(directory.getFileName() + "-logs");
+        Directories.deleteRecursively(copy);
+        Directories.copyRecursively(cluster.getLogDirectory(), copy);
+        return copy;
+    }
+
+    @Override
+    public void close() {
+        probe.close();
+    }
+
+    private Path getCopyDirectory(int nodeId) {
+        Path directory = cluster.getNodeDataDirectory(nodeId);
+        return directory.resolveSibling(directory.getFileName() + "-copy");
+    }
+}
