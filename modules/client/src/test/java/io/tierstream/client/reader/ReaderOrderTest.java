@@ -61,6 +61,28 @@ class ReaderOrderTest {
     }
 
     @Test
+    void ignoresAFinishedSuccessorThatAnUnrelatedParentNamesLater() {
+        List<FakeSegment> parents = cluster.createStream("m");
+        cluster.scaleSegments(parents, "g");
+        cluster.storeEvent("a", "1");
+        cluster.silentContainerIds.add(parents.get(1).info.containerId());
+        List<FakeSegment> grandchildren = cluster.scaleSegments(List.of(cluster.getSegment(2)));
+        RecordingReader reader = fixture.openReader(FOLLOW);
+        fixture.runForMillis(50);
+        assertThat(reader.events).containsExactly("a=1");
+
+        cluster.silentContainerIds.clear();
+        cluster.scaleSegments(grandchildren);
+        cluster.storeEvent("a", "2");
+        fixture.runForMillis(50);
+        cluster.scaleSegments(List.of(cluster.getSegment(5)));
+        cluster.storeEvent("a", "3");
+        fixture.runForMillis(50);
+
+        assertThat(reader.events).containsExactly("a=1", "a=2", "a=3");
+    }
+
+    @Test
     void doesNotWaitForAParentOutsideTheKeyFilter() {
         List<FakeSegment> parents = cluster.createStream("m");
         cluster.storeEvent("a1", "1");
