@@ -102,6 +102,7 @@ public final class Controller {
     private void runTick() {
         if (!closed) {
             detector.advanceClock(loop.getNanos());
+            agent.setAwaitedCondition(log.getAwaitedCondition());
             distributeView();
             reconcileView();
             loop.schedule(config.heartbeatInterval().toNanos(), this::runTick);
@@ -187,7 +188,7 @@ public final class Controller {
         boolean quorumLost = leaderNodeId == ConsensusLog.NO_LEADER
                 && detector.getClockNanos() - leaderChangeNanos >= QUORUM_LOSS_NANOS;
         if (quorumLost && request instanceof GetClusterStatus) {
-            String awaited = log.getAwaitedCondition();
+            String awaited = String.join("; ", detector.getAwaitedConditions());
             if (awaited.isEmpty()) {
                 awaited = "the controller has no leader; a majority of the voters %s must run and reach each other"
                         .formatted(config.getVoterIds());

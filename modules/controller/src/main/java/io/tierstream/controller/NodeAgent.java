@@ -39,6 +39,7 @@ public final class NodeAgent {
     private NodeInfo self;
     private String clusterId;
     private @Nullable ClusterView view;
+    private String awaited;
     private boolean draining;
     private @Nullable Runnable drainCallback;
     private boolean closed;
@@ -76,7 +77,9 @@ public final class NodeAgent {
         this.config = config;
         this.listener = listener;
         config.getVoterAddresses().forEach(address -> links.add(new VoterLink(address)));
-        this.server = config.getVoterIds().contains(self.nodeId())
+        boolean voter = config.getVoterIds().contains(self.nodeId());
+        this.awaited = voter ? "controller voter %d is starting".formatted(self.nodeId()) : "";
+        this.server = voter
                 ? null
                 : new RequestServer(loop, registry, (request, reply) -> reply.accept(answerRequest(request)));
         loop.execute(this::runHeartbeatTimer);
@@ -119,6 +122,14 @@ public final class NodeAgent {
         links.forEach(VoterLink::disconnect);
         if (server != null) {
             server.close();
+        }
+    }
+
+    /** Reports what keeps this node's voter from voting. The node becomes UP only once {@code condition} is empty. */
+    void setAwaitedCondition(String condition) {
+        if (!condition.equals(awaited)) {
+            awaited = condition;
+            loop.execute(this::sendHeartbeats);
         }
     }
 
@@ -196,7 +207,7 @@ public final class NodeAgent {
             }
             long viewVersion = view == null ? 0 : view.version();
             connection.send(new Heartbeat(
-                    self, clusterId, viewVersion, draining, statuses.equals(sentStatuses) ? null : statuses));
+                    self, clusterId, viewVersion, draining, awaited, statuses.equals(sentStatuses) ? null : statuses));
             sentStatuses = statuses;
         }
 

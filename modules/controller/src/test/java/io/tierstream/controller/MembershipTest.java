@@ -152,6 +152,25 @@ class MembershipTest {
     }
 
     @Test
+    void restartedVoterIsUpOnlyAfterItHasCaughtUp() {
+        TestNode victim = cluster.getFollower();
+        victim.process.kill();
+        cluster.consensus.setAwaitedCondition(victim.info.nodeId(), "catching up");
+        TestNode restarted = cluster.startNode(victim.info.nodeId());
+        cluster.world.runFor(Duration.ofSeconds(5));
+        assertThat(cluster.getState(restarted)).isEqualTo(NodeState.DOWN);
+
+        cluster.consensus.setQuorumBlocked(true);
+        cluster.world.runFor(Duration.ofSeconds(5));
+        assertThat(((ClusterStatus) cluster.callController(new GetClusterStatus())).awaited())
+                .isEqualTo("catching up");
+
+        cluster.consensus.setQuorumBlocked(false);
+        cluster.consensus.setAwaitedCondition(victim.info.nodeId(), "");
+        cluster.awaitBalancedOwnership();
+    }
+
+    @Test
     void drainMovesContainersBeforeCallback() {
         TestNode node = cluster.getFollower();
         var containerCount = new AtomicLong(-1);
@@ -248,6 +267,6 @@ class MembershipTest {
                 info.containerCapacity());
         cluster.clientLoop
                 .connect(cluster.getLeader().info.address(), Service.CONTROLLER, new RecordingHandler())
-                .send(new Heartbeat(ended, "", 0, false, List.of()));
+                .send(new Heartbeat(ended, "", 0, false, "", List.of()));
     }
 }

@@ -37,6 +37,7 @@ public final class SimulatedConsensus {
     private final Queue<byte[]> uncommittedEntries = new ArrayDeque<>();
     private final Map<Integer, Voter> voters = new TreeMap<>();
     private final Map<Integer, Snapshot> snapshots = new TreeMap<>();
+    private final Map<Integer, String> awaitedConditions = new TreeMap<>();
     private @Nullable Voter leader;
     private long electionDeadlineNanos;
     private boolean quorumBlocked;
@@ -72,6 +73,11 @@ public final class SimulatedConsensus {
     /** Prevents elections and commits, as a fault of only the Raft ports would. */
     public void setQuorumBlocked(boolean blocked) {
         quorumBlocked = blocked;
+    }
+
+    /** Keeps a voter out of elections and commits, as after a restart, until {@code condition} is empty again. */
+    public void setAwaitedCondition(int nodeId, String condition) {
+        awaitedConditions.put(nodeId, condition);
     }
 
     private void runTick() {
@@ -186,7 +192,7 @@ public final class SimulatedConsensus {
 
         @Override
         public String getAwaitedCondition() {
-            return "";
+            return awaitedConditions.getOrDefault(nodeId, "");
         }
 
         @Override
@@ -198,7 +204,7 @@ public final class SimulatedConsensus {
         }
 
         boolean isRunning() {
-            return !closed && process.isRunning();
+            return !closed && process.isRunning() && getAwaitedCondition().isEmpty();
         }
 
         void setPresumedLeader(int leaderId) {

@@ -38,7 +38,7 @@ public final class FailureDetector {
 
     private final ControllerConfig config;
     private final Map<Connection, NodeSession> sessions = new LinkedHashMap<>();
-    private final Set<Integer> contactedNodeIds = new HashSet<>();
+    private final Set<Integer> startedNodeIds = new HashSet<>();
     private long clockNanos;
     private long lastTickNanos;
 
@@ -59,7 +59,8 @@ public final class FailureDetector {
         NodeSession session = sessions.get(connection);
         boolean changed = session == null
                 || !session.getNode().equals(heartbeat.node())
-                || session.heartbeat.draining() != heartbeat.draining();
+                || session.heartbeat.draining() != heartbeat.draining()
+                || !session.heartbeat.awaited().equals(heartbeat.awaited());
         if (changed) {
             try {
                 Validation.checkNode(heartbeat.node());
@@ -71,7 +72,9 @@ public final class FailureDetector {
         if (session == null) {
             session = new NodeSession(connection, heartbeat, clockNanos);
             sessions.put(connection, session);
-            contactedNodeIds.add(heartbeat.node().nodeId());
+        }
+        if (changed && heartbeat.awaited().isEmpty()) {
+            startedNodeIds.add(heartbeat.node().nodeId());
         }
         session.heartbeat = heartbeat;
         session.lastHeardNanos = clockNanos;
@@ -116,6 +119,17 @@ public final class FailureDetector {
         return List.copyOf(statuses.values());
     }
 
+    /** Returns what keeps each running voter from voting. */
+    public List<String> getAwaitedConditions() {
+        return sessions.values().stream()
+                .filter(this::isLive)
+                .map(session -> session.heartbeat.awaited())
+                .filter(awaited -> !awaited.isEmpty())
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
     public boolean isAlive(ClusterView view, int nodeId) {
         return selectLiveSessions(view).containsKey(nodeId);
     }
@@ -124,14 +138,14 @@ public final class FailureDetector {
         return clockNanos;
     }
 
-    /** Returns whether this voter has just started, and some voter or member that was up has not contacted it yet. */
+    /** Returns whether this voter has just started, and some voter or member that was up has not started yet. */
     boolean isAwaitingNodes(ClusterView view) {
         return clockNanos < config.startupTimeout().toNanos()
-                && !(contactedNodeIds.containsAll(config.getVoterIds())
+                && !(startedNodeIds.containsAll(config.getVoterIds())
                         && view.members().stream()
                                 .filter(member -> member.state() == NodeState.UP)
                                 .allMatch(member ->
-                                        contactedNodeIds.contains(member.node().nodeId())));
+                                        startedNodeIds.contains(member.node().nodeId())));
     }
 
     /**
@@ -141,7 +155,9 @@ public final class FailureDetector {
     Map<Integer, NodeSession> selectLiveSessions(ClusterView view) {
         Map<Integer, NodeSession> selected = new TreeMap<>();
         for (NodeSession session : sessions.values()) {
-            if (isLive(session) && session.belongsTo(view)) {
+            if (isLive(session)
+                    && session.belongsTo(view)
+                    && session.heartbeat.awaited().isEmpty()) {
                 selected.merge(session.getNode().nodeId(), session, (older, newer) -> {
                     boolean reconnected =
                             older.getNode().incarnation() == newer.getNode().incarnation();

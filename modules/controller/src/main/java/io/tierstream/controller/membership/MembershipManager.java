@@ -53,7 +53,7 @@ public final class MembershipManager {
     /** Proposes the next update, if one is needed and none is in flight. */
     public void reconcileView() {
         ClusterView view = cluster.getView();
-        if (updating || detector.isAwaitingNodes(view)) {
+        if (updating || detector.isAwaitingNodes(view) || isAwaitingVoters()) {
             return;
         }
         Map<Integer, NodeSession> liveSessions = detector.selectLiveSessions(view);
@@ -77,6 +77,12 @@ public final class MembershipManager {
             assignments = List.of(move);
         }
         submitUpdate(new UpdateCluster(newClusterId, view.version(), changedMembers, assignments));
+    }
+
+    /** After a restart of all voters, those that did not elect this leader catch up moments later. */
+    private boolean isAwaitingVoters() {
+        return detector.getClockNanos() - startNanos < config.failureTimeout().toNanos()
+                && !detector.getAwaitedConditions().isEmpty();
     }
 
     private static List<Member> findChangedMembers(Map<Integer, Member> members, Map<Integer, NodeSession> sessions) {

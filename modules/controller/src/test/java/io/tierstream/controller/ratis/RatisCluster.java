@@ -5,12 +5,12 @@ import io.tierstream.protocol.netty.NettyRuntime;
 import io.tierstream.protocol.runtime.ConsensusLog;
 import io.tierstream.protocol.runtime.EventLoop;
 import java.io.IOException;
+import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -29,6 +30,10 @@ import java.util.function.Supplier;
 final class RatisCluster implements AutoCloseable {
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
     private static final int SNAPSHOT_INTERVAL_ENTRIES = 20;
+
+    /** Below the ephemeral range, from which an outgoing connection could take the port of a stopped voter. */
+    private static final AtomicInteger NEXT_PORT =
+            new AtomicInteger(10_000 + (int) (ProcessHandle.current().pid() % 90) * 100);
 
     final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
     private final Path directory;
@@ -87,13 +92,18 @@ final class RatisCluster implements AutoCloseable {
 
     RatisCluster(Path directory, int voterCount) throws IOException {
         this.directory = directory;
-        List<ServerSocket> sockets = new ArrayList<>();
         for (int nodeId = 1; nodeId <= voterCount; nodeId++) {
-            sockets.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
-            addresses.put(nodeId, new Address("127.0.0.1", sockets.getLast().getLocalPort()));
+            addresses.put(nodeId, new Address("127.0.0.1", findFreePort()));
         }
-        for (ServerSocket socket : sockets) {
-            socket.close();
+    }
+
+    private static int findFreePort() throws IOException {
+        while (true) {
+            try (var socket = new ServerSocket(NEXT_PORT.getAndIncrement(), 1, InetAddress.getLoopbackAddress())) {
+                return socket.getLocalPort();
+            } catch (BindException _) {
+                // The port is in use; try the next one.
+            }
         }
     }
 
