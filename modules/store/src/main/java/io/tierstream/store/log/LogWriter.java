@@ -15,16 +15,19 @@ import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The only way in which an owner changes its container: each change is added to the open log entry and applied to the
  * state at once, and whatever reveals it waits in {@link #runAfterCommit}.
  *
- * <p>The open entry is cut at the end of the loop iteration while few entries are uncommitted, and otherwise at the next
- * commit or when it is full. Entries therefore grow with load, and an idle container adds no delay.
+ * <p>The open entry is cut at the end of the loop iteration if no entry is uncommitted. Otherwise it is cut at the next
+ * commit, when it is full, or at a change that comes a millisecond after the last cut. Entries therefore grow with load,
+ * and an idle container adds no delay.
  */
 public final class LogWriter {
     private static final int MAX_PIPELINED_PARTIAL_ENTRIES = 3;
+    private static final long PIPELINED_CUT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     private final EventLoop loop;
     private final ContainerLog log;
@@ -42,6 +45,7 @@ public final class LogWriter {
     private long checkpointBytes;
     private long bytesSinceCheckpoint;
     private long recordBytesSinceCheckpoint;
+    private long lastCutNanos;
     private int nextSessionNumber;
     private boolean flushScheduled;
 
@@ -194,10 +198,15 @@ public final class LogWriter {
     }
 
     private void scheduleFlush() {
-        if (!flushScheduled && openIndex - committedIndex < MAX_PIPELINED_PARTIAL_ENTRIES) {
+        if (!flushScheduled && (openIndex == committedIndex || isPipelinedCutDue())) {
             flushScheduled = true;
             loop.execute(flushTask);
         }
+    }
+
+    private boolean isPipelinedCutDue() {
+        return openIndex - committedIndex < MAX_PIPELINED_PARTIAL_ENTRIES
+                && loop.getNanos() - lastCutNanos >= PIPELINED_CUT_INTERVAL_NANOS;
     }
 
     private void runScheduledFlush() {
@@ -220,5 +229,6 @@ public final class LogWriter {
             throw new IllegalStateException("the log assigned index=%d, expected %d".formatted(index, openIndex));
         }
         openIndex++;
+        lastCutNanos = loop.getNanos();
     }
 }
