@@ -27,6 +27,9 @@ final class PutObjectOperation implements Operation {
     private static final Logger LOG = LoggerFactory.getLogger(PutObjectOperation.class);
     private static final String DECODED_LENGTH_HEADER = "x-amz-decoded-content-length";
 
+    /** One sync of a whole object would delay the syncs of a journal on the same disk by tens of milliseconds. */
+    private static final int MAX_UNSYNCED_BYTES = 2 << 20;
+
     private final ObjectDirectory objects;
     private final S3Request request;
     private final TransferCounter counter;
@@ -35,6 +38,7 @@ final class PutObjectOperation implements Operation {
     private final @Nullable AwsChunkedDecoder chunkedDecoder;
     private final Path uploadFile;
     private final FileChannel channel;
+    private long unsyncedBytes;
 
     PutObjectOperation(ObjectDirectory objects, S3Request request, TransferCounter counter) throws IOException {
         this.objects = objects;
@@ -79,7 +83,11 @@ final class PutObjectOperation implements Operation {
             checksum.update(buffer.duplicate());
         }
         while (buffer.hasRemaining()) {
-            channel.write(buffer);
+            unsyncedBytes += channel.write(buffer);
+        }
+        if (unsyncedBytes >= MAX_UNSYNCED_BYTES) {
+            unsyncedBytes = 0;
+            channel.force(false);
         }
     }
 

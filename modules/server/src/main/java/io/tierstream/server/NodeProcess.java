@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -147,12 +148,18 @@ public final class NodeProcess implements AutoCloseable {
         if (!config.hasRole(Role.STORE)) {
             return null;
         }
-        return resources.addResource(new S3ObjectStore(new S3Settings(
+        S3ObjectStore objectStore = resources.addResource(new S3ObjectStore(new S3Settings(
                 config.getValue(Settings.OBJECT_STORE_ENDPOINT).orElseThrow(),
                 config.getValue(Settings.OBJECT_STORE_REGION),
                 config.getValue(Settings.OBJECT_STORE_BUCKET).orElseThrow(),
                 config.getValue(Settings.OBJECT_STORE_ACCESS_KEY_ID).orElseThrow(),
                 config.getValue(Settings.OBJECT_STORE_SECRET_ACCESS_KEY).orElseThrow())));
+        // Reports a wrong setting now, and loads the SDK, which takes over a second, before the first upload.
+        var _ = objectStore.listKeys("start-up-check/", "").exceptionally(failure -> {
+            LOGGER.warn("The object store does not answer yet: {}", failure.getMessage());
+            return List.of();
+        });
+        return objectStore;
     }
 
     private @Nullable FileDisk openDisk() throws IOException {

@@ -60,10 +60,10 @@ class TieringTest extends StoreFixture {
     @Test
     void tiersAnIdleWindowByAge() {
         connect().openWriter(SESSION).append(ROOT, "a:1");
-        world.runFor(WINDOW_AGE.minusMinutes(1));
+        world.runFor(WINDOW_AGE.dividedBy(11));
         assertThat(bucket.getKeys()).isEmpty();
 
-        world.runFor(Duration.ofMinutes(2));
+        world.runFor(WINDOW_AGE.multipliedBy(10).dividedBy(11).plusSeconds(1));
 
         assertThat(getTotals().untieredBytes()).isZero();
     }

@@ -68,8 +68,8 @@ public final class LoadMeter {
         SegmentMeter(Segment segment) {
             this.segment = segment;
             long targetBytesPerSecond = segment.getStream().config().segmentTargetBytesPerSecond();
-            this.meanStride =
-                    Math.clamp(targetBytesPerSecond / SAMPLES_PER_SECOND_AT_TARGET, SegmentLoad.EVENT_COST_BYTES, 1 << 30);
+            this.meanStride = Math.clamp(
+                    targetBytesPerSecond / SAMPLES_PER_SECOND_AT_TARGET, SegmentLoad.EVENT_COST_BYTES, 1 << 30);
             this.costUntilSample = loop.getRandom().nextLong(meanStride);
         }
 

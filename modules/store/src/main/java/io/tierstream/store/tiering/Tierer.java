@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Tierer {
     private static final int MAX_UPLOADS = 32;
+    private static final int MIN_FIRST_LIMIT_PERCENT = 10;
+    private static final int MIN_LIMIT_PERCENT = 75;
 
     private final ContainerContext context;
     private final TieringTarget target;
@@ -26,6 +28,13 @@ public final class Tierer {
 
     private final Deque<WindowUpload> uploads = new ArrayDeque<>();
     private final List<Waiter> waiters = new ArrayList<>();
+
+    /**
+     * The part of the size and age limits that applies to the open window. It is random, since containers with equal load
+     * would otherwise all encode and upload at the same time.
+     */
+    private int limitPercent;
+
     private long uploadingBytes;
     private @Nullable Timer ageTimer;
 
@@ -34,17 +43,20 @@ public final class Tierer {
     public Tierer(ContainerContext context, TieringTarget target) {
         this.context = context;
         this.target = target;
+        this.limitPercent = context.loop().getRandom().nextInt(MIN_FIRST_LIMIT_PERCENT, 101);
         context.state().getWindows().stream().filter(Window::isClosed).forEach(queuedWindows::addLast);
     }
 
     /** Closes the open window if it is full, and starts uploads. Called after recovery and after each commit. */
     public void advanceTiering() {
         Window window = context.state().findOpenWindow();
-        if (window != null && window.getByteCount() >= context.budget().getWindowBytes()) {
+        if (window != null && ageTimer == null) {
+            long ageNanos = scaleLimit(context.config().windowAgeNanos());
+            ageTimer = context.loop().schedule(ageNanos, () -> closeWindowBelow(Long.MAX_VALUE));
+        }
+        if (window != null
+                && window.getByteCount() >= scaleLimit(context.budget().getWindowBytes())) {
             closeWindowBelow(Long.MAX_VALUE);
-        } else if (window != null && ageTimer == null) {
-            ageTimer =
-                    context.loop().schedule(context.config().windowAgeNanos(), () -> closeWindowBelow(Long.MAX_VALUE));
         }
         startUploads();
     }
@@ -54,6 +66,7 @@ public final class Tierer {
         Window window = context.state().findOpenWindow();
         if (window != null && window.getFirstIndex() < endIndex) {
             cancelAgeTimer();
+            limitPercent = context.loop().getRandom().nextInt(MIN_LIMIT_PERCENT, 101);
             context.writer().appendRecord(new WindowClosed());
             context.writer().runAfterCommit(() -> queuedWindows.addLast(window));
         }
@@ -75,6 +88,10 @@ public final class Tierer {
     public void close() {
         cancelAgeTimer();
         uploads.forEach(WindowUpload::cancel);
+    }
+
+    private long scaleLimit(long limit) {
+        return limit / 100 * limitPercent;
     }
 
     private void startUploads() {
