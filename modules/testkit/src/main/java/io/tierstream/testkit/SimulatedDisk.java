@@ -6,8 +6,9 @@ import io.tierstream.protocol.runtime.Disk;
 import io.tierstream.protocol.runtime.Disk.FileInfo;
 import io.tierstream.protocol.runtime.EventLoop;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -17,7 +18,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The files of one machine, which outlive its processes. When a process terminates, each of its unfinished writes is
+ * The files of one machine, which outlive its processes. When a process terminates, each write that had started is
  * lost, kept, or torn: any subset of its sectors is kept. Confined to the thread of its world.
  */
 public final class SimulatedDisk {
@@ -40,7 +41,7 @@ public final class SimulatedDisk {
         int length;
     }
 
-    private record PendingWrite(String fileName, int position, ByteBuf buffer) {}
+    private record PendingWrite(String fileName, int position, ByteBuf buffer, Runnable onSynced) {}
 
     private final RandomGenerator random;
     private Map<String, StoredFile> files = new TreeMap<>();
@@ -163,7 +164,7 @@ public final class SimulatedDisk {
 
     private final class Attachment implements Disk {
         private final SimulatedProcess process;
-        private final List<PendingWrite> pendingWrites = new ArrayList<>();
+        private final Map<String, Deque<PendingWrite>> writesByFileName = new TreeMap<>();
         private @Nullable EventLoop loop;
         private @Nullable Consumer<String> onFailure;
         private boolean failed;
@@ -199,9 +200,11 @@ public final class SimulatedDisk {
                 buffer.release();
                 return;
             }
-            var write = new PendingWrite(fileName, (int) position, buffer);
-            pendingWrites.add(write);
-            scheduleOperation(() -> completeWrite(write, onSynced));
+            Deque<PendingWrite> writes = writesByFileName.computeIfAbsent(fileName, name -> new ArrayDeque<>());
+            writes.add(new PendingWrite(fileName, (int) position, buffer, onSynced));
+            if (writes.size() == 1) {
+                scheduleOperation(() -> completeWrite(writes));
+            }
         }
 
         @Override
@@ -229,14 +232,15 @@ public final class SimulatedDisk {
         }
 
         void interruptWrites() {
-            for (PendingWrite write : pendingWrites) {
-                storeRandomSectors(write);
-                write.buffer.release();
+            for (Deque<PendingWrite> writes : writesByFileName.values()) {
+                storeRandomSectors(writes.element());
+                writes.forEach(write -> write.buffer.release());
             }
-            pendingWrites.clear();
+            writesByFileName.clear();
         }
 
-        private void completeWrite(PendingWrite write, Runnable onSynced) {
+        private void completeWrite(Deque<PendingWrite> writes) {
+            PendingWrite write = writes.element();
             if (failNextSync) {
                 failNextSync = false;
                 failed = true;
@@ -244,11 +248,16 @@ public final class SimulatedDisk {
                 Objects.requireNonNull(onFailure).accept("injected sync failure of file=" + write.fileName);
                 return;
             }
-            pendingWrites.remove(write);
+            writes.remove();
+            if (writes.isEmpty()) {
+                writesByFileName.remove(write.fileName);
+            } else {
+                scheduleOperation(() -> completeWrite(writes));
+            }
             byte[] bytes = ByteBufUtil.getBytes(write.buffer);
             write.buffer.release();
             storeBytes(write.fileName, write.position, bytes, 0, bytes.length);
-            onSynced.run();
+            write.onSynced.run();
         }
 
         private void scheduleOperation(Runnable operation) {

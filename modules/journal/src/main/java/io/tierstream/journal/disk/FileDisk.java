@@ -7,11 +7,14 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -38,6 +41,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     private final SpanReader spanReader;
     private final ExecutorService writeThreads = createThreads("journal-write-", WRITE_THREAD_COUNT);
     private final ExecutorService readThreads = createThreads("journal-read-", READ_THREAD_COUNT);
+    private final Map<String, Executor> writeQueues = new HashMap<>();
     private final AtomicBoolean stopped = new AtomicBoolean();
     private @Nullable EventLoop loop;
     private @Nullable Consumer<String> onFailure;
@@ -90,7 +94,8 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     @Override
     public void write(String fileName, long position, ByteBuf buffer, Runnable onSynced) {
-        submit(writeThreads, fileName, buffer, () -> {
+        Executor queue = writeQueues.computeIfAbsent(fileName, name -> new SerialExecutor(writeThreads));
+        submit(queue, fileName, buffer, () -> {
             FileChannel channel = directory.openOrCreateChannel(fileName);
             ByteBuffer bytes = buffer.nioBuffer();
             while (bytes.hasRemaining()) {
@@ -142,9 +147,16 @@ public final class FileDisk implements Disk, AutoCloseable {
         }
     }
 
+    /** After {@link #close}, a task runs on its caller, where it only releases its buffer. */
     private static ExecutorService createThreads(String namePrefix, int threadCount) {
-        return Executors.newFixedThreadPool(
-                threadCount, Thread.ofPlatform().daemon().name(namePrefix, 0).factory());
+        return new ThreadPoolExecutor(
+                threadCount,
+                threadCount,
+                0,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                Thread.ofPlatform().daemon().name(namePrefix, 0).factory(),
+                (task, executor) -> task.run());
     }
 
     private EventLoop getLoop() {
@@ -152,8 +164,8 @@ public final class FileDisk implements Disk, AutoCloseable {
     }
 
     /** Runs {@code operation} unless the disk has stopped, and releases {@code buffer} in either case. */
-    private void submit(ExecutorService threads, String subject, @Nullable ByteBuf buffer, Operation operation) {
-        Runnable task = () -> {
+    private void submit(Executor threads, String subject, @Nullable ByteBuf buffer, Operation operation) {
+        threads.execute(() -> {
             try {
                 if (!stopped.get()) {
                     operation.run();
@@ -168,12 +180,7 @@ public final class FileDisk implements Disk, AutoCloseable {
                     buffer.release();
                 }
             }
-        };
-        try {
-            threads.execute(task);
-        } catch (RejectedExecutionException closed) {
-            task.run();
-        }
+        });
     }
 
     private void complete(Runnable callback) {

@@ -14,8 +14,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Group commit: copies the entries of all containers into aligned batches, and writes the batches in order. Exactly one
- * write is in flight, so only the last batch of the journal can be torn. Confined to the replica's event loop.
+ * Group commit: copies the entries of all containers into aligned batches, and writes the batches in order. A full batch is
+ * submitted at once, and a partial one when the disk is idle. Only batches of one file are submitted together, which the
+ * disk writes one at a time, so only the last batch of the journal can be torn. Confined to the replica's event loop.
  */
 final class BatchWriter {
     private static final int MAX_QUEUED_BATCH_COUNT = 16;
@@ -45,10 +46,10 @@ final class BatchWriter {
     private final EntryIndex entryIndex;
     private final Runnable onSynced;
     private final Deque<Batch> finishedBatches = new ArrayDeque<>();
+    private final Deque<Batch> submittedBatches = new ArrayDeque<>();
     private final Deque<ByteBuf> spareBuffers = new ArrayDeque<>();
     private @Nullable DataFile activeFile;
     private @Nullable Batch openBatch;
-    private boolean writing;
     private boolean writeScheduled;
     private boolean closed;
 
@@ -76,7 +77,7 @@ final class BatchWriter {
     }
 
     boolean isQueueFull() {
-        return finishedBatches.size() >= MAX_QUEUED_BATCH_COUNT;
+        return finishedBatches.size() + submittedBatches.size() >= MAX_QUEUED_BATCH_COUNT;
     }
 
     /** Returns the space that is left in the active file. */
@@ -100,7 +101,8 @@ final class BatchWriter {
             offset += length;
         } while (offset < entryLength);
         batch.callbacks.add(callback);
-        if (!writing && !writeScheduled) {
+        submitFinishedBatches();
+        if (submittedBatches.isEmpty() && !writeScheduled) {
             writeScheduled = true;
             loop.execute(() -> {
                 writeScheduled = false;
@@ -109,24 +111,19 @@ final class BatchWriter {
         }
     }
 
-    /** Writes the oldest batch, unless a write is in flight or the batch's file is not registered yet. */
+    /** Submits what may be written now. */
     void startWrite() {
-        if (writing || closed) {
-            return;
-        }
-        if (finishedBatches.isEmpty() && openBatch != null && openBatch.file.registered) {
+        if (submittedBatches.isEmpty() && finishedBatches.isEmpty() && openBatch != null && openBatch.file.registered) {
             finishOpenBatch();
         }
-        Batch batch = finishedBatches.peek();
-        if (batch != null && batch.file.registered) {
-            writing = true;
-            disk.write(batch.file.name, batch.position, batch.buffer.retainedSlice(), () -> completeWrite(batch));
-        }
+        submitFinishedBatches();
     }
 
     void close() {
         closed = true;
         finishOpenBatch();
+        finishedBatches.addAll(submittedBatches);
+        submittedBatches.clear();
         finishedBatches.forEach(batch -> batch.buffer.release());
         finishedBatches.clear();
         spareBuffers.forEach(ByteBuf::release);
@@ -196,12 +193,24 @@ final class BatchWriter {
         }
     }
 
+    private void submitFinishedBatches() {
+        while (!finishedBatches.isEmpty()) {
+            Batch batch = finishedBatches.element();
+            if (!batch.file.registered
+                    || (!submittedBatches.isEmpty()
+                            && submittedBatches.getLast().file.fileIndex != batch.file.fileIndex)) {
+                return;
+            }
+            submittedBatches.add(finishedBatches.remove());
+            disk.write(batch.file.name, batch.position, batch.buffer.retainedSlice(), () -> completeWrite(batch));
+        }
+    }
+
     private void completeWrite(Batch batch) {
         if (closed) {
             return;
         }
-        finishedBatches.remove();
-        writing = false;
+        submittedBatches.remove();
         startWrite();
         batch.file.syncedBytes = batch.position + batch.buffer.readableBytes();
         if (spareBuffers.size() < MAX_QUEUED_BATCH_COUNT) {

@@ -6,7 +6,8 @@ import java.util.function.Consumer;
 
 /**
  * One directory of files with asynchronous, durable writes. Confined to the event loop given to {@link #open}, on which
- * its callbacks run. Concurrent operations complete in any order.
+ * its callbacks run. A write starts only when the earlier writes to its file are synced; other operations complete
+ * in any order.
  *
  * <p>The first I/O error takes the disk out of service: it is reported once, nothing is retried, and no other callback
  * runs afterwards.
