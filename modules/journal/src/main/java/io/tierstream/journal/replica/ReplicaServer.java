@@ -78,24 +78,29 @@ final class ReplicaServer {
         }
         ContainerEntries container = store.getEntryIndex().getContainer(origin.containerId());
         if (origin.ownerEpoch() < container.fenceEpoch) {
-            throw createFencedFailure(origin, container).toException();
+            throw new TierstreamException(
+                    ErrorCode.FENCED,
+                    "ownerEpoch=%d of containerId=%d is superseded by ownerEpoch=%d"
+                            .formatted(origin.ownerEpoch(), origin.containerId(), container.fenceEpoch));
         }
         if (origin.ownerEpoch() > container.fenceEpoch) {
             container.fenceEpoch = origin.ownerEpoch();
-            for (Peer peer : List.copyOf(peers)) {
-                if (peer.session != null && peer.session.getOrigin().containerId() == origin.containerId()) {
-                    peer.refuse(createFencedFailure(peer.session.getOrigin(), container));
-                }
-            }
+            endSession(
+                    origin.containerId(),
+                    new Failure(
+                            ErrorCode.FENCED,
+                            "ownerEpoch=%d has fenced containerId=%d"
+                                    .formatted(origin.ownerEpoch(), origin.containerId())));
         }
         return container;
     }
 
-    private static Failure createFencedFailure(Origin origin, ContainerEntries container) {
-        return new Failure(
-                ErrorCode.FENCED,
-                "ownerEpoch=%d of containerId=%d is superseded by ownerEpoch=%d"
-                        .formatted(origin.ownerEpoch(), origin.containerId(), container.fenceEpoch));
+    private void endSession(int containerId, Failure failure) {
+        for (Peer peer : List.copyOf(peers)) {
+            if (peer.session != null && peer.session.getOrigin().containerId() == containerId) {
+                peer.refuse(failure);
+            }
+        }
     }
 
     private static TierstreamException createUnexpectedMessageError(Message message) {
@@ -210,6 +215,9 @@ final class ReplicaServer {
                 store.advanceStart(session.getOrigin().containerId(), start);
             } else if (session == null && message instanceof OpenSession(Origin origin)) {
                 ContainerEntries container = admitOwner(origin);
+                // A session that is not being read cannot see that its owner has abandoned it.
+                endSession(
+                        origin.containerId(), new Failure(ErrorCode.UNAVAILABLE, "a newer session replaces this one"));
                 session = new AppendSession(connection, origin, store, self.incarnation());
                 sessions.add(session);
                 store.syncFence(container, session::sendStatus);

@@ -66,6 +66,12 @@ class ReplicaProtocolTest {
     }
 
     @Test
+    void aNewSessionReplacesTheOldOneOfItsContainer() {
+        fixture.openSession(0, 1).syncEntries(0, 1, 10);
+        assertRefused(session, ErrorCode.UNAVAILABLE);
+    }
+
+    @Test
     void refusesAGapInASession() {
         session.syncEntries(7, 8, 10);
         session.sendEntry(9, 10);
