@@ -3,6 +3,7 @@ package io.tierstream.cli;
 import io.tierstream.bench.BenchCluster;
 import io.tierstream.bench.BenchOptions;
 import io.tierstream.bench.Report;
+import io.tierstream.bench.chaos.ChaosScenario;
 import io.tierstream.bench.payload.PayloadFormat;
 import io.tierstream.bench.scenario.IngestScenario;
 import io.tierstream.cli.bench.LocalBenchCluster;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -31,22 +33,28 @@ import picocli.CommandLine.Parameters;
         footer = {
             "%nExamples:",
             "  tierstream bench ingest --rate 100000 --duration 60s",
+            "  tierstream bench chaos --duration 30m --nodes 5",
             "  tierstream bench ingest --payload telemetry --dir /mnt/nvme --object-store-dir /dev/shm --json"
         })
 final class BenchCommand implements Callable<Integer> {
     enum Scenario {
-        INGEST
+        INGEST,
+        CHAOS
     }
 
     enum Target {
         TIERSTREAM
     }
 
-    @Parameters(paramLabel = "SCENARIO", description = "ingest.")
+    @Parameters(paramLabel = "SCENARIO", description = "ingest or chaos.")
     Scenario scenario = Scenario.INGEST;
 
-    @Option(names = "--rate", paramLabel = "EVENTS_PER_S", description = "The offered load. Default: 100000.")
-    long rate = 100_000;
+    @Option(
+            names = "--rate",
+            paramLabel = "EVENTS_PER_S",
+            description = "The offered load. Default: 100000; for chaos, 5000.")
+    @Nullable
+    Long rate;
 
     @Option(names = "--duration", paramLabel = "DURATION", description = "The measured time. Default: 30s.")
     Duration duration = Duration.ofSeconds(30);
@@ -63,8 +71,9 @@ final class BenchCommand implements Callable<Integer> {
     @Option(
             names = "--payload",
             paramLabel = "random|telemetry",
-            description = "Default: random, which is incompressible.")
-    PayloadFormat payloadFormat = PayloadFormat.RANDOM;
+            description = "Default: random, which is incompressible; for chaos, telemetry.")
+    @Nullable
+    PayloadFormat payloadFormat;
 
     @Option(names = "--event-size", paramLabel = "BYTES", description = "The size of a random value. Default: 1024.")
     int eventBytes = 1024;
@@ -112,8 +121,17 @@ final class BenchCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        var options =
-                new BenchOptions(rate, duration, warmup, seed, payloadFormat, eventBytes, keyCount, skew, writerCount);
+        boolean chaos = scenario == Scenario.CHAOS;
+        var options = new BenchOptions(
+                Objects.requireNonNullElse(rate, chaos ? ChaosScenario.DEFAULT_RATE : 100_000),
+                duration,
+                warmup,
+                seed,
+                Objects.requireNonNullElse(payloadFormat, chaos ? PayloadFormat.TELEMETRY : PayloadFormat.RANDOM),
+                eventBytes,
+                keyCount,
+                skew,
+                writerCount);
         String addresses = endpoints;
         BenchCluster.Launcher launcher = addresses != null
                 ? (_, _) -> new RemoteBenchCluster(addresses)
@@ -121,6 +139,7 @@ final class BenchCommand implements Callable<Integer> {
                         directory, objectStoreDirectory, nodeCount, NodeConfig.parseOverrides(overrides));
         Report report = switch (scenario) {
             case INGEST -> IngestScenario.runScenario(options, launcher);
+            case CHAOS -> ChaosScenario.runScenario(options, launcher);
         };
         report.put("target", Output.formatConstant(target));
         Map<String, @Nullable Object> fields = report.getFields();

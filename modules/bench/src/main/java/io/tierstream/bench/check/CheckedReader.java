@@ -61,9 +61,7 @@ public final class CheckedReader {
             report.addViolations(1, List.of(name + " failed: " + failure));
         }
         report.addViolations(
-                checker.getViolationCounts().values().stream()
-                        .mapToLong(Long::longValue)
-                        .sum(),
+                checker.getViolationCount(),
                 checker.getExamples().stream()
                         .map(example -> name + ": " + example)
                         .toList());

@@ -34,6 +34,7 @@ public final class HistoryChecker {
 
     private final Map<Violation, Long> violationCounts = new EnumMap<>(Violation.class);
     private final List<String> examples = new ArrayList<>();
+    private int @Nullable [] firstSequences;
     private long verifiedCount;
 
     /** The ways in which a history can be wrong. */
@@ -56,6 +57,16 @@ public final class HistoryChecker {
         this.nextSequences = new int[keySpace.getKeyCount()];
     }
 
+    /** Accepts any sequence as the first of a key, for a reader that does not begin at the start of the stream. */
+    public void allowAnyFirstSequence() {
+        firstSequences = new int[nextSequences.length];
+    }
+
+    /** Returns the sequence at which a key's events began, or 0 if none arrived. */
+    public int getFirstSequence(int keyIndex) {
+        return firstSequences == null ? 0 : firstSequences[keyIndex];
+    }
+
     /** Checks the next event, and returns its stamp unless it is corrupt. */
     public @Nullable EventStamp checkEvent(byte @Nullable [] key, byte @Nullable [] value) {
         EventStamp stamp = value == null ? null : format.verifyValue(seed, value);
@@ -67,6 +78,10 @@ public final class HistoryChecker {
         }
         int keyIndex = stamp.keyIndex();
         int sequence = stamp.sequence();
+        if (firstSequences != null && nextSequences[keyIndex] == 0) {
+            firstSequences[keyIndex] = sequence;
+            nextSequences[keyIndex] = sequence;
+        }
         if (sequence >= nextSequences[keyIndex]) {
             markMissing(keyIndex, sequence);
             nextSequences[keyIndex] = sequence + 1;
@@ -109,6 +124,10 @@ public final class HistoryChecker {
     /** Returns the number of intact events that arrived in order. */
     public long getVerifiedCount() {
         return verifiedCount;
+    }
+
+    public long getViolationCount() {
+        return violationCounts.values().stream().mapToLong(Long::longValue).sum();
     }
 
     public Map<Violation, Long> getViolationCounts() {

@@ -15,6 +15,7 @@ public final class KeySpace {
     private final List<String> keys;
     private final byte[][] keyBytes;
     private final double[] weights;
+    private final int[] sortRanks;
 
     /** Gives the keys Zipf weights with exponent {@code skew}, in a seeded random order. Each region is a run of indexes. */
     public KeySpace(int keyCount, double skew, long seed) {
@@ -29,6 +30,10 @@ public final class KeySpace {
                 ranks.stream().mapToDouble(rank -> Math.pow(rank, -skew)).sum();
         weights = ranks.stream()
                 .mapToDouble(rank -> Math.pow(rank, -skew) / totalWeight)
+                .toArray();
+        List<String> sortedKeys = keys.stream().sorted().toList();
+        sortRanks = keys.stream()
+                .mapToInt(key -> Collections.binarySearch(sortedKeys, key))
                 .toArray();
     }
 
@@ -47,6 +52,11 @@ public final class KeySpace {
     /** Returns a key, which the caller must not modify. */
     public byte[] getKeyBytes(int keyIndex) {
         return keyBytes[keyIndex];
+    }
+
+    /** Returns the number of keys that sort before a key. */
+    public int getSortRank(int keyIndex) {
+        return sortRanks[keyIndex];
     }
 
     /** Returns a key's share of the load. The shares add up to 1. */
