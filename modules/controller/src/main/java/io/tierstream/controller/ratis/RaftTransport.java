@@ -11,6 +11,7 @@ import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
 import java.util.Collection;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -20,6 +21,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -44,11 +46,12 @@ import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
  */
 final class RaftTransport implements RaftServerRpc, ServerFactory {
     private static final long RETRY_DELAY_MILLIS = 25;
+    private static final long STEP_DOWN_TIMEOUT_MILLIS = 500;
 
     private final VoterNetwork network;
     private final VoterRecovery recovery;
     private final Address address;
-    private final Map<RaftPeerId, FollowerInfo> followers = new ConcurrentHashMap<>();
+    private final Map<RaftPeerId, LogAppender> appenders = new ConcurrentHashMap<>();
 
     RaftTransport(VoterNetwork network, VoterRecovery recovery, Address address) {
         this.network = network;
@@ -85,24 +88,15 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
         return RequestVoteReplyProto.parseFrom(callPeer(request.getServerRequest(), RaftMethod.REQUEST_VOTE, request));
     }
 
-    /** Retries until it is answered, as the caller would, but without logging a stack trace for each failure. */
     @Override
     public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
-        byte[] body = null;
-        while (body == null) {
-            try {
-                body = callPeer(request.getServerRequest(), RaftMethod.APPEND_ENTRIES, request);
-            } catch (InterruptedIOException exception) {
-                throw exception;
-            } catch (IOException exception) {
-                waitBeforeRetry();
-            }
-        }
-        AppendEntriesReplyProto reply = AppendEntriesReplyProto.parseFrom(body);
-        FollowerInfo follower =
-                followers.get(RaftPeerId.valueOf(request.getServerRequest().getReplyId()));
-        if (reply.getResult() == AppendResult.INCONSISTENCY
-                && follower != null
+        LogAppender appender = getAppender(request.getServerRequest());
+        AppendEntriesReplyProto reply = AppendEntriesReplyProto.parseFrom(
+                callUntilAnswered(request.getServerRequest(), RaftMethod.APPEND_ENTRIES, request));
+        FollowerInfo follower = appender.getFollower();
+        if (reply.getResult() == AppendResult.NOT_LEADER) {
+            throw reportHigherTerm(appender, reply.getTerm());
+        } else if (reply.getResult() == AppendResult.INCONSISTENCY
                 && reply.getNextIndex() <= follower.getMatchIndex()) {
             // The follower has lost entries that it acknowledged. This is the only call that lowers the match index.
             follower.setSnapshotIndex(RaftLog.INVALID_LOG_INDEX);
@@ -118,13 +112,16 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
 
     @Override
     public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) throws IOException {
-        try {
-            return InstallSnapshotReplyProto.parseFrom(
-                    callPeer(request.getServerRequest(), RaftMethod.INSTALL_SNAPSHOT, request));
-        } catch (IOException exception) {
-            waitBeforeRetry(); // The appender repeats a failed installation without a delay.
-            throw exception;
+        LogAppender appender = getAppender(request.getServerRequest());
+        // A chunk cannot be repeated by itself, so only the start of an installation waits for the follower.
+        byte[] body = request.getSnapshotChunk().getRequestIndex() == 0
+                ? callUntilAnswered(request.getServerRequest(), RaftMethod.INSTALL_SNAPSHOT, request)
+                : callPeer(request.getServerRequest(), RaftMethod.INSTALL_SNAPSHOT, request);
+        InstallSnapshotReplyProto reply = InstallSnapshotReplyProto.parseFrom(body);
+        if (reply.getResult() == InstallSnapshotResult.NOT_LEADER) {
+            throw reportHigherTerm(appender, reply.getTerm());
         }
+        return reply;
     }
 
     @Override
@@ -135,8 +132,9 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
 
     @Override
     public LogAppender newLogAppender(RaftServer.Division division, LeaderState state, FollowerInfo follower) {
-        followers.put(follower.getId(), follower);
-        return LogAppender.newLogAppenderDefault(division, state, follower);
+        LogAppender appender = LogAppender.newLogAppenderDefault(division, state, follower);
+        appenders.put(follower.getId(), appender);
+        return appender;
     }
 
     @Override
@@ -199,9 +197,37 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
         throw new IOException("method=%s to nodeId=%d failed: %s".formatted(method, nodeId, result));
     }
 
-    private void waitBeforeRetry() throws IOException {
-        awaitResult(new CompletableFuture<Message>()
-                .completeOnTimeout(new Success(), RETRY_DELAY_MILLIS, TimeUnit.MILLISECONDS));
+    /** Retries as the appender would, but without logging a stack trace for each failure. */
+    private byte[] callUntilAnswered(RaftRpcRequestProto header, RaftMethod method, MessageLite request)
+            throws IOException {
+        while (true) {
+            try {
+                return callPeer(header, method, request);
+            } catch (InterruptedIOException exception) {
+                throw exception;
+            } catch (IOException exception) {
+                waitForRetry(RETRY_DELAY_MILLIS);
+            }
+        }
+    }
+
+    /**
+     * Makes the leader step down, which interrupts the calling appender. Given the reply, the appender would take the
+     * server's lock, under which a leader that is already stepping down waits for that appender for 5 s.
+     */
+    private IOException reportHigherTerm(LogAppender appender, long term) throws IOException {
+        appender.getLeaderState().onFollowerTerm(appender.getFollower(), term);
+        waitForRetry(STEP_DOWN_TIMEOUT_MILLIS);
+        return new IOException("follower=%s has term=%d".formatted(appender.getFollowerId(), term));
+    }
+
+    private LogAppender getAppender(RaftRpcRequestProto header) {
+        return Objects.requireNonNull(appenders.get(RaftPeerId.valueOf(header.getReplyId())));
+    }
+
+    private void waitForRetry(long delayMillis) throws IOException {
+        awaitResult(
+                new CompletableFuture<Message>().completeOnTimeout(new Success(), delayMillis, TimeUnit.MILLISECONDS));
     }
 
     private Message awaitResult(CompletableFuture<Message> future) throws IOException {
