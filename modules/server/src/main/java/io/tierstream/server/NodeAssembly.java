@@ -39,6 +39,7 @@ public final class NodeAssembly {
     private @Nullable SegmentStore store;
     private @Nullable LoopConfined<JournalReplica> replica;
     private @Nullable LoopConfined<HistoryService> history;
+    private @Nullable HandoverMonitor handover;
 
     /** The events that the node's process must act on. Called on the control loop. */
     public interface Listener {
@@ -62,17 +63,22 @@ public final class NodeAssembly {
     }
 
     /**
-     * Asks the controller to move this node's containers away, and then runs {@code callback} on the control loop. The
-     * callback never runs while the controller has no quorum, so the caller needs a timeout.
+     * Asks the controller to move this node's containers away, and runs {@code callback} on the control loop once they
+     * have recovered. It never runs while the controller or a journal has no quorum, so the caller needs a timeout.
      */
     public void startDrain(Runnable callback) {
-        controlLoop.execute(() -> requireNonNull(agent).startDrain(callback));
+        controlLoop.execute(() -> requireNonNull(agent)
+                .startDrain(() -> handover =
+                        new HandoverMonitor(controlLoop, spec.controller().getVoterAddresses(), callback)));
     }
 
     /** Closes the components. {@code callback} runs once every loop has the task that closes its own. */
     public void close(Runnable callback) {
         controlLoop.execute(() -> {
             requireNonNull(agent).close();
+            if (handover != null) {
+                handover.close();
+            }
             if (controller != null) {
                 controller.close();
             }

@@ -1,5 +1,8 @@
 package io.tierstream.server;
 
+import static java.util.Objects.requireNonNull;
+
+import io.netty.util.internal.PlatformDependent;
 import io.tierstream.controller.ratis.RatisConfig;
 import io.tierstream.controller.ratis.RatisConsensus;
 import io.tierstream.journal.disk.FileDisk;
@@ -35,8 +38,8 @@ import org.slf4j.LoggerFactory;
 public final class NodeProcess implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(NodeProcess.class);
 
-    /** Long enough for a controller election. A node waits this long only when the other voters are stopping too. */
-    private static final Duration DRAIN_TIMEOUT = Duration.ofMillis(1_500);
+    /** Covers an election and a recovery. A node normally waits this long only when the others are stopping too. */
+    private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(2);
 
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration TERMINATION_TIMEOUT = Duration.ofSeconds(5);
@@ -53,6 +56,7 @@ public final class NodeProcess implements AutoCloseable {
         this.config = config;
         this.fatalErrorHandler = fatalErrorHandler;
         this.resources = resources;
+        checkMemoryBudget(config.getValue(Settings.MEMORY_BUDGET));
         this.dataDirectory = resources.addResource(
                 DataDirectory.open(config.getValue(Settings.DATA_DIRECTORY), config.getValue(Settings.NODE_ID)));
         this.workers = resources.addResource(createWorkers());
@@ -75,12 +79,11 @@ public final class NodeProcess implements AutoCloseable {
             return new NodeProcess(config, fatalErrorHandler, resources);
         } catch (IOException | ExecutionException | TierstreamException exception) {
             resources.close();
-            Throwable cause = exception instanceof ExecutionException ? exception.getCause() : exception;
-            // The message of a FileSystemException is often only a path.
-            Object description = cause == null || cause instanceof FileSystemException ? cause : cause.getMessage();
+            Throwable cause =
+                    exception instanceof ExecutionException ? requireNonNull(exception.getCause()) : exception;
             throw new TierstreamException(
-                    ErrorCode.INVALID_ARGUMENT,
-                    "node.id=%d cannot start: %s".formatted(config.getValue(Settings.NODE_ID), description),
+                    ErrorCode.UNAVAILABLE,
+                    "node.id=%d cannot start: %s".formatted(config.getValue(Settings.NODE_ID), describeError(cause)),
                     cause);
         }
     }
@@ -97,10 +100,10 @@ public final class NodeProcess implements AutoCloseable {
         new CompletableFuture<Void>().join();
     }
 
-    /** Hands this node's containers to other nodes, waiting only briefly for the controller, and then closes it. */
+    /** Hands this node's containers to other nodes, waiting only briefly for them, and then closes it. */
     public void drainAndClose() {
         if (!waitForCallback(assembly::startDrain, DRAIN_TIMEOUT)) {
-            LOGGER.info("The controller did not confirm the drain within {}", Units.formatDuration(DRAIN_TIMEOUT));
+            LOGGER.info("The containers were not handed over within {}", Units.formatDuration(DRAIN_TIMEOUT));
         }
         close();
     }
@@ -109,6 +112,16 @@ public final class NodeProcess implements AutoCloseable {
     @Override
     public void close() {
         resources.close();
+    }
+
+    private static void checkMemoryBudget(long budgetBytes) {
+        long limitBytes = PlatformDependent.maxDirectMemory();
+        if (budgetBytes > limitBytes) {
+            throw new TierstreamException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "memory.budget=%s exceeds the direct memory limit of %s; raise -XX:MaxDirectMemorySize"
+                            .formatted(Units.formatBytes(budgetBytes), Units.formatBytes(limitBytes)));
+        }
     }
 
     /** Opens the slow resources in parallel, and the event loops last, so that the loops are closed before them. */
@@ -204,8 +217,8 @@ public final class NodeProcess implements AutoCloseable {
 
     private static void haltOnError(Throwable error) {
         try {
-            if (error instanceof NodeRefusedException) {
-                LOGGER.error("{}", error.getMessage());
+            if (error instanceof NodeRefusedException || error instanceof IOException) {
+                LOGGER.error("Halting: {}", describeError(error));
             } else {
                 LOGGER.error("Halting after a fatal error", error);
             }
@@ -214,12 +227,18 @@ public final class NodeProcess implements AutoCloseable {
         }
     }
 
+    /** The message of a {@link FileSystemException} is often only a path, so its type is included. */
+    private static String describeError(Throwable error) {
+        String message = error.getMessage();
+        return message == null || error instanceof FileSystemException ? error.toString() : message;
+    }
+
     /** An expected reason to stop, which is logged without a stack trace. */
     private static final class NodeRefusedException extends Exception {
         private static final long serialVersionUID = 1;
 
         NodeRefusedException(TierstreamException cause) {
-            super("The controller refused this node: " + cause.getMessage(), cause);
+            super("the controller refused this node: " + cause.getMessage(), cause);
         }
     }
 

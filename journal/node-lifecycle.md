@@ -1,0 +1,38 @@
+# Starting and stopping a node
+
+## Fail-stop
+
+A state machine that has thrown an exception is in an unknown state, and it may hold a fence or a sequence that others
+rely on. The node therefore halts on any exception that escapes a loop, and the cluster treats it as a crash, which is
+the failure that the simulator exercises most. A journal disk error is the one exception: the replica stops answering,
+which is equally safe, and the node's containers continue on other replicas.
+
+## Graceful stop
+
+The first version closed the node as soon as the controller had given its containers new owners. That turned out to be
+no better than a crash: the new owners must still fence the journal and register an extent, and the node took its
+replica, and sometimes the controller leader, away while they did. `HandoverMonitor` now keeps the node running until
+every container is ready, for at most 2 s.
+
+Three local nodes under `bench ingest --rate 10000 --writers 8`, each stopped with SIGTERM in turn and started again, on
+a shared 32-core VM. One run of each version, so three stops each; neither run had a violation.
+
+| The node closes when | Longest append latency at each stop | SIGTERM to exit |
+| --- | --- | --- |
+| the new owners are named | 627 ms, 1,163 ms (leader), 770 ms (leader) | 1.2-1.3 s |
+| the new owners have recovered | 287 ms, 340 ms, 455 ms (leader) | 1.5-1.6 s |
+
+Most of what remains is the recovery itself: 160-290 ms for a container that replays 1-8 MB. A checkpoint just before
+the handover would shorten it, and has not been tried. When all nodes stop at once, `cluster stop` took 3.1 s with the
+first version, whose timeout was 1.5 s.
+
+## Rolling restart
+
+The first three-node test stopped each node as soon as the previous one had been started again, waited for
+acknowledgements, and hung. The test's assumption was wrong: a restarted voter cannot vote until both others have
+answered it, so two of three were unavailable, and the controller waited as it must. The test is now two. One waits for
+each node to rejoin and requires acknowledgements while the next is down. The other does not wait, and requires every
+event once all have returned.
+
+It did expose a defect: a voter was listed as up before its Raft server had caught up, so an operator could not tell
+when the next node may be stopped. The controller now marks a voter as up only after that.

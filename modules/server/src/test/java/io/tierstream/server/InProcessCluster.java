@@ -1,0 +1,118 @@
+package io.tierstream.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierstream.client.TierstreamClient;
+import io.tierstream.s3emulator.S3Emulator;
+import io.tierstream.s3emulator.S3EmulatorClient;
+import io.tierstream.server.config.NodeConfig;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Real nodes and an S3 emulator in the test's JVM, on free loopback ports. Node ids start at 1, with the voters. */
+final class InProcessCluster implements AutoCloseable {
+    private static final String HOST = "127.0.0.1";
+    private static final int MAX_NODE_COUNT = 4;
+
+    final BlockingQueue<Throwable> fatalErrors = new LinkedBlockingQueue<>();
+
+    private final Path directory;
+    private final int voterCount;
+    private final S3Emulator emulator;
+    private final URI emulatorUrl;
+    private final List<Integer> ports = findFreePorts(2 * MAX_NODE_COUNT);
+    private final Map<Integer, NodeProcess> nodes = new TreeMap<>();
+    private final ResourceStack clients = new ResourceStack();
+
+    InProcessCluster(Path directory, int voterCount) throws IOException {
+        this.directory = directory;
+        this.voterCount = voterCount;
+        this.emulator = S3Emulator.start(HOST, 0, directory.resolve("objects"));
+        this.emulatorUrl = URI.create("http://" + HOST + ":" + emulator.getPort());
+        new S3EmulatorClient(emulatorUrl).createBucket("bucket");
+    }
+
+    /** Returns a client that knows only one node at first. It is closed with the cluster. */
+    TierstreamClient connectClient(int nodeId) {
+        return clients.addResource(TierstreamClient.connect(HOST + ":" + getPort(nodeId)));
+    }
+
+    int getPort(int nodeId) {
+        return ports.get(nodeId - 1);
+    }
+
+    int getRaftPort(int nodeId) {
+        return ports.get(MAX_NODE_COUNT + nodeId - 1);
+    }
+
+    Path getDataDirectory(int nodeId) {
+        return directory.resolve("node-" + nodeId);
+    }
+
+    void startNode(int nodeId, String... overrides) {
+        Map<String, String> settings = new HashMap<>();
+        settings.put("node.id", String.valueOf(nodeId));
+        settings.put("listen.port", String.valueOf(getPort(nodeId)));
+        settings.put(
+                "controller.voters",
+                IntStream.rangeClosed(1, voterCount)
+                        .mapToObj(voterId -> voterId + "@" + HOST + ":" + getPort(voterId) + ":" + getRaftPort(voterId))
+                        .collect(Collectors.joining(",")));
+        settings.put("data.directory", getDataDirectory(nodeId).toString());
+        settings.put("memory.budget", "256MiB");
+        settings.put("journal.capacity", "128MiB");
+        settings.put("journal.replication-factor", String.valueOf(voterCount));
+        settings.put("store.loop-count", "1");
+        settings.put("object-store.endpoint", emulatorUrl.toString());
+        settings.put("object-store.bucket", "bucket");
+        settings.put("object-store.access-key-id", "test");
+        settings.put("object-store.secret-access-key", "test");
+        settings.putAll(NodeConfig.parseOverrides(List.of(overrides)));
+        nodes.put(nodeId, NodeProcess.start(NodeConfig.of(settings), fatalErrors::add));
+    }
+
+    /** Returns the running node, which the caller then stops. */
+    NodeProcess removeNode(int nodeId) {
+        return nodes.remove(nodeId);
+    }
+
+    @Override
+    public void close() {
+        clients.close();
+        nodes.values().forEach(NodeProcess::close);
+        emulator.close();
+        assertThat(fatalErrors).isEmpty();
+    }
+
+    /** Searches below the ephemeral range, from which an outgoing connection could take a stopped node's port. */
+    private static List<Integer> findFreePorts(int portCount) {
+        List<Integer> ports = new ArrayList<>();
+        for (int port = ThreadLocalRandom.current().nextInt(10_000, 19_000); ports.size() < portCount; port++) {
+            if (isPortFree(port)) {
+                ports.add(port);
+            }
+        }
+        return ports;
+    }
+
+    private static boolean isPortFree(int port) {
+        try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+            return true;
+        } catch (IOException exception) {
+            return false;
+        }
+    }
+}
