@@ -103,7 +103,7 @@ class StreamCommandsIT {
         Files.writeString(directory.resolve("long.txt"), "short\n" + "x".repeat(Limits.MAX_EVENT_BYTES + 1));
 
         assertThat(commands.runFailingCommand(1, "append invalid truncated.jsonl --key-field k"))
-                .contains("line 3: invalid JSON", "Stored: the 1 events before it");
+                .contains("line 3: invalid JSON", "stored (events: 1)");
         assertThat(commands.runFailingCommand(1, "append invalid long.txt --key 1"))
                 .contains("line 2", String.valueOf(Limits.MAX_EVENT_BYTES));
         assertThat(commands.runCommand("read invalid").getLines()).containsExactly("{\"k\":1}", "short");

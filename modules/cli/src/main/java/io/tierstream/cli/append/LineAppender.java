@@ -48,7 +48,7 @@ public final class LineAppender {
             flushEvents();
             if (inputFailure != null) {
                 throw new IOException(
-                        "%s. Stored: the %d events before it, and none after it."
+                        "%s. The lines before it are stored (events: %d), and none after it."
                                 .formatted(inputFailure.getMessage(), acknowledgedCount.get()),
                         inputFailure);
             }

@@ -6,9 +6,11 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
 import io.tierstream.protocol.model.Bytes;
 import java.io.IOException;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,11 +18,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>When a field is needed, the whole line must be one JSON object, so that a truncated line is never stored. The path
  * {@code a.b} matches field {@code b} of object {@code a}, and also a field named {@code a.b}; two matches are an error. A
- * numeric key is its text as written.
+ * number is its text as written, except that {@code 42.0} is {@code 42}.
  */
 public final class LineParser {
     private static final JsonFactory JSON =
-            JsonFactory.builder().disable(JsonFactory.Feature.CHARSET_DETECTION).build();
+            JsonFactory.builder().disable(JsonFactory.Feature.CHARSET_DETECTION)
+            .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS) // Python writes NaN and Infinity by default.
+            .build();
+    private static final Pattern ZERO_FRACTION = Pattern.compile("\\.0+$");
     private static final int NO_MATCH = -1;
     private static final int MAX_QUOTED_LENGTH = 40;
 
@@ -53,7 +58,7 @@ public final class LineParser {
             }
             scanObject(parser, key, 0, sequence, 0);
             if (parser.nextToken() != null) {
-                throw new InvalidLineException(line.number(), "it has a second JSON value; each line must have one");
+                throw new InvalidLineException(line.number(), "it has a second JSON value; values must be separated by LF or CRLF");
             }
         } catch (JsonProcessingException exception) {
             String column = exception.getLocation() == null
@@ -109,11 +114,11 @@ public final class LineParser {
             if (text != null) {
                 throw createError("occurs twice");
             }
-            if (parser.currentToken() != JsonToken.VALUE_STRING
-                    && !parser.currentToken().isNumeric()) {
+            JsonToken token = parser.currentToken();
+            if (token != JsonToken.VALUE_STRING && (!token.isNumeric() || parser.isNaN())) {
                 throw createError("starts with %s, and must be a string or a number".formatted(parser.getText()));
             }
-            text = parser.getText();
+            text = token == JsonToken.VALUE_NUMBER_FLOAT ? ZERO_FRACTION.matcher(parser.getText()).replaceFirst("") : parser.getText();
             return NO_MATCH;
         }
 

@@ -15,6 +15,7 @@ class LineParserTest {
     @CsvSource(delimiter = '|', textBlock = """
             id    | {"id":"a"}                                  | a
             id    | { "x" : [{"id":1}], "i":{"d":2}, "id" : 42 } | 42
+            id    | {"speed":NaN,"id":420.00}                   | 420
             id    | {"id":1.50}                                 | 1.50
             id    | {"id":123456789012345678901234567890}       | 123456789012345678901234567890
             id    | {"\\u0069d":"caf\\u00e9"}                   | café
@@ -31,6 +32,7 @@ class LineParserTest {
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             {"n":1}                        | --key-field 'a.b' is missing
             {"a":{"b":null},"n":1}         | must be a string or a number
+            {"a":{"b":NaN},"n":1}          | must be a string or a number
             {"a":{"b":[1]},"n":1}          | must be a string or a number
             {"a":{"b":1},"a.b":2,"n":1}    | --key-field 'a.b' occurs twice
             {"a":{"b":1}}                  | --sequence-field 'n' is missing
