@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * number is its text as written, except that {@code 42.0} is {@code 42}.
  */
 public final class LineParser {
-    private static final JsonFactory JSON =
-            JsonFactory.builder().disable(JsonFactory.Feature.CHARSET_DETECTION)
+    private static final JsonFactory JSON = JsonFactory.builder()
+            .disable(JsonFactory.Feature.CHARSET_DETECTION)
             .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS) // Python writes NaN and Infinity by default.
             .build();
     private static final Pattern ZERO_FRACTION = Pattern.compile("\\.0+$");
@@ -58,7 +58,8 @@ public final class LineParser {
             }
             scanObject(parser, key, 0, sequence, 0);
             if (parser.nextToken() != null) {
-                throw new InvalidLineException(line.number(), "it has a second JSON value; values must be separated by LF or CRLF");
+                throw new InvalidLineException(
+                        line.number(), "it has a second JSON value; values must be separated by LF or CRLF");
             }
         } catch (JsonProcessingException exception) {
             String column = exception.getLocation() == null
@@ -118,7 +119,9 @@ public final class LineParser {
             if (token != JsonToken.VALUE_STRING && (!token.isNumeric() || parser.isNaN())) {
                 throw createError("starts with %s, and must be a string or a number".formatted(parser.getText()));
             }
-            text = token == JsonToken.VALUE_NUMBER_FLOAT ? ZERO_FRACTION.matcher(parser.getText()).replaceFirst("") : parser.getText();
+            text = token == JsonToken.VALUE_NUMBER_FLOAT
+                    ? ZERO_FRACTION.matcher(parser.getText()).replaceFirst("")
+                    : parser.getText();
             return NO_MATCH;
         }
 
