@@ -150,7 +150,13 @@ class RecoveryTest {
                 .containsExactly(List.of(0, 1, 2), List.of(0, 1, 3));
 
         cluster.getNode(0).stop();
-        assertThat(cluster.recoverOwner(1).recoveredIndex).isEqualTo(8);
+        cluster.getNode(3).process.pause();
+        TestOwner next = cluster.openOwner(1, 0);
+        cluster.world.runFor(LONG_WAIT);
+        assertThat(next.recovered).isFalse();
+        cluster.getNode(3).process.resume();
+        cluster.awaitRecovery(next);
+        assertThat(next.recoveredIndex).isEqualTo(8);
     }
 
     @Test
