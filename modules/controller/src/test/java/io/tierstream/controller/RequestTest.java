@@ -29,6 +29,7 @@ import io.tierstream.protocol.message.SegmentMessage.GetLoad;
 import io.tierstream.protocol.message.SegmentMessage.ReleaseHandoff;
 import io.tierstream.protocol.message.SegmentMessage.SealSegment;
 import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.ClusterView.NodeState;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Extent;
 import io.tierstream.protocol.model.Priority;
@@ -238,8 +239,7 @@ class RequestTest {
                 .isEqualTo(new Success());
         assertThat(cluster.callController(new UpdateExtents(containerId, 1, new Extents(1, 0, List.of()))))
                 .isEqualTo(new Success());
-        assertThat(((ClusterStatus) cluster.callController(new GetClusterStatus())).underReplicatedExtentCount())
-                .isZero();
+        assertThat(countUnderReplicatedExtents()).isZero();
 
         owner.process.kill();
         cluster.runUntil(() -> cluster.countContainers(owner) == 0);
@@ -247,8 +247,36 @@ class RequestTest {
         assertFailure(new GetExtents(containerId, 1), ErrorCode.FENCED, "epoch=2");
         assertFailure(new GetExtents(containerId, 3), ErrorCode.INVALID_ARGUMENT, "has not been granted");
         assertThat(cluster.callController(new GetExtents(containerId, 2))).isEqualTo(extents);
-        assertThat(((ClusterStatus) cluster.callController(new GetClusterStatus())).underReplicatedExtentCount())
-                .isOne();
+        assertThat(countUnderReplicatedExtents()).isOne();
+    }
+
+    @Test
+    void anExtentStaysUnderReplicatedAfterARestartUntilItsOwnerListsTheNewIncarnation() {
+        int containerId = cluster.getLeader().getContainerStatuses().getFirst().containerId();
+        storeFullyReplicatedExtent(containerId, 1);
+        TestNode previous = cluster.getFollower();
+        previous.process.kill();
+        cluster.runUntil(() -> cluster.getState(previous) == NodeState.DOWN);
+        TestNode restarted = cluster.startNode(previous.info.nodeId());
+        cluster.runUntil(() -> cluster.getState(restarted) == NodeState.UP);
+        assertThat(countUnderReplicatedExtents()).isOne();
+
+        storeFullyReplicatedExtent(containerId, 2);
+        assertThat(countUnderReplicatedExtents()).isZero();
+    }
+
+    private void storeFullyReplicatedExtent(int containerId, long version) {
+        List<Extent.Replica> replicas = cluster.nodes.values().stream()
+                .map(node -> new Extent.Replica(node.info.nodeId(), node.info.incarnation()))
+                .toList();
+        long epoch = cluster.getView().containers().get(containerId).epoch();
+        var extents = new Extents(version, 0, List.of(new Extent(1, 1, 0, 10, 3, replicas)));
+        assertThat(cluster.callController(new UpdateExtents(containerId, epoch, extents)))
+                .isEqualTo(new Success());
+    }
+
+    private int countUnderReplicatedExtents() {
+        return ((ClusterStatus) cluster.callController(new GetClusterStatus())).underReplicatedExtentCount();
     }
 
     private void assertFailure(Message request, ErrorCode code, String text) {

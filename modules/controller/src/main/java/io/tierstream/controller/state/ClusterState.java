@@ -71,19 +71,21 @@ public final class ClusterState {
         return extentsByContainer.get(containerId);
     }
 
+    /** A restarted node may have an empty or old disk, so it counts only once the owner lists its new incarnation. */
     public int countUnderReplicatedExtents() {
-        Set<Integer> liveJournalIds = view.members().stream()
+        Set<Extent.Replica> liveReplicas = view.members().stream()
                 .filter(member -> member.state() == NodeState.UP || member.state() == NodeState.DRAINING)
                 .filter(member -> member.node().roles().contains(Role.JOURNAL))
-                .map(member -> member.node().nodeId())
+                .map(member ->
+                        new Extent.Replica(member.node().nodeId(), member.node().incarnation()))
                 .collect(Collectors.toSet());
         int extentCount = 0;
         for (Extents extents : extentsByContainer) {
             for (Extent extent : extents.extents()) {
                 long liveCount = extent.replicas().stream()
-                        .filter(replica -> liveJournalIds.contains(replica.nodeId()))
+                        .filter(liveReplicas::contains)
                         .count();
-                extentCount += extent.endIndex() != Extent.UNSEALED && liveCount < extent.replicationFactor() ? 1 : 0;
+                extentCount += liveCount < extent.replicationFactor() ? 1 : 0;
             }
         }
         return extentCount;

@@ -271,7 +271,8 @@ final class ExtentRoller implements ReplicaStream.Listener {
     }
 
     private void switchExtent(Extent previous, Extent next) {
-        register.replaceUnsealed(List.of(previous.withRange(previous.firstIndex(), next.firstIndex()), next));
+        Extent sealed = previous.withRange(previous.firstIndex(), next.firstIndex());
+        register.replaceUnsealed(List.of(activeHasGap ? sealed.withUnverifiedReplicas() : sealed, next));
         active = next;
         activeStartBytes = writer.getCommittedBytes();
         activeHasGap = findOpenStreams(next).size() < next.replicas().size();

@@ -10,9 +10,7 @@ import io.tierstream.protocol.rpc.Backoff;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
@@ -243,13 +241,13 @@ final class Recovery {
 
         /** Returns one extent for the whole run that lists every node that may hold part of it. Repair trims the list. */
         private Extent createSealedExtent(IndexRange tail) {
-            Map<Integer, Replica> replicasByNodeId = new TreeMap<>();
-            getReplicas().forEach(replica -> replicasByNodeId.put(replica.nodeId(), replica));
-            completeNodeIds.forEach(nodeId -> replicasByNodeId.putIfAbsent(nodeId, new Replica(nodeId, 0)));
+            Set<Integer> nodeIds = new TreeSet<>(completeNodeIds);
+            getReplicas().forEach(replica -> nodeIds.add(replica.nodeId()));
             return extents.getFirst()
                     .withRange(extents.getFirst().firstIndex(), tail.endIndex())
-                    .withReplicas(replicasByNodeId.values().stream()
-                            .sorted(Comparator.comparing(replica -> inventories.find(replica.nodeId()) == null))
+                    .withReplicas(nodeIds.stream()
+                            .sorted(Comparator.comparing(nodeId -> inventories.find(nodeId) == null))
+                            .map(Replica::createUnverified)
                             .toList());
         }
     }

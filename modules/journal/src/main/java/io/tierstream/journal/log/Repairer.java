@@ -126,7 +126,7 @@ final class Repairer {
                 extent.replicas().stream()
                         .filter(listed -> context.getNodeState(listed.nodeId()) != NodeState.LOST
                                 && complete.stream().noneMatch(replica -> replica.nodeId() == listed.nodeId()))
-                        .forEach(replicas::add);
+                        .forEach(listed -> replicas.add(Replica.createUnverified(listed.nodeId())));
             }
             register.replaceReplicas(extent, replicas);
         }

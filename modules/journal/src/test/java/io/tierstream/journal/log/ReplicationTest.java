@@ -155,6 +155,19 @@ class ReplicationTest {
     }
 
     @Test
+    void listsADroppedReplicaOfASealedExtentAsUnverifiedUntilRepair() {
+        cluster.getNode(2).process.pause();
+        cluster.commitEntries(owner, 10, 100);
+        cluster.awaitActiveReplicas(0, 1);
+        cluster.waitUntil(() -> cluster.getExtents().getFirst().isSealed());
+        assertThat(cluster.getExtents().getFirst().replicas()).contains(Extent.Replica.createUnverified(2));
+
+        cluster.getNode(2).process.resume();
+        cluster.waitUntil(() -> cluster.getExtents().getFirst().replicas().stream()
+                .noneMatch(replica -> replica.equals(Extent.Replica.createUnverified(replica.nodeId()))));
+    }
+
+    @Test
     void reportsTheSpaceOfTheFullestReplica() {
         long initialFreeBytes = owner.log.getSpace().freeBytes();
         cluster.commitEntries(cluster.recoverOwner(1, 1), 100, 2_000);

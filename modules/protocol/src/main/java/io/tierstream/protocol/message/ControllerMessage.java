@@ -68,7 +68,7 @@ public sealed interface ControllerMessage extends Message {
      * state, with {@code leaderNodeId} -1 and a non-empty {@code awaited}.
      *
      * @param containers the latest report of each current owner
-     * @param underReplicatedExtentCount sealed extents with fewer live replicas than their replication factor
+     * @param underReplicatedExtentCount extents with fewer live, verified replicas than their replication factor
      * @param awaited what keeps the controller from electing a leader, and the command that resolves it; usually empty
      */
     @TypeId(105)

@@ -32,6 +32,19 @@ public record Extent(
         return new Extent(extentId, ownerEpoch, firstIndex, endIndex, replicationFactor, List.copyOf(newReplicas));
     }
 
-    /** A journal node, in the incarnation that it had when it joined the extent. */
-    public record Replica(int nodeId, long incarnation) {}
+    /** Returns this sealed extent without the claim that any of its replicas holds all its entries. */
+    public Extent withUnverifiedReplicas() {
+        return withReplicas(getNodeIds().stream().map(Replica::createUnverified).toList());
+    }
+
+    /**
+     * A journal node, in the incarnation that it had when it joined the extent. In a sealed extent, that incarnation
+     * was sent all the entries, or repair has found them there.
+     */
+    public record Replica(int nodeId, long incarnation) {
+        /** Returns a replica of a sealed extent that may lack entries. It matches no incarnation of the node. */
+        public static Replica createUnverified(int nodeId) {
+            return new Replica(nodeId, 0);
+        }
+    }
 }
