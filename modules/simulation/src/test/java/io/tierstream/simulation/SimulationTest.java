@@ -41,6 +41,7 @@ class SimulationTest {
             "refusal.SEGMENT_SEALED",
             "refusal.SESSION_SUPERSEDED",
             "refusal.THROTTLED",
+            "scaling.automaticEpochsAtLeast",
             "scaling.merges",
             "scaling.splits",
             "stream.HASHED",

@@ -13,6 +13,8 @@ enum Fault {
     ISOLATION,
     /** Divides nodes and clients into two groups. */
     PARTITION,
+    /** Separates one node and one client from all the others, so that this client keeps reaching a replaced owner. */
+    STALE_OWNER,
     /** Blocks a few single directions of links. */
     BLOCKED_LINKS,
     CONNECTION_RESETS,

@@ -72,13 +72,11 @@ final class FaultInjector {
             case CLUSTER_POWER_LOSS ->
                 cluster.getNodes().forEach(each -> terminateNode(each, SimulatedProcess::losePower));
             case ISOLATION -> isolateMachine(node.getAddress());
-            case PARTITION -> {
-                List<Address> group = choices.chooseSubset(addresses, 0.5);
-                List<Address> others = addresses.stream()
-                        .filter(address -> !group.contains(address))
-                        .toList();
-                blockLinks(group, others, true);
-            }
+            case PARTITION -> separateGroup(choices.chooseSubset(addresses, 0.5));
+            case STALE_OWNER ->
+                separateGroup(List.of(
+                        node.getAddress(),
+                        choices.chooseOne(clients).getProcess().getAddress()));
             case BLOCKED_LINKS ->
                 blockLinks(choices.chooseSubset(addresses, 0.4), choices.chooseSubset(addresses, 0.4), false);
             case CONNECTION_RESETS -> resetConnections(node);
@@ -137,6 +135,13 @@ final class FaultInjector {
             case 1 -> blockLinks(others, List.of(address), false);
             default -> blockLinks(List.of(address), others, true);
         }
+    }
+
+    private void separateGroup(List<Address> group) {
+        blockLinks(
+                group,
+                addresses.stream().filter(address -> !group.contains(address)).toList(),
+                true);
     }
 
     private void blockLinks(List<Address> sources, List<Address> destinations, boolean symmetric) {

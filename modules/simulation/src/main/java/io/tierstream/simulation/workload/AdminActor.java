@@ -48,6 +48,7 @@ final class AdminActor implements Actor {
             return;
         }
         operation = stream.created ? choices.chooseOne(operations) : Operation.CREATE;
+        stream.manualScaleCount += operation == Operation.SPLIT || isMerging() ? 1 : 0;
         switch (operation) {
             case CREATE ->
                 awaitResult(
@@ -83,6 +84,10 @@ final class AdminActor implements Actor {
     @Override
     public String toString() {
         return "%s of stream=%s".formatted(operation, stream.name);
+    }
+
+    private boolean isMerging() {
+        return operation == Operation.MERGE || operation == Operation.SPLIT_AND_MERGE;
     }
 
     private List<Bytes> chooseSplitKeys(double probability) {
@@ -135,10 +140,9 @@ final class AdminActor implements Actor {
                     scheduleNextOperation(client);
                 },
                 error -> {
-                    boolean merging = operation == Operation.MERGE || operation == Operation.SPLIT_AND_MERGE;
                     if (operation == Operation.CREATE && error.getCode() == ErrorCode.STREAM_EXISTS) {
                         stream.created = true;
-                    } else if (merging && error.getCode() == ErrorCode.INVALID_ARGUMENT) {
+                    } else if (isMerging() && error.getCode() == ErrorCode.INVALID_ARGUMENT) {
                         stream.coverage.incrementCounter("admin.boundaryAlreadyRemoved");
                     } else {
                         stream.checkError(toString(), error, true);

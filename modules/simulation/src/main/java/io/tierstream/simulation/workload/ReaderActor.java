@@ -15,6 +15,9 @@ final class ReaderActor implements Actor {
     private final Choices choices;
     private final String name;
     private final double earlyCloseProbability;
+    /** Whether it only opens short, bounded readers of recent events, each of which tests the reported end of the stream. */
+    private final boolean pollsTail;
+
     private @Nullable RecordingReader reader;
     private int readerCount;
 
@@ -23,6 +26,7 @@ final class ReaderActor implements Actor {
         this.choices = stream.choices;
         this.name = name;
         this.earlyCloseProbability = choices.chooseOne(List.of(0.0, 0.05, 0.2));
+        this.pollsTail = choices.chooseBoolean(0.3);
     }
 
     @Override
@@ -52,17 +56,22 @@ final class ReaderActor implements Actor {
         if (stream.phase != Phase.RUNNING) {
             return;
         }
-        if (reader == null || reader.isClosed() || choices.chooseBoolean(earlyCloseProbability)) {
+        if (reader == null || reader.isClosed() || choices.chooseBoolean(pollsTail ? 0.5 : earlyCloseProbability)) {
             close();
             long releaseDelayNanos = choices.chooseBoolean(0.3) ? choices.chooseNanos(5, 100) : 0;
             stream.coverage.addToCounter("reader.slow", Long.signum(releaseDelayNanos));
             reader =
                     new RecordingReader(stream, client, name + "#" + readerCount++, chooseOptions(), releaseDelayNanos);
         }
-        client.loop().schedule(choices.chooseNanos(30, 600), () -> replaceReaderPeriodically(client));
+        client.loop().schedule(choices.chooseNanos(30, pollsTail ? 150 : 600), () -> replaceReaderPeriodically(client));
     }
 
     private ReaderOptions chooseOptions() {
+        if (pollsTail && !stream.appendTimesMicros.isEmpty()) {
+            return ReaderOptions.DEFAULT
+                    .withKey(choices.chooseOne(stream.keys))
+                    .withFromTime(Instant.EPOCH.plus(stream.appendTimesMicros.getLast(), ChronoUnit.MICROS));
+        }
         ReaderOptions options = ReaderOptions.DEFAULT.withBufferBytes(choices.chooseMagnitude(4 << 10, 1 << 20));
         Instant firstTime = chooseTime();
         Instant secondTime = chooseTime();

@@ -36,6 +36,7 @@ final class TestStream {
 
     Phase phase = Phase.RUNNING;
     boolean created;
+    int manualScaleCount;
 
     /** The encoded size of the events that have been acknowledged. */
     long acknowledgedBytes;

@@ -66,6 +66,8 @@ public final class Verifier {
                     runOperation("describeStream", () -> client.admin().describeStream(stream.name));
             List<String> urls = runOperation(
                     "listChunkUrls", () -> client.admin().listChunkUrls(stream.name, Bytes.EMPTY, null, null));
+            stream.coverage.addToCounter(
+                    "scaling.automaticEpochsAtLeast", description.epoch() - stream.manualScaleCount);
             if (description.untieredBytes() != 0
                     || description.eventCount() != eventCount
                     || urls.isEmpty()
