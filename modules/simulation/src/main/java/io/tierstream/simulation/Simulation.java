@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * a final read, against which everything that the clients saw is checked.
  */
 final class Simulation {
-    /** Exceeds the time for which a message of a closed connection or an object store request can still be under way. */
+    /** Exceeds the time for which a message of a closed connection or a terminated process can still be under way. */
     private static final Duration QUIESCENCE_DELAY = Duration.ofSeconds(1);
 
     private static final Duration SHUTDOWN_DELAY = Duration.ofSeconds(10);
@@ -75,9 +75,7 @@ final class Simulation {
         world.runFor(choices.chooseDuration(2000, 8000));
 
         faults.healFaults();
-        cluster.getNodes().stream()
-                .filter(SimulatedNode::isLost)
-                .forEach(node -> verifier.declareNodeLost(node.getNodeId()));
+        cluster.getNodes().stream().filter(SimulatedNode::isLost).forEach(this::declareNodeLost);
         workload.finishWrites();
         waitForProgress(world, "the last appends", workload::describeUnfinishedActors);
         workload.finishReads();
@@ -87,6 +85,12 @@ final class Simulation {
 
         verifyStreams(workload);
         checkBufferRelease(workload);
+    }
+
+    /** A heartbeat that a partition has held makes a dead node UP once more, and the controller then refuses the command. */
+    private void declareNodeLost(SimulatedNode node) {
+        world.runFor(QUIESCENCE_DELAY);
+        verifier.declareNodeLost(node.getNodeId());
     }
 
     private void verifyStreams(Workload workload) {

@@ -13,7 +13,7 @@ enum Fault {
     ISOLATION,
     /** Divides nodes and clients into two groups. */
     PARTITION,
-    /** Separates one node and one client from all the others, so that this client keeps reaching a replaced owner. */
+    /** Separates the last reader that asked for a tail, and the owner that it asked, from all other machines. */
     STALE_OWNER,
     /** Blocks a few single directions of links. */
     BLOCKED_LINKS,

@@ -37,6 +37,7 @@ final class FaultInjector {
     private final List<Address> addresses = new ArrayList<>();
     private final List<SimulatedNode> damageableNodes;
     private final Map<Long, Runnable> undoActions = new LinkedHashMap<>();
+    private List<Address> tailQueryAddresses = List.of();
     private long undoCount;
 
     FaultInjector(SimulatedWorld world, SimulatedCluster cluster, List<ClientMachine> clients, Choices choices) {
@@ -71,14 +72,13 @@ final class FaultInjector {
             }
             case CLUSTER_POWER_LOSS ->
                 cluster.getNodes().forEach(each -> terminateNode(each, SimulatedProcess::losePower));
-            case ISOLATION -> isolateMachine(node.getAddress());
-            case PARTITION -> separateGroup(choices.chooseSubset(addresses, 0.5));
+            case ISOLATION -> scheduleUndo(isolateMachine(node.getAddress()));
+            case PARTITION -> scheduleUndo(separateGroup(choices.chooseSubset(addresses, 0.5)));
             case STALE_OWNER ->
-                separateGroup(List.of(
-                        node.getAddress(),
-                        choices.chooseOne(clients).getProcess().getAddress()));
+                scheduleUndo(choices.chooseNanos(1000, MAX_FAULT_MILLIS), separateGroup(tailQueryAddresses));
             case BLOCKED_LINKS ->
-                blockLinks(choices.chooseSubset(addresses, 0.4), choices.chooseSubset(addresses, 0.4), false);
+                scheduleUndo(
+                        blockLinks(choices.chooseSubset(addresses, 0.4), choices.chooseSubset(addresses, 0.4), false));
             case CONNECTION_RESETS -> resetConnections(node);
             case NETWORK_DELAY -> {
                 network.setLatency(NETWORK_LATENCY.withSpikes(0.05, choices.chooseDuration(20, 800)));
@@ -112,6 +112,10 @@ final class FaultInjector {
         }
     }
 
+    void recordTailQuery(Address client, Address owner) {
+        tailQueryAddresses = List.of(client, owner);
+    }
+
     void undoAllFaults() {
         List<Runnable> actions = List.copyOf(undoActions.values());
         undoActions.clear();
@@ -128,23 +132,24 @@ final class FaultInjector {
         scheduleUndo(process::resume);
     }
 
-    private void isolateMachine(Address address) {
+    private Runnable isolateMachine(Address address) {
         List<Address> others = choices.chooseBoolean(0.5) ? addresses : cluster.getAddresses();
-        switch (choices.chooseInt(0, 2)) {
+        return switch (choices.chooseInt(0, 2)) {
             case 0 -> blockLinks(List.of(address), others, false);
             case 1 -> blockLinks(others, List.of(address), false);
             default -> blockLinks(List.of(address), others, true);
-        }
+        };
     }
 
-    private void separateGroup(List<Address> group) {
-        blockLinks(
+    private Runnable separateGroup(List<Address> group) {
+        return blockLinks(
                 group,
                 addresses.stream().filter(address -> !group.contains(address)).toList(),
                 true);
     }
 
-    private void blockLinks(List<Address> sources, List<Address> destinations, boolean symmetric) {
+    /** Returns the action that unblocks them. */
+    private Runnable blockLinks(List<Address> sources, List<Address> destinations, boolean symmetric) {
         List<Runnable> unblockActions = new ArrayList<>();
         for (Address source : sources) {
             for (Address destination : destinations) {
@@ -156,7 +161,7 @@ final class FaultInjector {
                 }
             }
         }
-        scheduleUndo(() -> unblockActions.forEach(Runnable::run));
+        return () -> unblockActions.forEach(Runnable::run);
     }
 
     private void resetConnections(SimulatedNode node) {

@@ -65,6 +65,9 @@ public final class FaultScheduler {
 
     /** Injects a fault if {@code body} is of the awaited type. */
     public void observeMessage(Address source, Address destination, Message body) {
+        if (body instanceof SegmentMessage.GetSegmentTails) {
+            injector.recordTailQuery(source, destination);
+        }
         if (body.getClass() != trigger) {
             return;
         }
