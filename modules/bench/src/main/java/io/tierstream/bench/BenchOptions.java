@@ -37,6 +37,11 @@ public record BenchOptions(
         checkRange("writer count", writerCount, 1, keyCount);
     }
 
+    public BenchOptions withDuration(Duration newDuration) {
+        return new BenchOptions(
+                rate, newDuration, warmup, seed, payloadFormat, eventBytes, keyCount, skew, writerCount);
+    }
+
     /** Returns an estimate of the value bytes that the run appends. */
     public long estimateAppendedBytes() {
         int valueBytes = payloadFormat == PayloadFormat.RANDOM ? eventBytes : TELEMETRY_BYTES;

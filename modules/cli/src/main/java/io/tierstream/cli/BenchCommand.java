@@ -5,6 +5,7 @@ import io.tierstream.bench.BenchOptions;
 import io.tierstream.bench.Report;
 import io.tierstream.bench.chaos.ChaosScenario;
 import io.tierstream.bench.payload.PayloadFormat;
+import io.tierstream.bench.scenario.FailoverScenario;
 import io.tierstream.bench.scenario.IngestScenario;
 import io.tierstream.cli.bench.LocalBenchCluster;
 import io.tierstream.cli.bench.RemoteBenchCluster;
@@ -39,6 +40,7 @@ import picocli.CommandLine.Parameters;
 final class BenchCommand implements Callable<Integer> {
     enum Scenario {
         INGEST,
+        FAILOVER,
         CHAOS
     }
 
@@ -46,7 +48,7 @@ final class BenchCommand implements Callable<Integer> {
         TIERSTREAM
     }
 
-    @Parameters(paramLabel = "SCENARIO", description = "ingest or chaos.")
+    @Parameters(paramLabel = "SCENARIO", description = "ingest, failover or chaos.")
     Scenario scenario = Scenario.INGEST;
 
     @Option(
@@ -138,6 +140,7 @@ final class BenchCommand implements Callable<Integer> {
                 : new LocalBenchCluster.Launcher(
                         directory, objectStoreDirectory, nodeCount, NodeConfig.parseOverrides(overrides));
         Report report = switch (scenario) {
+            case FAILOVER -> FailoverScenario.runScenario(options, launcher);
             case INGEST -> IngestScenario.runScenario(options, launcher);
             case CHAOS -> ChaosScenario.runScenario(options, launcher);
         };

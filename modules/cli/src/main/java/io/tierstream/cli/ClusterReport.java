@@ -86,10 +86,11 @@ final class ClusterReport {
 
     void printText() throws IOException {
         List<List<@Nullable Object>> rows = new ArrayList<>();
-        rows.add(Arrays.asList("NODE", "ADDRESS", "STATE", "PID", "SEGMENTS", "ROLES"));
+        rows.add(Arrays.asList("NODE", "ADDRESS", "STATE", "PID", "SEGMENTS", "UNTIERED", "ROLES"));
         for (Node node : nodes.values()) {
             String roles = String.join(",", node.getRoleNames()) + (isLeader(node) ? " (leader)" : "");
-            rows.add(Arrays.asList(node.id, node.address, node.state, node.pid, countSegments(node), roles));
+            String untiered = status == null ? null : Output.formatSize(ClusterProbe.sumUntieredBytes(status, node.id));
+            rows.add(Arrays.asList(node.id, node.address, node.state, node.pid, countSegments(node), untiered, roles));
         }
         Output.printTable(rows);
         System.out.printf("%nEndpoints: %s%n", target.endpoints());
@@ -142,6 +143,7 @@ final class ClusterReport {
         fields.put("data_directory", node.dataDirectory);
         fields.put("http_url", null);
         fields.put("segment_count", countSegments(node));
+        fields.put("untiered_bytes", status == null ? null : ClusterProbe.sumUntieredBytes(status, node.id));
         fields.put("controller_leader", isLeader(node));
         return fields;
     }

@@ -81,12 +81,13 @@ final class TestNode implements NodeAgent.Listener {
     }
 
     private void openContainer(int containerId, long epoch) {
-        var recovering = new ContainerStatus(containerId, epoch, false, 0, "");
+        var recovering = new ContainerStatus(containerId, epoch, false, 0, 0, "");
         statuses.put(containerId, recovering);
         containers.ownerEpochs.merge(containerId, epoch, Math::max);
         loop.schedule(
                 RECOVERY_NANOS,
-                () -> statuses.replace(containerId, recovering, new ContainerStatus(containerId, epoch, true, 0, "")));
+                () -> statuses.replace(
+                        containerId, recovering, new ContainerStatus(containerId, epoch, true, 0, 0, "")));
         process.getServiceRegistry().register(Service.ofContainer(containerId), loop, _ -> new ConnectionHandler() {
             @Override
             public void onMessage(Connection connection, Message message) {

@@ -104,7 +104,7 @@ public final class SegmentStore {
         OwnedContainer(Ownership ownership, EventLoop loop) {
             this.ownership = ownership;
             this.loop = loop;
-            this.status = new ContainerStatus(ownership.containerId(), ownership.epoch(), false, 0, "");
+            this.status = new ContainerStatus(ownership.containerId(), ownership.epoch(), false, 0, 0, "");
         }
 
         void start(ClusterView view) {

@@ -75,6 +75,8 @@ class RecoveryTest extends StoreFixture {
         scale(List.of(ROOT), LEFT, RIGHT);
         startNextEpoch();
 
-        assertThat(store.getContainerStatuses()).containsExactly(new ContainerStatus(0, 2, true, 2, ""));
+        assertThat(store.getContainerStatuses())
+                .usingRecursiveFieldByFieldElementComparatorIgnoringFields("untieredBytes")
+                .containsExactly(new ContainerStatus(0, 2, true, 2, 0, ""));
     }
 }

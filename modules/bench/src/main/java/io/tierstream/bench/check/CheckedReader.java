@@ -6,6 +6,7 @@ import io.tierstream.client.Event;
 import io.tierstream.client.EventReader;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -33,9 +34,14 @@ public final class CheckedReader {
 
     /** Waits for the end of the stream, for {@code eventCount} events, or until the reader fails or makes no progress. */
     public void awaitEvents(long eventCount) throws InterruptedException {
+        awaitEvents(eventCount, () -> false);
+    }
+
+    /** Waits as {@link #awaitEvents(long)} does, or until {@code isCancelled}. */
+    public void awaitEvents(long eventCount, BooleanSupplier isCancelled) throws InterruptedException {
         long lastCount = receivedCount;
         long progressNanos = System.nanoTime();
-        while (receivedCount < eventCount && !thread.join(POLL_TIMEOUT)) {
+        while (receivedCount < eventCount && !isCancelled.getAsBoolean() && !thread.join(POLL_TIMEOUT)) {
             if (receivedCount != lastCount) {
                 lastCount = receivedCount;
                 progressNanos = System.nanoTime();

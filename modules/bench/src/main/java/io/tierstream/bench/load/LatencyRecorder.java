@@ -3,6 +3,7 @@ package io.tierstream.bench.load;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.LongPredicate;
 import org.HdrHistogram.Histogram;
 
 /** Latencies in microseconds, to within 1%, grouped by the second in which each event was due. Thread-safe. */
@@ -32,11 +33,18 @@ public final class LatencyRecorder {
 
     /** Returns the latencies of the events that were due in [{@code fromSecond}, {@code toSecond}). */
     public Latencies getLatencies(long fromSecond, long toSecond) {
+        return getLatencies(second -> second >= fromSecond && second < toSecond);
+    }
+
+    /** Returns the latencies of the events that were due in the selected seconds. */
+    public Latencies getLatencies(LongPredicate isSelected) {
         var total = new Histogram(SIGNIFICANT_DIGITS);
         for (List<Histogram> histograms : allThreads) {
             synchronized (histograms) {
-                for (long second = fromSecond; second < Math.min(toSecond, histograms.size()); second++) {
-                    total.add(histograms.get((int) second));
+                for (int second = 0; second < histograms.size(); second++) {
+                    if (isSelected.test(second)) {
+                        total.add(histograms.get(second));
+                    }
                 }
             }
         }

@@ -38,6 +38,7 @@ public final class LoadGenerator implements AppendCallback {
     private final LongAdder refusalCount = new LongAdder();
     private final AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
     private final List<Thread> threads = new ArrayList<>();
+    private volatile long endMicros = Long.MAX_VALUE;
 
     /** Prepares threads that send {@code flows} until the end of the run. */
     public LoadGenerator(
@@ -70,6 +71,11 @@ public final class LoadGenerator implements AppendCallback {
 
     public void start() {
         threads.forEach(Thread::start);
+    }
+
+    /** Sends no event that is due at or after {@code elapsed}. */
+    public void stopAt(Duration elapsed) {
+        endMicros = TimeUnit.MICROSECONDS.convert(elapsed);
     }
 
     /** Waits until every event has been sent and has completed. */
@@ -137,7 +143,7 @@ public final class LoadGenerator implements AppendCallback {
                 }
                 long dueMicros = schedule.getDueMicros();
                 long nowMicros = clock.getMicros();
-                if (dueMicros == Long.MAX_VALUE) {
+                if (dueMicros >= endMicros) {
                     return;
                 } else if (nowMicros < dueMicros) {
                     LockSupport.parkNanos(TimeUnit.MICROSECONDS.toNanos(dueMicros - nowMicros));

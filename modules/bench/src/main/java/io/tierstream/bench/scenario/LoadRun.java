@@ -35,7 +35,6 @@ final class LoadRun implements AutoCloseable {
     private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(5);
     private static final int EVENTS_PER_SECOND_PER_THREAD = 200_000;
 
-    private final BenchOptions options;
     private final BenchCluster cluster;
     private final KeySpace keySpace;
     private final String streamName;
@@ -48,6 +47,7 @@ final class LoadRun implements AutoCloseable {
     private final LoadGenerator generator;
     private final CheckedReader tailReader;
     private final StreamMonitor monitor;
+    private BenchOptions options;
 
     /** The stream and the load of a scenario. */
     record Workload(
@@ -85,10 +85,34 @@ final class LoadRun implements AutoCloseable {
         return readerClient.getAdmin();
     }
 
+    String getStreamName() {
+        return streamName;
+    }
+
+    RunClock getClock() {
+        return clock;
+    }
+
+    LoadGenerator getGenerator() {
+        return generator;
+    }
+
+    Report getReport() {
+        return report;
+    }
+
     void start() {
         clock.restart();
         generator.start();
         monitor.start();
+    }
+
+    /** Ends the load early, at the next whole second, which is after the warm-up. Returns that second. */
+    long stopLoad() {
+        Duration end = Duration.ofSeconds(clock.getElapsed().toSeconds() + 1);
+        generator.stopAt(end);
+        options = options.withDuration(end.minus(options.warmup()));
+        return end.toSeconds();
     }
 
     /** Waits for the end of the load, verifies the stream, and returns the results. */

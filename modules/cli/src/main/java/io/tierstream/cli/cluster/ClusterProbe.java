@@ -17,6 +17,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * Reads the state of a cluster that may be starting or without a quorum. Unlike the client, it needs no node to be
@@ -67,10 +68,15 @@ public final class ClusterProbe implements AutoCloseable {
 
     /** Returns the number of active segments in the ready containers of a node. */
     public static int countSegments(ClusterStatus status, int nodeId) {
-        return getReadyContainers(status).stream()
-                .filter(report ->
-                        status.view().containers().get(report.containerId()).nodeId() == nodeId)
+        return streamOwnedContainers(status, nodeId)
                 .mapToInt(ContainerStatus::segmentCount)
+                .sum();
+    }
+
+    /** Returns the size of the events that the ready containers of a node have not tiered yet. */
+    public static long sumUntieredBytes(ClusterStatus status, int nodeId) {
+        return streamOwnedContainers(status, nodeId)
+                .mapToLong(ContainerStatus::untieredBytes)
                 .sum();
     }
 
@@ -85,6 +91,12 @@ public final class ClusterProbe implements AutoCloseable {
     @Override
     public void close() {
         runtime.close();
+    }
+
+    private static Stream<ContainerStatus> streamOwnedContainers(ClusterStatus status, int nodeId) {
+        return getReadyContainers(status).stream()
+                .filter(report ->
+                        status.view().containers().get(report.containerId()).nodeId() == nodeId);
     }
 
     private Object sendRequest(Message request, Duration timeout) {

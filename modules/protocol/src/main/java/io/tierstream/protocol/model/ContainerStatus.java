@@ -5,6 +5,8 @@ package io.tierstream.protocol.model;
  *
  * @param ready whether recovery has finished
  * @param segmentCount the number of active segments
+ * @param untieredBytes the size of the events that are only in the journal
  * @param awaited what blocks recovery or commits, and the command that resolves it; empty when nothing does
  */
-public record ContainerStatus(int containerId, long epoch, boolean ready, int segmentCount, String awaited) {}
+public record ContainerStatus(
+        int containerId, long epoch, boolean ready, int segmentCount, long untieredBytes, String awaited) {}

@@ -49,6 +49,7 @@ public final class Container implements ContainerLog.Listener {
     private final ContainerBudget budget;
     private final ServiceRegistry.Registration registration;
     private @Nullable ContainerServices services;
+    private long logRecoveredNanos;
     private boolean closed;
 
     /** Starts recovery and accepts connections. {@code statusListener} is called on {@code loop}. */
@@ -83,6 +84,7 @@ public final class Container implements ContainerLog.Listener {
 
     @Override
     public void onRecovered(long endIndex) {
+        logRecoveredNanos = loop.getNanos();
         new LogRecovery(loop, log, state, cache, endIndex, this::startServing).start();
     }
 
@@ -118,7 +120,7 @@ public final class Container implements ContainerLog.Listener {
         }
         log.close();
         cache.evictEntries(Long.MAX_VALUE, 0);
-        statusListener.accept(new ContainerStatus(ownership.containerId(), ownership.epoch(), false, 0, ""));
+        statusListener.accept(new ContainerStatus(ownership.containerId(), ownership.epoch(), false, 0, 0, ""));
     }
 
     private void startServing(LogRecovery.Result recovery) {
@@ -127,11 +129,14 @@ public final class Container implements ContainerLog.Listener {
                 new ContainerServices(new ContainerContext(loop, config, budget, log, state, cache, writer), target);
         services = recoveredServices;
         LOGGER.info(
-                "containerId={} epoch={} recovered in {} ms: endIndex={} replayedBytes={} activeSegmentCount={}",
+                "containerId={} epoch={} recovered in {} ms: replayMillis={} endIndex={} checkpointBytes={}"
+                        + " replayedBytes={} activeSegmentCount={}",
                 ownership.containerId(),
                 ownership.epoch(),
                 TimeUnit.NANOSECONDS.toMillis(loop.getNanos() - startNanos),
+                TimeUnit.NANOSECONDS.toMillis(loop.getNanos() - logRecoveredNanos),
                 recovery.endIndex(),
+                recovery.checkpointBytes(),
                 recovery.replayedBytes(),
                 state.getActiveSegmentCount());
         List.copyOf(connections).forEach(connection -> connection.start(recoveredServices));
@@ -169,6 +174,7 @@ public final class Container implements ContainerLog.Listener {
                 ownership.epoch(),
                 services != null,
                 state.getActiveSegmentCount(),
+                state.getUntieredBytes(),
                 log.getAwaitedCondition()));
     }
 }

@@ -67,6 +67,10 @@ public final class ContainerState {
         return windows;
     }
 
+    public long getUntieredBytes() {
+        return windows.stream().mapToLong(Window::getByteCount).sum();
+    }
+
     public @Nullable Window findOpenWindow() {
         Window window = windows.peekLast();
         return window == null || window.isClosed() ? null : window;
