@@ -125,7 +125,7 @@ public final class NodeAgent {
         }
     }
 
-    /** Reports what keeps this node's voter from voting. The node becomes UP only once {@code condition} is empty. */
+    /** Reports what keeps this node's voter from catching up. The node becomes UP only once {@code condition} is empty. */
     void setAwaitedCondition(String condition) {
         if (!condition.equals(awaited)) {
             awaited = condition;

@@ -119,7 +119,7 @@ public final class FailureDetector {
         return List.copyOf(statuses.values());
     }
 
-    /** Returns what keeps each running voter from voting. */
+    /** Returns what keeps each running voter from catching up. */
     public List<String> getAwaitedConditions() {
         return sessions.values().stream()
                 .filter(this::isLive)

@@ -2,7 +2,11 @@ package io.tierstream.controller.ratis;
 
 import io.tierstream.protocol.runtime.ConsensusLog;
 import io.tierstream.protocol.runtime.EventLoop;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.DivisionInfo;
@@ -15,9 +19,14 @@ import org.jspecify.annotations.Nullable;
 final class LoopBridge {
     private static final Leadership NO_LEADERSHIP = new Leadership(ConsensusLog.NO_LEADER, 0);
 
+    /** The replay of a long log yields after this time, so that the loop keeps sending and reading heartbeats. */
+    private static final long MAX_RUN_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
     private final EventLoop loop;
     private final ConsensusLog.Listener listener;
     private final int nodeId;
+    private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+    private final AtomicBoolean scheduled = new AtomicBoolean();
     private volatile @Nullable DivisionInfo server;
     private Leadership announced = NO_LEADERSHIP;
     private boolean closed;
@@ -93,11 +102,28 @@ final class LoopBridge {
         listener.onLeaderChanged(leadership.leaderNodeId);
     }
 
-    private void runOnLoop(Runnable task) {
-        loop.execute(() -> {
-            if (!closed) {
-                task.run();
+    /** Runs {@code task} on the loop after all earlier events, unless the bridge is closed first. */
+    void runOnLoop(Runnable task) {
+        tasks.add(task);
+        if (scheduled.compareAndSet(false, true)) {
+            loop.execute(this::runTasks);
+        }
+    }
+
+    private void runTasks() {
+        long startNanos = loop.getNanos();
+        while (!closed && !tasks.isEmpty()) {
+            if (loop.getNanos() - startNanos > MAX_RUN_NANOS) {
+                loop.schedule(1, this::runTasks);
+                return;
             }
-        });
+            tasks.remove().run();
+        }
+        scheduled.set(false);
+        if (closed) {
+            tasks.clear();
+        } else if (!tasks.isEmpty() && scheduled.compareAndSet(false, true)) {
+            loop.execute(this::runTasks);
+        }
     }
 }

@@ -61,6 +61,10 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
     private final ExecutorService workers;
 
     private volatile @Nullable RaftServer server;
+
+    /** Whether the listener has applied everything that this voter can have acknowledged before its start. */
+    private volatile boolean caughtUp;
+
     private volatile boolean closed;
 
     /** {@code fatalErrorHandler} receives, on any thread, a failure after which this voter cannot continue. */
@@ -168,6 +172,9 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
             recovery.recordState(config.nodeId(), readOwnState(division));
             config.raftAddresses().keySet().forEach(this::queryVoter);
         }
+        if (!caughtUp && recovery.isBoundReached(division.getStateMachine().getLastAppliedTermIndex())) {
+            bridge.runOnLoop(() -> caughtUp = true);
+        }
     }
 
     private void queryVoter(int voterId) {
@@ -230,7 +237,7 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
 
         @Override
         public String getAwaitedCondition() {
-            return recovery.getAwaitedCondition();
+            return caughtUp ? "" : recovery.getAwaitedCondition();
         }
 
         @Override

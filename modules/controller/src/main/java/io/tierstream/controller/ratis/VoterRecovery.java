@@ -52,6 +52,11 @@ final class VoterRecovery {
         return recovered;
     }
 
+    /** Returns whether this voter has recovered, and {@code entry} is not before the bounding entry. */
+    synchronized boolean isBoundReached(TermIndex entry) {
+        return recovered && boundingEntry != null && entry.compareTo(boundingEntry) >= 0;
+    }
+
     /** Returns the smallest term whose leader this voter may follow, or {@code Long.MAX_VALUE} while it knows none. */
     synchronized long getMinLeaderTerm() {
         return boundingEntry == null ? Long.MAX_VALUE : boundingTerm;
@@ -64,11 +69,10 @@ final class VoterRecovery {
                 && (recovered || candidateLastEntry.compareTo(boundingEntry) >= 0);
     }
 
+    /** Describes what this voter waits for, until it has applied the bounding entry. */
     synchronized String getAwaitedCondition() {
-        if (recovered) {
-            return "";
-        } else if (boundingEntry != null) {
-            return "controller voter %d is waiting for a leader, to catch up to log index %d"
+        if (boundingEntry != null) {
+            return "controller voter %d needs a leader, from which it catches up to log index %d"
                     .formatted(nodeId, boundingEntry.getIndex());
         }
         List<Integer> silentIds = findSilentIds();

@@ -39,7 +39,7 @@ public sealed interface ControllerMessage extends Message {
      * heartbeats are acknowledged with {@code Success}. The leader refuses a node with a {@code Failure}.
      *
      * @param clusterId the cluster that the node's data belongs to, or empty when it has none
-     * @param awaited what keeps a restarted voter from voting; the node is not registered until this is empty
+     * @param awaited what keeps a restarted voter from catching up; the node is not registered until this is empty
      * @param containers null when unchanged since the previous heartbeat on this connection
      */
     @TypeId(101)

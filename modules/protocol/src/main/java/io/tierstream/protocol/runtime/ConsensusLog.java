@@ -23,7 +23,7 @@ public interface ConsensusLog {
     /** Records the cluster that this log belongs to, so that it never exchanges entries with another cluster's log. */
     void bindClusterId(String clusterId);
 
-    /** Returns what keeps this restarted voter from voting and how an operator resolves it, or an empty string. */
+    /** Returns what keeps this restarted voter from catching up and how an operator resolves it, or an empty string. */
     String getAwaitedCondition();
 
     /** Stops waiting for the data of a voter, on an operator's command. Has no effect while there is a leader. */
