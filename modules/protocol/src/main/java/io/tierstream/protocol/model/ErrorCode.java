@@ -32,7 +32,10 @@ public enum ErrorCode {
     /** Stored bytes failed their checksum or could not be decoded. */
     DATA_CORRUPT(false),
     /** The calling thread was interrupted while it waited. Raised only by the client. */
-    INTERRUPTED(false);
+    INTERRUPTED(false),
+    GROUP_NOT_FOUND(false),
+    /** The session of a reader group member has ended, and its segments belong to others. */
+    MEMBER_EXPIRED(false);
 
     private final boolean retryable;
 

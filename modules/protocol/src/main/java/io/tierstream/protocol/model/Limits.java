@@ -18,6 +18,14 @@ public final class Limits {
     public static final int MAX_STREAM_NAME_LENGTH = 249;
     public static final int MAX_WRITER_ID_LENGTH = 249;
 
+    /** The limit on the names of reader groups and of their members. */
+    public static final int MAX_GROUP_NAME_LENGTH = 249;
+
+    public static final int MAX_GROUPS_PER_STREAM = 1024;
+    public static final int MAX_MEMBERS_PER_GROUP = 1024;
+    public static final Duration MIN_SESSION_TIMEOUT = Duration.ofMillis(500);
+    public static final Duration MAX_SESSION_TIMEOUT = Duration.ofHours(1);
+
     /** How long a segment remembers a writer's last sequence. */
     public static final Duration DEDUPLICATION_WINDOW = Duration.ofDays(7);
 

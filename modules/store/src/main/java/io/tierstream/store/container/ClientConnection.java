@@ -1,6 +1,7 @@
 package io.tierstream.store.container;
 
 import io.tierstream.protocol.message.AppendMessage;
+import io.tierstream.protocol.message.GroupMessage.MemberMessage;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.Message.Request;
@@ -90,6 +91,7 @@ final class ClientConnection implements ConnectionHandler {
                 }
                 readCursor.handleMessage(readMessage);
             }
+            case MemberMessage memberMessage -> target.getGroupService().handleMessage(connection, memberMessage);
             case Request request -> target.handleRequest(connection, request);
             default ->
                 throw new TierstreamException(

@@ -1,5 +1,6 @@
 package io.tierstream.store.container;
 
+import io.tierstream.protocol.message.GroupMessage.GroupRequest;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.Message.Request;
@@ -23,6 +24,7 @@ import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.runtime.Connection;
 import io.tierstream.store.append.AppendService;
 import io.tierstream.store.append.LoadMeter;
+import io.tierstream.store.group.GroupService;
 import io.tierstream.store.log.ContainerContext;
 import io.tierstream.store.log.LogTruncator;
 import io.tierstream.store.read.ReadService;
@@ -46,6 +48,7 @@ final class ContainerServices {
     private final LogTruncator truncator;
     private final SegmentLifecycle lifecycle;
     private final StreamQueries queries;
+    private final GroupService groupService;
 
     ContainerServices(ContainerContext context, TieringTarget target) {
         this.context = context;
@@ -56,6 +59,11 @@ final class ContainerServices {
         this.truncator = new LogTruncator(context);
         this.lifecycle = new SegmentLifecycle(context, appendService, readService);
         this.queries = new StreamQueries(context.state(), target.objectStore());
+        this.groupService = new GroupService(context);
+    }
+
+    GroupService getGroupService() {
+        return groupService;
     }
 
     AppendService getAppendService() {
@@ -106,11 +114,13 @@ final class ContainerServices {
 
     void cancelRequests(Connection connection) {
         tierer.removeWaiters(connection);
+        groupService.removeConnection(connection);
     }
 
     void close() {
         readService.close();
         tierer.close();
+        groupService.close();
         context.writer().close();
     }
 
@@ -130,6 +140,7 @@ final class ContainerServices {
             case GetSegmentTails request -> queries.getTails(request.segmentIds());
             case GetStreamTotals request -> queries.getTotals(request.streamId());
             case ListChunks request -> queries.listChunks(request);
+            case GroupRequest request -> groupService.executeRequest(request);
             case FlushStream request -> {
                 long endIndex = queries.getUntieredEndIndex(request.streamId());
                 tierer.closeWindowBelow(endIndex);

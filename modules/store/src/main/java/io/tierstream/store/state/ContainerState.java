@@ -6,7 +6,9 @@ import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.WriterEntry;
+import io.tierstream.store.group.GroupCatalog;
 import io.tierstream.store.state.StoreRecord.Checkpoint;
+import io.tierstream.store.state.StoreRecord.GroupChanged;
 import io.tierstream.store.state.StoreRecord.HandoffReleased;
 import io.tierstream.store.state.StoreRecord.RunSnapshot;
 import io.tierstream.store.state.StoreRecord.SegmentActivated;
@@ -39,7 +41,12 @@ public final class ContainerState {
     private final Long2ObjectMap<StoredStream> streams = new Long2ObjectLinkedOpenHashMap<>();
     private final Long2ObjectMap<Segment> segments = new Long2ObjectOpenHashMap<>();
     private final Deque<Window> windows = new ArrayDeque<>();
+    private final GroupCatalog groups = new GroupCatalog();
     private int activeSegmentCount;
+
+    public GroupCatalog getGroups() {
+        return groups;
+    }
 
     public @Nullable StoredStream findStream(long streamId) {
         return streams.get(streamId);
@@ -122,6 +129,7 @@ public final class ContainerState {
             case HandoffReleased(long segmentId) -> getSegment(segmentId).releaseWriters();
             case WindowClosed _ -> windows.getLast().close();
             case WindowTiered tiered -> removeTieredWindow(tiered, entryIndex);
+            case GroupChanged changed -> groups.applyRecord(changed.group(), changed.change());
             case Checkpoint checkpoint -> restoreCheckpoint(checkpoint, nowNanos);
         }
     }
@@ -135,13 +143,14 @@ public final class ContainerState {
             streamSnapshots.add(new StreamSnapshot(stream.getInfo(), segmentSnapshots));
         }
         return new Checkpoint(
-                streamSnapshots, windows.stream().map(Window::createSnapshot).toList());
+                streamSnapshots, windows.stream().map(Window::createSnapshot).toList(), groups.createSnapshot());
     }
 
     private void restoreCheckpoint(Checkpoint checkpoint, long nowNanos) {
         if (!streams.isEmpty()) {
             throw new IllegalStateException("a checkpoint follows the one that recovery started from");
         }
+        groups.restoreSnapshot(checkpoint.groups());
         for (StreamSnapshot streamSnapshot : checkpoint.streams()) {
             StoredStream stream = putStream(streamSnapshot.stream());
             streamSnapshot.segments().forEach(snapshot -> addSegment(stream, new Segment(stream, snapshot, nowNanos)));

@@ -1,10 +1,13 @@
 package io.tierstream.store.state;
 
 import io.tierstream.protocol.codec.TypeId;
+import io.tierstream.protocol.message.GroupMessage.GroupKey;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.Slice;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.WriterEntry;
+import io.tierstream.store.group.GroupCatalog;
+import io.tierstream.store.group.GroupRecord;
 import java.util.List;
 
 /** A change to a container's state other than an append. Live operation and recovery apply the same records. */
@@ -38,7 +41,11 @@ public sealed interface StoreRecord {
 
     /** The whole state as of the end of the preceding entry. {@code windows} are in log order. */
     @TypeId(8)
-    record Checkpoint(List<StreamSnapshot> streams, List<WindowSnapshot> windows) implements StoreRecord {}
+    record Checkpoint(List<StreamSnapshot> streams, List<WindowSnapshot> windows, GroupCatalog.Snapshot groups)
+            implements StoreRecord {}
+
+    @TypeId(30)
+    record GroupChanged(GroupKey group, GroupRecord change) implements StoreRecord {}
 
     record SegmentSlice(long segmentId, Slice slice) {}
 

@@ -1,0 +1,135 @@
+package io.tierstream.protocol.message;
+
+import io.tierstream.protocol.codec.TypeId;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.model.SegmentPosition;
+import io.tierstream.protocol.model.TierstreamException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The reader group protocol. The groups of a stream are coordinated by the container of its first segment, the first one
+ * of its initial layout. Everything that the container sends is committed.
+ *
+ * <p>A <i>generation</i> is a number that the container increases for every assignment, creation and reset.
+ */
+public sealed interface GroupMessage extends Message {
+    /** Sent in a {@link Request}. It may be delayed or repeated, and is answered after a journal commit. */
+    sealed interface GroupRequest extends GroupMessage {}
+
+    /** Sent outside a request, on a connection that belongs to one member. A {@link Failure} ends the attachment. */
+    sealed interface MemberMessage extends GroupMessage {}
+
+    /** The identity of a group. */
+    record GroupKey(long streamId, String name) {
+        public TierstreamException createNotFoundException() {
+            return new TierstreamException(ErrorCode.GROUP_NOT_FOUND, "group='%s' does not exist".formatted(name));
+        }
+    }
+
+    /**
+     * The identity of a member.
+     *
+     * @param memberId random; a member whose session has expired continues with a new one
+     * @param name a label for operators, which need not be unique
+     */
+    record MemberInfo(long memberId, String name, long sessionTimeoutMillis) {}
+
+    /** Creates a group unless it exists. The result is {@code Success}. */
+    @TypeId(160)
+    record CreateGroup(GroupKey group, List<SegmentPosition> positions) implements GroupRequest {}
+
+    /**
+     * Replaces the positions and ends all assignments, or creates the group. The result is {@code Success}.
+     *
+     * @param knownGeneration from {@link Groups}. A repeat has no effect, since it follows a reset in a later generation.
+     */
+    @TypeId(161)
+    record ResetGroup(GroupKey group, long knownGeneration, List<SegmentPosition> positions) implements GroupRequest {}
+
+    /** Deletes a group unless it was created or reset after {@code knownGeneration}. The result is {@code Success}. */
+    @TypeId(162)
+    record DeleteGroup(GroupKey group, long knownGeneration) implements GroupRequest {}
+
+    /** Removes a member, whose segments continue at their saved positions. The result is {@code Success}. */
+    @TypeId(163)
+    record LeaveGroup(GroupKey group, long memberId) implements GroupRequest {}
+
+    /** The result is {@link Groups}. */
+    @TypeId(164)
+    record ListGroups(long streamId) implements GroupRequest {}
+
+    /** The groups of a stream in name order, as of {@code generation}. */
+    @TypeId(165)
+    record Groups(long generation, List<GroupSummary> groups) implements GroupMessage {}
+
+    record GroupSummary(String name, int memberCount) {}
+
+    /** The result is {@link GroupSnapshot}. */
+    @TypeId(166)
+    record DescribeGroup(GroupKey group) implements GroupRequest {}
+
+    /**
+     * The saved state of a group.
+     *
+     * @param startGeneration the generation of its creation or last reset
+     * @param reset whether {@code startGeneration} is that of a reset
+     * @param segments the known unfinished segments in id order, including those that wait for a predecessor
+     */
+    @TypeId(167)
+    record GroupSnapshot(
+            GroupKey group, long startGeneration, boolean reset, List<MemberInfo> members, List<SegmentState> segments)
+            implements GroupMessage {}
+
+    /** A saved position, and the member to which the segment was assigned in {@code generation}, if there is one. */
+    record SegmentState(SegmentPosition position, @Nullable Long memberId, long generation) {
+        public boolean isAssignedTo(long otherMemberId) {
+            return memberId != null && memberId == otherMemberId;
+        }
+    }
+
+    /**
+     * Binds the connection to a member, replacing its earlier connection. The answer is a complete {@link Assignment}.
+     *
+     * @param join whether to add the member if it is unknown; otherwise that is a {@code MEMBER_EXPIRED} failure
+     */
+    @TypeId(170)
+    record AttachMember(GroupKey group, MemberInfo member, boolean join) implements MemberMessage {}
+
+    /**
+     * Saves the changed positions of the attached member, and extends its session. Progress in an assignment that has ended
+     * is ignored. Each report is answered with a {@link ProgressResult}.
+     *
+     * @param backlogged whether events arrive faster than the member processes them
+     */
+    @TypeId(171)
+    record ReportProgress(List<Progress> segments, boolean backlogged) implements MemberMessage {}
+
+    /**
+     * The offset below which the application has processed a segment that was assigned in {@code generation}.
+     *
+     * @param released whether the member gives up the segment
+     * @param successors empty unless the segment is released because it is sealed at {@code offset}
+     */
+    record Progress(long segmentId, long generation, long offset, boolean released, List<SegmentInfo> successors) {}
+
+    /** Extends the session of a member that is waiting for an answer. It has no answer. */
+    @TypeId(172)
+    record MemberHeartbeat() implements MemberMessage {}
+
+    /** Answers a report. While the journal is too full, nothing is saved, and the member reports the positions again. */
+    @TypeId(173)
+    record ProgressResult(boolean saved) implements GroupMessage {}
+
+    /**
+     * Changes what a member reads.
+     *
+     * @param complete whether {@code grants} are all the member's segments, instead of only additional ones
+     * @param revokedSegmentIds segments that the member releases as soon as the application has processed what it polled
+     */
+    @TypeId(174)
+    record Assignment(boolean complete, List<Grant> grants, List<Long> revokedSegmentIds) implements GroupMessage {}
+
+    record Grant(SegmentPosition position, long generation) {}
+}

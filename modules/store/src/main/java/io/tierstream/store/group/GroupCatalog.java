@@ -1,0 +1,100 @@
+package io.tierstream.store.group;
+
+import io.tierstream.protocol.message.GroupMessage.GroupKey;
+import io.tierstream.protocol.message.GroupMessage.GroupSnapshot;
+import io.tierstream.protocol.message.GroupMessage.MemberInfo;
+import io.tierstream.protocol.message.GroupMessage.Progress;
+import io.tierstream.protocol.message.GroupMessage.SegmentState;
+import io.tierstream.protocol.model.SegmentPosition;
+import io.tierstream.store.group.GroupRecord.GroupDeleted;
+import io.tierstream.store.group.GroupRecord.GroupStarted;
+import io.tierstream.store.group.GroupRecord.MemberJoined;
+import io.tierstream.store.group.GroupRecord.MemberRemoved;
+import io.tierstream.store.group.GroupRecord.ProgressSaved;
+import io.tierstream.store.group.GroupRecord.SegmentsAssigned;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The reader groups of a container, as a part of its state. It changes only by applying records. */
+public final class GroupCatalog {
+    private final Map<Long, Map<String, GroupState>> groupsByStream = new TreeMap<>();
+    /** Shared by all groups, so that a generation is not repeated after a group is deleted and created again. */
+    private long generation;
+
+    /** The catalog's part of a checkpoint. */
+    public record Snapshot(long generation, List<GroupSnapshot> groups) {}
+
+    public void applyRecord(GroupKey key, GroupRecord record) {
+        switch (record) {
+            case GroupStarted(boolean reset, List<SegmentPosition> positions) -> {
+                GroupState previous = findGroup(key);
+                addGroup(new GroupSnapshot(
+                        key,
+                        ++generation,
+                        reset,
+                        previous == null ? List.of() : List.copyOf(previous.getMembers()),
+                        positions.stream()
+                                .map(position -> new SegmentState(position, null, 0))
+                                .toList()));
+            }
+            case GroupDeleted _ ->
+                groupsByStream.computeIfPresent(key.streamId(), (_, groups) -> {
+                    groups.remove(key.name());
+                    return groups.isEmpty() ? null : groups;
+                });
+            case MemberJoined(MemberInfo member) -> getGroup(key).addMember(member);
+            case MemberRemoved(long memberId) -> getGroup(key).removeMember(memberId);
+            case SegmentsAssigned(long memberId, List<Long> segmentIds) ->
+                getGroup(key).assignSegments(memberId, segmentIds, ++generation);
+            case ProgressSaved(List<Progress> segments) -> segments.forEach(getGroup(key)::saveProgress);
+        }
+    }
+
+    public Snapshot createSnapshot() {
+        return new Snapshot(
+                generation, streamGroups().map(GroupState::createSnapshot).toList());
+    }
+
+    /** Restores a checkpoint into an empty catalog. */
+    public void restoreSnapshot(Snapshot snapshot) {
+        generation = snapshot.generation();
+        snapshot.groups().forEach(this::addGroup);
+    }
+
+    long getGeneration() {
+        return generation;
+    }
+
+    Stream<GroupState> streamGroups() {
+        return groupsByStream.values().stream().flatMap(groups -> groups.values().stream());
+    }
+
+    /** Returns the groups of a stream in name order. */
+    Collection<GroupState> getGroups(long streamId) {
+        return groupsByStream.getOrDefault(streamId, Map.of()).values();
+    }
+
+    @Nullable
+    GroupState findGroup(GroupKey key) {
+        return groupsByStream.getOrDefault(key.streamId(), Map.of()).get(key.name());
+    }
+
+    /** Returns a group, or throws {@code GROUP_NOT_FOUND}. */
+    GroupState getGroup(GroupKey key) {
+        GroupState group = findGroup(key);
+        if (group == null) {
+            throw key.createNotFoundException();
+        }
+        return group;
+    }
+
+    private void addGroup(GroupSnapshot snapshot) {
+        groupsByStream
+                .computeIfAbsent(snapshot.group().streamId(), _ -> new TreeMap<>())
+                .put(snapshot.group().name(), new GroupState(snapshot));
+    }
+}

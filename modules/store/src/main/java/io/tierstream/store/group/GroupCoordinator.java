@@ -1,0 +1,324 @@
+package io.tierstream.store.group;
+
+import io.tierstream.protocol.message.GroupMessage.Assignment;
+import io.tierstream.protocol.message.GroupMessage.Grant;
+import io.tierstream.protocol.message.GroupMessage.GroupKey;
+import io.tierstream.protocol.message.GroupMessage.MemberInfo;
+import io.tierstream.protocol.message.GroupMessage.Progress;
+import io.tierstream.protocol.message.GroupMessage.ProgressResult;
+import io.tierstream.protocol.message.GroupMessage.ReportProgress;
+import io.tierstream.protocol.message.GroupMessage.SegmentState;
+import io.tierstream.protocol.message.Message.Failure;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.Limits;
+import io.tierstream.protocol.model.SegmentPosition;
+import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.runtime.Connection;
+import io.tierstream.store.group.BalancePlanner.Move;
+import io.tierstream.store.group.BalancePlanner.WeightedSegment;
+import io.tierstream.store.group.GroupRecord.MemberJoined;
+import io.tierstream.store.group.GroupRecord.MemberRemoved;
+import io.tierstream.store.group.GroupRecord.ProgressSaved;
+import io.tierstream.store.group.GroupRecord.SegmentsAssigned;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one group while it has members: expires their sessions, saves their progress, and assigns and moves segments. Its
+ * own state is not logged; a new owner gives every member a full session timeout to attach again.
+ *
+ * <p>A segment moves in three steps: it is revoked, its member releases it at the processed offset, and it is assigned
+ * there in a new generation. Only attached members receive or lose segments.
+ */
+final class GroupCoordinator {
+    static final long TICK_MILLIS = 100;
+    private static final int TICKS_PER_BALANCE_INTERVAL = 20;
+
+    private final GroupLog log;
+    private final GroupKey key;
+    private final Map<Long, Session> sessions = new LinkedHashMap<>();
+    private final SegmentRates rates = new SegmentRates();
+    /** The member that each revoked segment is meant for, by segment id. */
+    private final Map<Long, Long> moveTargets = new HashMap<>();
+
+    private long tickCount;
+    private boolean membershipChanged;
+
+    private static final class Session {
+        final MemberInfo member;
+
+        @Nullable
+        Connection connection;
+
+        long lastContactTick;
+        boolean backlogged;
+
+        Session(MemberInfo member, long lastContactTick) {
+            this.member = member;
+            this.lastContactTick = lastContactTick;
+        }
+    }
+
+    GroupCoordinator(GroupLog log, GroupKey key) {
+        this.log = log;
+        this.key = key;
+        getGroup().getMembers().forEach(member -> sessions.put(member.memberId(), new Session(member, 0)));
+    }
+
+    boolean hasMembers() {
+        return !sessions.isEmpty();
+    }
+
+    /** Binds a member to {@code connection}, or throws a {@code TierstreamException}. */
+    void attachMember(Connection connection, MemberInfo member, boolean join) {
+        Session session = sessions.get(member.memberId());
+        if (session != null) {
+            session.lastContactTick = tickCount;
+        }
+        log.checkSpace();
+        if (session == null) {
+            if (!join) {
+                throw createExpiredException(member);
+            }
+            GroupValidation.checkMember(member);
+            GroupValidation.checkRange("the member count", sessions.size() + 1L, 1, Limits.MAX_MEMBERS_PER_GROUP);
+            log.appendRecord(key, new MemberJoined(member));
+            session = new Session(member, tickCount);
+            sessions.put(member.memberId(), session);
+            membershipChanged = true;
+        }
+        disconnectMember(session, new Failure(ErrorCode.UNAVAILABLE, "the member attached on another connection"));
+        session.connection = connection;
+        sendCompleteAssignment(session);
+        assignSegments();
+    }
+
+    void detachMember(long memberId, Connection connection) {
+        Session session = findAttachedSession(memberId, connection);
+        if (session != null) {
+            session.connection = null;
+        }
+    }
+
+    void recordHeartbeat(long memberId, Connection connection) {
+        Session session = findAttachedSession(memberId, connection);
+        if (session != null) {
+            session.lastContactTick = tickCount;
+        }
+    }
+
+    /** Saves the progress in current assignments. A report on a connection that has been refused since is dropped. */
+    void saveProgress(long memberId, Connection connection, ReportProgress report) {
+        Session session = findAttachedSession(memberId, connection);
+        if (session == null) {
+            return;
+        }
+        session.lastContactTick = tickCount;
+        session.backlogged = report.backlogged();
+        GroupState group = getGroup();
+        List<Progress> current = report.segments().stream()
+                .filter(progress -> {
+                    SegmentState segment = group.findSegment(progress.segmentId());
+                    return segment != null
+                            && segment.isAssignedTo(memberId)
+                            && segment.generation() == progress.generation();
+                })
+                .toList();
+        GroupValidation.checkProgress(group, current);
+        boolean saved = current.isEmpty() || log.hasSpace();
+        if (saved && !current.isEmpty()) {
+            current.forEach(progress -> measureProgress(group, progress));
+            log.appendRecord(key, new ProgressSaved(current));
+        }
+        log.sendAfterCommit(connection, new ProgressResult(saved));
+        assignSegments();
+    }
+
+    void removeMember(long memberId) {
+        Session session = sessions.remove(memberId);
+        if (session != null) {
+            log.appendRecord(key, new MemberRemoved(memberId));
+            disconnectMember(session, Failure.of(createExpiredException(session.member)));
+            membershipChanged = true;
+            assignSegments();
+        }
+    }
+
+    /** Called after the group's reset has been added to the log. */
+    void onReset() {
+        rates.clear();
+        moveTargets.clear();
+        sessions.values().forEach(this::sendCompleteAssignment);
+        assignSegments();
+    }
+
+    /** Called after the group's deletion has been added to the log. */
+    void onDeleted() {
+        sessions.values().forEach(session -> disconnectMember(session, Failure.of(key.createNotFoundException())));
+        sessions.clear();
+    }
+
+    /** Called every {@link #TICK_MILLIS}. Sessions age by ticks, so that a pause of this owner does not expire them. */
+    void handleTick() {
+        tickCount++;
+        for (Session session : List.copyOf(sessions.values())) {
+            long silenceMillis = (tickCount - session.lastContactTick - 1) * TICK_MILLIS;
+            if (silenceMillis >= session.member.sessionTimeoutMillis() && log.hasSpace()) {
+                removeMember(session.member.memberId());
+            }
+        }
+        assignSegments();
+        boolean intervalEnded = tickCount % TICKS_PER_BALANCE_INTERVAL == 0;
+        if (intervalEnded) {
+            rates.finishInterval(getGroup().getSegments().size());
+        }
+        if ((intervalEnded || membershipChanged) && log.hasSpace()) {
+            membershipChanged = false;
+            revokeSegments();
+        }
+    }
+
+    private void measureProgress(GroupState group, Progress progress) {
+        SegmentPosition saved = group.getSegment(progress.segmentId()).position();
+        rates.addEvents(progress.segmentId(), progress.offset() - saved.offset());
+        if (!progress.successors().isEmpty()) {
+            rates.finishSegment(saved.segment(), progress.successors());
+            moveTargets.remove(progress.segmentId());
+        }
+    }
+
+    private void assignSegments() {
+        GroupState group = getGroup();
+        if (group.getUnassignedSegmentIds().isEmpty() || !log.hasSpace()) {
+            return;
+        }
+        BalancePlanner planner = createPlanner(false);
+        if (planner == null) {
+            return;
+        }
+        List<Move> placements = new ArrayList<>();
+        List<WeightedSegment> unplaced = new ArrayList<>();
+        for (long segmentId : group.getUnassignedSegmentIds()) {
+            var segment = new WeightedSegment(segmentId, rates.getWeight(segmentId, false));
+            Session target = findAttachedSession(moveTargets.remove(segmentId));
+            if (target == null) {
+                unplaced.add(segment);
+            } else {
+                planner.addSegment(target.member.memberId(), segment, false);
+                placements.add(new Move(segmentId, target.member.memberId()));
+            }
+        }
+        placements.addAll(planner.planPlacements(unplaced));
+        groupSegmentIds(placements, Move::targetMemberId).forEach((memberId, segmentIds) -> {
+            log.appendRecord(key, new SegmentsAssigned(memberId, segmentIds));
+            List<Grant> grants =
+                    createGrants(segmentIds.stream().map(group::getSegment).toList());
+            sendAssignment(memberId, new Assignment(false, grants, List.of()));
+        });
+    }
+
+    private void revokeSegments() {
+        BalancePlanner planner = sessions.size() > 1 ? createPlanner(true) : null;
+        if (planner == null) {
+            return;
+        }
+        GroupState group = getGroup();
+        List<Move> moves = planner.planMoves();
+        moves.forEach(move -> moveTargets.put(move.segmentId(), move.targetMemberId()));
+        groupSegmentIds(
+                        moves,
+                        move -> Objects.requireNonNull(
+                                group.getSegment(move.segmentId()).memberId()))
+                .forEach((memberId, segmentIds) ->
+                        sendAssignment(memberId, new Assignment(false, List.of(), segmentIds)));
+    }
+
+    /** Returns the loads of the attached members as if all moves had finished, or null when none is attached. */
+    private @Nullable BalancePlanner createPlanner(boolean allowMoves) {
+        List<Long> memberIds = sessions.keySet().stream()
+                .filter(memberId -> findAttachedSession(memberId) != null)
+                .toList();
+        if (memberIds.isEmpty()) {
+            return null;
+        }
+        var planner = new BalancePlanner(memberIds);
+        for (SegmentState segment : getGroup().getSegments()) {
+            long segmentId = segment.position().getSegmentId();
+            Long targetId = moveTargets.get(segmentId);
+            Session holder = findAttachedSession(segment.memberId());
+            if (holder != null) {
+                planner.addSegment(
+                        Objects.requireNonNullElse(findAttachedSession(targetId), holder)
+                                .member
+                                .memberId(),
+                        new WeightedSegment(segmentId, rates.getWeight(segmentId, holder.backlogged)),
+                        allowMoves && targetId == null);
+            }
+        }
+        return planner;
+    }
+
+    private void sendCompleteAssignment(Session session) {
+        if (session.connection != null) {
+            List<SegmentState> segments = getGroup().getAssignedSegments(session.member.memberId());
+            List<Long> revokedIds = segments.stream()
+                    .map(segment -> segment.position().getSegmentId())
+                    .filter(moveTargets::containsKey)
+                    .toList();
+            log.sendAfterOwnershipCheck(session.connection, new Assignment(true, createGrants(segments), revokedIds));
+        }
+    }
+
+    private void sendAssignment(long memberId, Assignment assignment) {
+        Session session = Objects.requireNonNull(sessions.get(memberId));
+        log.sendAfterCommit(Objects.requireNonNull(session.connection), assignment);
+    }
+
+    private void disconnectMember(Session session, Failure reason) {
+        if (session.connection != null) {
+            log.sendAfterCommit(session.connection, reason);
+            session.connection = null;
+        }
+    }
+
+    private @Nullable Session findAttachedSession(@Nullable Long memberId) {
+        Session session = memberId == null ? null : sessions.get(memberId);
+        return session != null && session.connection != null ? session : null;
+    }
+
+    private @Nullable Session findAttachedSession(long memberId, Connection connection) {
+        Session session = sessions.get(memberId);
+        return session != null && connection.equals(session.connection) ? session : null;
+    }
+
+    private GroupState getGroup() {
+        return log.getCatalog().getGroup(key);
+    }
+
+    private TierstreamException createExpiredException(MemberInfo member) {
+        return new TierstreamException(
+                ErrorCode.MEMBER_EXPIRED,
+                "member='%s' has left group='%s', or was silent for sessionTimeout=%d ms"
+                        .formatted(member.name(), key.name(), member.sessionTimeoutMillis()));
+    }
+
+    private static List<Grant> createGrants(List<SegmentState> segments) {
+        return segments.stream()
+                .map(segment -> new Grant(segment.position(), segment.generation()))
+                .toList();
+    }
+
+    private static Map<Long, List<Long>> groupSegmentIds(List<Move> moves, Function<Move, Long> getMemberId) {
+        return moves.stream()
+                .collect(Collectors.groupingBy(
+                        getMemberId, TreeMap::new, Collectors.mapping(Move::segmentId, Collectors.toList())));
+    }
+}

@@ -1,0 +1,32 @@
+package io.tierstream.store.group;
+
+import io.tierstream.protocol.codec.TypeId;
+import io.tierstream.protocol.message.GroupMessage.MemberInfo;
+import io.tierstream.protocol.message.GroupMessage.Progress;
+import io.tierstream.protocol.model.SegmentPosition;
+import java.util.List;
+
+/** A change to one reader group. Live operation and recovery apply the same records. */
+public sealed interface GroupRecord {
+    /** Creates the group or replaces its positions, in a new generation. Members stay, and assignments end. */
+    @TypeId(1)
+    record GroupStarted(boolean reset, List<SegmentPosition> positions) implements GroupRecord {}
+
+    @TypeId(2)
+    record GroupDeleted() implements GroupRecord {}
+
+    @TypeId(3)
+    record MemberJoined(MemberInfo member) implements GroupRecord {}
+
+    /** Removes a member and ends its assignments. */
+    @TypeId(4)
+    record MemberRemoved(long memberId) implements GroupRecord {}
+
+    /** Assigns readable, unassigned segments in a new generation. */
+    @TypeId(5)
+    record SegmentsAssigned(long memberId, List<Long> segmentIds) implements GroupRecord {}
+
+    /** Applies progress in current assignments. */
+    @TypeId(6)
+    record ProgressSaved(List<Progress> segments) implements GroupRecord {}
+}

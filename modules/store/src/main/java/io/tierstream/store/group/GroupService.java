@@ -1,0 +1,204 @@
+package io.tierstream.store.group;
+
+import io.tierstream.protocol.message.GroupMessage.AttachMember;
+import io.tierstream.protocol.message.GroupMessage.CreateGroup;
+import io.tierstream.protocol.message.GroupMessage.DeleteGroup;
+import io.tierstream.protocol.message.GroupMessage.DescribeGroup;
+import io.tierstream.protocol.message.GroupMessage.GroupKey;
+import io.tierstream.protocol.message.GroupMessage.GroupRequest;
+import io.tierstream.protocol.message.GroupMessage.GroupSummary;
+import io.tierstream.protocol.message.GroupMessage.Groups;
+import io.tierstream.protocol.message.GroupMessage.LeaveGroup;
+import io.tierstream.protocol.message.GroupMessage.ListGroups;
+import io.tierstream.protocol.message.GroupMessage.MemberHeartbeat;
+import io.tierstream.protocol.message.GroupMessage.MemberMessage;
+import io.tierstream.protocol.message.GroupMessage.ReportProgress;
+import io.tierstream.protocol.message.GroupMessage.ResetGroup;
+import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.message.Message.Failure;
+import io.tierstream.protocol.message.Message.Success;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.Limits;
+import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.runtime.Connection;
+import io.tierstream.protocol.runtime.Timer;
+import io.tierstream.store.group.GroupRecord.GroupDeleted;
+import io.tierstream.store.group.GroupRecord.GroupStarted;
+import io.tierstream.store.log.ContainerContext;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves the reader groups of a recovered container. A group without members has no coordinator and needs no timer, and
+ * nothing here runs for an append. Confined to the container's event loop.
+ */
+public final class GroupService {
+    private final ContainerContext context;
+    private final GroupLog log;
+    private final GroupCatalog catalog;
+    private final Map<GroupKey, GroupCoordinator> coordinators = new LinkedHashMap<>();
+    private final Map<Connection, Attachment> attachments = new HashMap<>();
+    private @Nullable Timer tickTimer;
+
+    private record Attachment(GroupCoordinator coordinator, long memberId) {}
+
+    public GroupService(ContainerContext context) {
+        this.context = context;
+        this.log = new GroupLog(context);
+        this.catalog = log.getCatalog();
+        catalog.streamGroups()
+                .filter(group -> !group.getMembers().isEmpty())
+                .forEach(group -> getCoordinator(group.getKey()));
+    }
+
+    /** Returns the result of {@code request}, which the caller sends after an ownership check. */
+    public Message executeRequest(GroupRequest request) {
+        try {
+            switch (request) {
+                case ListGroups(long streamId) -> {
+                    return listGroups(streamId);
+                }
+                case DescribeGroup(GroupKey key) -> {
+                    return catalog.getGroup(key).createSnapshot();
+                }
+                case CreateGroup create -> createGroup(create);
+                case ResetGroup reset -> resetGroup(reset);
+                case DeleteGroup delete -> deleteGroup(delete);
+                case LeaveGroup leave -> leaveGroup(leave);
+            }
+            return new Success();
+        } catch (TierstreamException exception) {
+            if (exception.isRetryable()) {
+                throw exception;
+            }
+            return Failure.of(exception); // It may depend on the state, like any other result.
+        }
+    }
+
+    /** Handles a message. An invalid one throws a {@code TierstreamException}, and the caller closes the connection. */
+    public void handleMessage(Connection connection, MemberMessage message) {
+        Attachment attachment = attachments.get(connection);
+        if (attachment == null) {
+            // Any other message follows an attachment whose refusal has not been sent yet.
+            if (message instanceof AttachMember request) {
+                attachMember(connection, request);
+            }
+            return;
+        }
+        switch (message) {
+            case AttachMember _ -> throw GroupValidation.createError("a connection can attach only one member");
+            case MemberHeartbeat _ -> attachment.coordinator.recordHeartbeat(attachment.memberId, connection);
+            case ReportProgress report -> attachment.coordinator.saveProgress(attachment.memberId, connection, report);
+        }
+    }
+
+    /** Forgets a closed connection. Its member stays until the session timeout. */
+    public void removeConnection(Connection connection) {
+        Attachment attachment = attachments.remove(connection);
+        if (attachment != null) {
+            attachment.coordinator.detachMember(attachment.memberId, connection);
+        }
+    }
+
+    public void close() {
+        if (tickTimer != null) {
+            tickTimer.cancel();
+        }
+    }
+
+    private void attachMember(Connection connection, AttachMember request) {
+        try {
+            GroupCoordinator coordinator = getCoordinator(request.group());
+            coordinator.attachMember(connection, request.member(), request.join());
+            attachments.put(
+                    connection, new Attachment(coordinator, request.member().memberId()));
+        } catch (TierstreamException exception) {
+            log.checkSpace();
+            log.sendAfterOwnershipCheck(connection, Failure.of(exception));
+        }
+    }
+
+    private Groups listGroups(long streamId) {
+        return new Groups(
+                catalog.getGeneration(),
+                catalog.getGroups(streamId).stream()
+                        .map(group -> new GroupSummary(
+                                group.getKey().name(), group.getMembers().size()))
+                        .toList());
+    }
+
+    private void createGroup(CreateGroup request) {
+        if (catalog.findGroup(request.group()) == null) {
+            startGroup(request.group(), new GroupStarted(false, request.positions()));
+        }
+    }
+
+    private void resetGroup(ResetGroup request) {
+        GroupState group = catalog.findGroup(request.group());
+        if (group == null || !group.isResetAfter(request.knownGeneration())) {
+            startGroup(request.group(), new GroupStarted(true, request.positions()));
+            GroupCoordinator coordinator = coordinators.get(request.group());
+            if (coordinator != null) {
+                coordinator.onReset();
+            }
+        }
+    }
+
+    private void startGroup(GroupKey key, GroupStarted record) {
+        GroupValidation.checkGroupName(key.name());
+        GroupValidation.checkPositions(record.positions());
+        if (context.state().findStream(key.streamId()) == null) {
+            throw new TierstreamException(
+                    ErrorCode.SEGMENT_NOT_READY, "streamId=%d is not in this container yet".formatted(key.streamId()));
+        }
+        if (catalog.findGroup(key) == null) {
+            GroupValidation.checkRange(
+                    "the stream's group count",
+                    catalog.getGroups(key.streamId()).size() + 1L,
+                    1,
+                    Limits.MAX_GROUPS_PER_STREAM);
+        }
+        log.checkSpace();
+        log.appendRecord(key, record);
+    }
+
+    private void deleteGroup(DeleteGroup request) {
+        GroupState group = catalog.findGroup(request.group());
+        if (group != null && group.getStartGeneration() <= request.knownGeneration()) {
+            log.checkSpace();
+            log.appendRecord(request.group(), new GroupDeleted());
+            GroupCoordinator coordinator = coordinators.remove(request.group());
+            if (coordinator != null) {
+                coordinator.onDeleted();
+            }
+        }
+    }
+
+    private void leaveGroup(LeaveGroup request) {
+        GroupCoordinator coordinator = coordinators.get(request.group());
+        if (coordinator != null) {
+            log.checkSpace();
+            coordinator.removeMember(request.memberId());
+        }
+    }
+
+    private GroupCoordinator getCoordinator(GroupKey key) {
+        GroupCoordinator coordinator = coordinators.computeIfAbsent(key, _ -> new GroupCoordinator(log, key));
+        scheduleTick();
+        return coordinator;
+    }
+
+    private void scheduleTick() {
+        if (tickTimer == null && !coordinators.isEmpty()) {
+            tickTimer = context.loop().schedule(TimeUnit.MILLISECONDS.toNanos(GroupCoordinator.TICK_MILLIS), () -> {
+                tickTimer = null;
+                coordinators.values().forEach(GroupCoordinator::handleTick);
+                coordinators.values().removeIf(coordinator -> !coordinator.hasMembers());
+                scheduleTick();
+            });
+        }
+    }
+}

@@ -1,0 +1,136 @@
+package io.tierstream.store.group;
+
+import io.tierstream.protocol.message.GroupMessage.GroupKey;
+import io.tierstream.protocol.message.GroupMessage.GroupSnapshot;
+import io.tierstream.protocol.message.GroupMessage.MemberInfo;
+import io.tierstream.protocol.message.GroupMessage.Progress;
+import io.tierstream.protocol.message.GroupMessage.SegmentState;
+import io.tierstream.protocol.model.KeyRange;
+import io.tierstream.protocol.model.SegmentFrontier;
+import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.model.SegmentPosition;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The members, positions and assignments of one group since its creation or last reset. Changed only by
+ * {@link GroupCatalog}.
+ *
+ * <p>A segment goes from waiting to unassigned when its predecessors are finished, alternates between unassigned and
+ * assigned, and is forgotten when it is finished.
+ */
+final class GroupState {
+    private final GroupKey key;
+    private final long startGeneration;
+    private final boolean reset;
+    private final Map<Long, MemberInfo> members = new LinkedHashMap<>();
+    private final Map<Long, SegmentState> segments = new TreeMap<>();
+    private final Set<Long> unassignedSegmentIds = new TreeSet<>();
+    private final SegmentFrontier frontier;
+
+    GroupState(GroupSnapshot snapshot) {
+        key = snapshot.group();
+        startGeneration = snapshot.startGeneration();
+        reset = snapshot.reset();
+        frontier = new SegmentFrontier(
+                KeyRange.ALL,
+                snapshot.segments().stream()
+                        .map(segment -> segment.position().segment())
+                        .toList());
+        snapshot.members().forEach(this::addMember);
+        snapshot.segments().forEach(this::putSegment);
+    }
+
+    GroupKey getKey() {
+        return key;
+    }
+
+    long getStartGeneration() {
+        return startGeneration;
+    }
+
+    boolean isResetAfter(long generation) {
+        return reset && startGeneration > generation;
+    }
+
+    Collection<MemberInfo> getMembers() {
+        return members.values();
+    }
+
+    /** Returns the known unfinished segments in id order. */
+    Collection<SegmentState> getSegments() {
+        return segments.values();
+    }
+
+    List<SegmentState> getAssignedSegments(long memberId) {
+        return segments.values().stream()
+                .filter(segment -> segment.isAssignedTo(memberId))
+                .toList();
+    }
+
+    @Nullable
+    SegmentState findSegment(long segmentId) {
+        return segments.get(segmentId);
+    }
+
+    SegmentState getSegment(long segmentId) {
+        return Objects.requireNonNull(segments.get(segmentId));
+    }
+
+    /** Returns the readable segments that have no member. The caller must not modify the set. */
+    Set<Long> getUnassignedSegmentIds() {
+        return unassignedSegmentIds;
+    }
+
+    GroupSnapshot createSnapshot() {
+        return new GroupSnapshot(
+                key, startGeneration, reset, List.copyOf(members.values()), List.copyOf(segments.values()));
+    }
+
+    void addMember(MemberInfo member) {
+        members.put(member.memberId(), member);
+    }
+
+    void removeMember(long memberId) {
+        members.remove(memberId);
+        getAssignedSegments(memberId).forEach(segment -> putSegment(new SegmentState(segment.position(), null, 0)));
+    }
+
+    void assignSegments(long memberId, List<Long> segmentIds, long generation) {
+        for (long segmentId : segmentIds) {
+            unassignedSegmentIds.remove(segmentId);
+            putSegment(new SegmentState(getSegment(segmentId).position(), memberId, generation));
+        }
+    }
+
+    void saveProgress(Progress progress) {
+        SegmentState previous = getSegment(progress.segmentId());
+        SegmentInfo segment = previous.position().segment();
+        if (progress.successors().isEmpty()) {
+            var position = new SegmentPosition(segment, progress.offset());
+            putSegment(
+                    progress.released()
+                            ? new SegmentState(position, null, 0)
+                            : new SegmentState(position, previous.memberId(), previous.generation()));
+            return;
+        }
+        segments.remove(progress.segmentId());
+        for (SegmentInfo successor : frontier.finishSegment(segment, progress.successors())) {
+            putSegment(new SegmentState(new SegmentPosition(successor, 0), null, 0));
+        }
+    }
+
+    private void putSegment(SegmentState segment) {
+        segments.put(segment.position().getSegmentId(), segment);
+        if (segment.memberId() == null && frontier.isReadable(segment.position().segment())) {
+            unassignedSegmentIds.add(segment.position().getSegmentId());
+        }
+    }
+}

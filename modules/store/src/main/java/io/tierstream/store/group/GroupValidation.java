@@ -1,0 +1,97 @@
+package io.tierstream.store.group;
+
+import io.tierstream.protocol.message.GroupMessage.MemberInfo;
+import io.tierstream.protocol.message.GroupMessage.Progress;
+import io.tierstream.protocol.message.GroupMessage.SegmentState;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.KeyRange;
+import io.tierstream.protocol.model.Limits;
+import io.tierstream.protocol.model.SegmentFrontier;
+import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.model.SegmentPosition;
+import io.tierstream.protocol.model.TierstreamException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/** The checks that group input passes before it is logged. Each throws {@code INVALID_ARGUMENT}. */
+final class GroupValidation {
+    private static final Pattern GROUP_NAME = Pattern.compile("[A-Za-z0-9._-]*");
+
+    private GroupValidation() {}
+
+    static void checkGroupName(String name) {
+        checkRange("the length of the group name", name.length(), 1, Limits.MAX_GROUP_NAME_LENGTH);
+        if (!GROUP_NAME.matcher(name).matches()) {
+            throw createError("group name='%s' must consist of [A-Za-z0-9._-]".formatted(name));
+        }
+    }
+
+    static void checkMember(MemberInfo member) {
+        checkRange("the length of the member name", member.name().length(), 0, Limits.MAX_GROUP_NAME_LENGTH);
+        checkRange(
+                "sessionTimeoutMillis",
+                member.sessionTimeoutMillis(),
+                Limits.MIN_SESSION_TIMEOUT.toMillis(),
+                Limits.MAX_SESSION_TIMEOUT.toMillis());
+    }
+
+    /** Checks that {@code positions} cover all keys, and that none is beyond the start of a segment that must wait. */
+    static void checkPositions(List<SegmentPosition> positions) {
+        var frontier = new SegmentFrontier(
+                KeyRange.ALL, positions.stream().map(SegmentPosition::segment).toList());
+        Set<SegmentInfo> knownSegments = new HashSet<>(frontier.getSegments());
+        Set<Long> segmentIds = new HashSet<>();
+        for (SegmentPosition position : positions) {
+            if (!segmentIds.add(position.getSegmentId())) {
+                throw createError("segmentId=%d has two positions".formatted(position.getSegmentId()));
+            }
+            if (!knownSegments.contains(position.segment())
+                    || (position.offset() > 0 && !frontier.isReadable(position.segment()))) {
+                throw createError("segmentId=%d cannot have offset=%d while a predecessor is unfinished"
+                        .formatted(position.getSegmentId(), position.offset()));
+            }
+        }
+    }
+
+    /** Checks the progress of assigned segments. */
+    static void checkProgress(GroupState group, List<Progress> segments) {
+        Set<Long> segmentIds = new HashSet<>();
+        Map<Long, SegmentInfo> successorsById = new HashMap<>();
+        for (Progress progress : segments) {
+            SegmentPosition saved = group.getSegment(progress.segmentId()).position();
+            if (!segmentIds.add(progress.segmentId())) {
+                throw createError("segmentId=%d is reported twice".formatted(progress.segmentId()));
+            }
+            if (progress.offset() < saved.offset()) {
+                throw createError("offset=%d of segmentId=%d must not be less than the saved offset=%d"
+                        .formatted(progress.offset(), progress.segmentId(), saved.offset()));
+            }
+            if (!progress.successors().isEmpty()) {
+                SegmentFrontier.checkSuccessors(saved.segment(), progress.successors());
+            }
+            for (SegmentInfo successor : progress.successors()) {
+                SegmentState known = group.findSegment(successor.segmentId());
+                SegmentInfo expected = known != null
+                        ? known.position().segment()
+                        : successorsById.computeIfAbsent(successor.segmentId(), _ -> successor);
+                if (!successor.equals(expected)) {
+                    throw createError("successor=%s differs from the known %s".formatted(successor, expected));
+                }
+            }
+        }
+    }
+
+    static void checkRange(String name, long value, long minValue, long maxValue) {
+        if (value < minValue || value > maxValue) {
+            throw createError("%s is %d, outside the range [%d, %d]".formatted(name, value, minValue, maxValue));
+        }
+    }
+
+    static TierstreamException createError(String message) {
+        return new TierstreamException(ErrorCode.INVALID_ARGUMENT, message);
+    }
+}
