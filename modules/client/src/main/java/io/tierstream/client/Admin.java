@@ -2,6 +2,7 @@ package io.tierstream.client;
 
 import io.tierstream.protocol.message.ControllerMessage.ClusterStatus;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
+import io.tierstream.protocol.message.GroupMessage.GroupSummary;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.StreamInfo;
@@ -48,6 +49,21 @@ public interface Admin {
      * @param toTime the exclusive upper bound of append times, or null
      */
     List<String> listChunkUrls(String name, Bytes keyPrefix, @Nullable Instant fromTime, @Nullable Instant toTime);
+
+    /** Returns the reader groups of a stream in name order. */
+    List<GroupSummary> listGroups(String streamName);
+
+    /** Returns the members, the committed positions and the lag of a reader group. */
+    GroupDescription describeGroup(String streamName, String groupName);
+
+    /**
+     * Moves a reader group to {@code start}, or creates it there. Running members continue at the new positions, and their
+     * commits of earlier events are ignored.
+     */
+    void resetGroup(String streamName, String groupName, GroupStart start);
+
+    /** Deletes a reader group with its positions. Running members fail with {@code GROUP_NOT_FOUND}. */
+    void deleteGroup(String streamName, String groupName);
 
     ClusterStatus getClusterStatus();
 

@@ -1,23 +1,28 @@
 package io.tierstream.client;
 
 import io.tierstream.client.admin.AdminOperations;
+import io.tierstream.client.group.GroupOperations;
 import io.tierstream.protocol.message.ControllerMessage.ClusterStatus;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
+import io.tierstream.protocol.message.GroupMessage.GroupSummary;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.StreamInfo;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Admin} that runs {@link AdminOperations} on one of the client's loops and waits for them. */
 final class BlockingAdmin implements Admin {
     private final ClientLoop loop;
     private final AdminOperations operations;
+    private final GroupOperations groups;
 
-    BlockingAdmin(ClientLoop loop) {
+    BlockingAdmin(ClientLoop loop, Executor decoders) {
         this.loop = loop;
         this.operations = new AdminOperations(loop.getCluster());
+        this.groups = new GroupOperations(loop.getCluster(), decoders);
     }
 
     @Override
@@ -59,6 +64,26 @@ final class BlockingAdmin implements Admin {
     public List<String> listChunkUrls(
             String name, Bytes keyPrefix, @Nullable Instant fromTime, @Nullable Instant toTime) {
         return loop.runOperation(() -> operations.listChunkUrls(name, keyPrefix, fromTime, toTime));
+    }
+
+    @Override
+    public List<GroupSummary> listGroups(String streamName) {
+        return loop.runOperation(() -> groups.listGroups(streamName));
+    }
+
+    @Override
+    public GroupDescription describeGroup(String streamName, String groupName) {
+        return loop.runOperation(() -> groups.describeGroup(streamName, groupName));
+    }
+
+    @Override
+    public void resetGroup(String streamName, String groupName, GroupStart start) {
+        loop.runOperation(() -> groups.resetGroup(streamName, groupName, start));
+    }
+
+    @Override
+    public void deleteGroup(String streamName, String groupName) {
+        loop.runOperation(() -> groups.deleteGroup(streamName, groupName));
     }
 
     @Override

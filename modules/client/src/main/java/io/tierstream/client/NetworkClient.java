@@ -44,7 +44,7 @@ final class NetworkClient implements TierstreamClient {
                 new DefaultThreadFactory("tierstream-decoder", true),
                 (task, executor) -> task.run()); // After a shutdown, a late task must still release its buffer.
         decoders.allowCoreThreadTimeOut(true);
-        admin = new BlockingAdmin(loops.get(0));
+        admin = new BlockingAdmin(loops.get(0), decoders);
     }
 
     static NetworkClient connect(String endpoints, ClientOptions options) {
@@ -69,11 +69,14 @@ final class NetworkClient implements TierstreamClient {
                 loops.get(Math.floorMod(writerCount.getAndIncrement(), loops.size())), streamName, options);
     }
 
-    /** Assigns loops in descending order, so that the first reader does not share a thread with the first writer. */
     @Override
     public EventReader createReader(String streamName, ReaderOptions options) {
-        ClientLoop loop = loops.get(Math.floorMod(-readerCount.incrementAndGet(), loops.size()));
-        return QueuedEventReader.open(loop, decoders, streamName, options);
+        return QueuedEventReader.open(selectReaderLoop(), decoders, streamName, options);
+    }
+
+    @Override
+    public GroupReader joinReaderGroup(String streamName, String groupName, GroupOptions options) {
+        return BlockingGroupReader.join(selectReaderLoop(), decoders, streamName, groupName, options);
     }
 
     @Override
@@ -86,6 +89,11 @@ final class NetworkClient implements TierstreamClient {
         abortLoops(new TierstreamException(ErrorCode.CLOSED, "the client is closed"));
         runtime.close();
         decoders.shutdown();
+    }
+
+    /** Assigns loops in descending order, so that the first reader does not share a thread with the first writer. */
+    private ClientLoop selectReaderLoop() {
+        return loops.get(Math.floorMod(-readerCount.incrementAndGet(), loops.size()));
     }
 
     private void handleFatalError(Throwable error) {

@@ -17,8 +17,12 @@ final class OptionChecks {
     }
 
     static void checkTimeout(String name, Duration timeout, Duration minTimeout) {
-        if (timeout.compareTo(minTimeout) < 0 || timeout.compareTo(MAX_TIMEOUT) > 0) {
-            throw createError("%s=%s is outside the range [%s, %s]".formatted(name, timeout, minTimeout, MAX_TIMEOUT));
+        checkTimeout(name, timeout, minTimeout, MAX_TIMEOUT);
+    }
+
+    static void checkTimeout(String name, Duration timeout, Duration minTimeout, Duration maxTimeout) {
+        if (timeout.compareTo(minTimeout) < 0 || timeout.compareTo(maxTimeout) > 0) {
+            throw createError("%s=%s is outside the range [%s, %s]".formatted(name, timeout, minTimeout, maxTimeout));
         }
     }
 

@@ -35,6 +35,14 @@ public interface TierstreamClient extends AutoCloseable {
     /** Opens a reader, and blocks until its start and end are resolved. */
     EventReader createReader(String streamName, ReaderOptions options);
 
+    /** Joins a reader group with {@link GroupOptions#DEFAULT}. */
+    default GroupReader joinReaderGroup(String streamName, String groupName) {
+        return joinReaderGroup(streamName, groupName, GroupOptions.DEFAULT);
+    }
+
+    /** Creates the reader group if it does not exist, and blocks until the returned reader is one of its members. */
+    GroupReader joinReaderGroup(String streamName, String groupName, GroupOptions options);
+
     Admin getAdmin();
 
     /** Stops the threads without flushing: pending appends and reads fail with {@code CLOSED}. Idempotent. */

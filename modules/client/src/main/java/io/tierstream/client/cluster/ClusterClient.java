@@ -48,6 +48,10 @@ public final class ClusterClient {
         return loop;
     }
 
+    public long getRequestTimeoutNanos() {
+        return requestTimeoutNanos;
+    }
+
     public ViewTracker getViewTracker() {
         return viewTracker;
     }

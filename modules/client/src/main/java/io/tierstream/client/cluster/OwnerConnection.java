@@ -98,6 +98,12 @@ public final class OwnerConnection implements ConnectionHandler, ViewTracker.Lis
         Objects.requireNonNull(connection).send(message);
     }
 
+    /** Replaces the connection at once, and with it all state that the container kept for it. */
+    public void reconnect(String reason) {
+        disconnect(reason);
+        connect();
+    }
+
     /** Closes the connection for good. The listener receives no further callback. */
     public void close() {
         closed = true;
@@ -141,8 +147,7 @@ public final class OwnerConnection implements ConnectionHandler, ViewTracker.Lis
             retryTimer.cancel();
             retryTimer = null;
         }
-        disconnect("the owner changed");
-        connect();
+        reconnect("the owner changed");
     }
 
     private @Nullable Ownership findOwnership(ClusterView view) {
@@ -207,8 +212,7 @@ public final class OwnerConnection implements ConnectionHandler, ViewTracker.Lis
         }
         if (connection != null && silenceNanos >= silenceTimeoutNanos) {
             silenceTimeoutNanos = Math.min(2 * silenceTimeoutNanos, MAX_SILENCE_TIMEOUT_NANOS);
-            disconnect("the container was silent");
-            connect();
+            reconnect("the container was silent");
         }
     }
 }

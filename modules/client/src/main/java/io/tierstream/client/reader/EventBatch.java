@@ -4,7 +4,7 @@ import io.tierstream.client.Event;
 import java.util.List;
 
 /**
- * Events that a {@link StreamReader} hands to its consumer. They count against the reader's buffer until it runs
+ * Events that a {@link SegmentReader} hands to its consumer. They count against the reader's buffer until it runs
  * {@code releaseAction}, once, on the reader's loop.
  *
  * @param events not empty; owned by the consumer

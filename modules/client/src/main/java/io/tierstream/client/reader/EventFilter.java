@@ -8,13 +8,13 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The keys and append times that a reader selects. Immutable. */
-final class EventFilter {
+public final class EventFilter {
     private final byte[] keyPrefix;
     private final boolean exactKey;
     private final KeyRange routingRange;
     private final TimeBounds times;
 
-    EventFilter(ReaderOptions options, Routing routing) {
+    public EventFilter(ReaderOptions options, Routing routing) {
         this.keyPrefix = options.keyPrefix().getArray();
         this.exactKey = options.exactKey();
         this.routingRange = exactKey

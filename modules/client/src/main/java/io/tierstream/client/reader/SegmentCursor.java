@@ -53,6 +53,11 @@ final class SegmentCursor {
         return new Subscribe(segment.segmentId(), offset, seeking ? times.fromMicros() : Long.MIN_VALUE);
     }
 
+    /** Makes the cursor need no further event. */
+    void stop() {
+        endOffset = 0;
+    }
+
     /** Stops the cursor at {@code endCut}. An ancestor of the cut's members is still read until it is sealed. */
     void limitTo(StreamCut endCut) {
         SegmentTail tail = endCut.findTail(segment);

@@ -36,7 +36,7 @@ final class SlicePipeline {
 
     private final EventLoop loop;
     private final Executor workers;
-    private final StreamReader reader;
+    private final SegmentReader reader;
     private final EventFilter filter;
     private final long budgetBytes;
     private final HistoryClient history;
@@ -85,7 +85,7 @@ final class SlicePipeline {
         }
     }
 
-    SlicePipeline(ClusterClient cluster, Executor workers, StreamReader reader, EventFilter filter, long budgetBytes) {
+    SlicePipeline(ClusterClient cluster, Executor workers, SegmentReader reader, EventFilter filter, long budgetBytes) {
         this.loop = cluster.getLoop();
         this.workers = workers;
         this.reader = reader;
@@ -94,7 +94,7 @@ final class SlicePipeline {
         this.history = new HistoryClient(cluster);
     }
 
-    /** Delivers {@code slices} as far as the cursor needs them, and then calls {@link StreamReader#continueSegment}. */
+    /** Delivers {@code slices} as far as the cursor needs them, and then calls {@link SegmentReader#continueSegment}. */
     void readSlices(SegmentCursor cursor, List<Slice> slices) {
         var run = new Run(cursor, slices);
         if (!slices.isEmpty()) {

@@ -8,6 +8,7 @@ import io.tierstream.protocol.message.SegmentMessage.SegmentTail;
 import io.tierstream.protocol.message.SegmentMessage.SegmentTails;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.model.SegmentPosition;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -25,19 +26,47 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tails the position of each member, by segment id
  */
-record StreamCut(SegmentMap segments, KeyRange range, Map<Long, SegmentTail> tails) {
+public record StreamCut(SegmentMap segments, KeyRange range, Map<Long, SegmentTail> tails) {
     /** Resolves the tail, starting from {@code segments}, which may be stale. It needs no controller. */
     static CompletableFuture<StreamCut> resolveTail(ClusterClient cluster, SegmentMap segments, KeyRange range) {
         return new StreamCut(segments, range, Map.of()).resolveMissingTails(cluster);
     }
 
-    List<SegmentInfo> getMembers() {
+    /** Resolves the tail of all keys of a stream. */
+    public static CompletableFuture<StreamCut> resolveTail(ClusterClient cluster, String streamName) {
+        return cluster.fetchLayout(streamName, false)
+                .thenCompose(latest -> resolveTail(cluster, SegmentMap.of(latest.segments()), KeyRange.ALL));
+    }
+
+    /** Returns the tails of {@code segments}, in any order, with one request to each of their containers. */
+    public static CompletableFuture<List<SegmentTail>> fetchTails(ClusterClient cluster, List<SegmentInfo> segments) {
+        Map<Integer, List<Long>> segmentIdsByContainer = new TreeMap<>();
+        for (SegmentInfo segment : segments) {
+            segmentIdsByContainer
+                    .computeIfAbsent(segment.containerId(), containerId -> new ArrayList<>())
+                    .add(segment.segmentId());
+        }
+        List<CompletableFuture<SegmentTails>> calls = new ArrayList<>();
+        segmentIdsByContainer.forEach((containerId, segmentIds) ->
+                calls.add(cluster.callContainer(containerId, new GetSegmentTails(segmentIds), SegmentTails.class)));
+        return Futures.collectResults(calls)
+                .thenApply(results -> results.stream()
+                        .flatMap(result -> result.tails().stream())
+                        .toList());
+    }
+
+    /** Returns whether no event of the cut is at or after {@code position} in its segment or that segment's descendants. */
+    public boolean isReachedBy(SegmentPosition position) {
+        SegmentTail tail = findTail(position.segment());
+        return tail == null ? !isAfter(position.segment()) : position.offset() >= tail.endOffset();
+    }
+
+    public List<SegmentInfo> getMembers() {
         return segments.findSegments(range);
     }
 
     /** Returns the position of a member, or null for any other segment. */
-    @Nullable
-    SegmentTail findTail(SegmentInfo segment) {
+    public @Nullable SegmentTail findTail(SegmentInfo segment) {
         return segments.isCurrent(segment) ? tails.get(segment.segmentId()) : null;
     }
 
@@ -49,32 +78,22 @@ record StreamCut(SegmentMap segments, KeyRange range, Map<Long, SegmentTail> tai
 
     /** Asks for the members that have no tail yet, and again for those that a descendant has shown to be sealed since. */
     private CompletableFuture<StreamCut> resolveMissingTails(ClusterClient cluster) {
-        Map<Integer, List<Long>> segmentIdsByContainer = new TreeMap<>();
-        for (SegmentInfo segment : getMembers()) {
-            if (findTail(segment) == null) {
-                segmentIdsByContainer
-                        .computeIfAbsent(segment.containerId(), containerId -> new ArrayList<>())
-                        .add(segment.segmentId());
-            }
-        }
-        if (segmentIdsByContainer.isEmpty()) {
+        List<SegmentInfo> missing = getMembers().stream()
+                .filter(segment -> findTail(segment) == null)
+                .toList();
+        if (missing.isEmpty()) {
             return CompletableFuture.completedFuture(this);
         }
-        List<CompletableFuture<SegmentTails>> calls = new ArrayList<>();
-        segmentIdsByContainer.forEach((containerId, segmentIds) ->
-                calls.add(cluster.callContainer(containerId, new GetSegmentTails(segmentIds), SegmentTails.class)));
-        return Futures.collectResults(calls)
+        return fetchTails(cluster, missing)
                 .thenCompose(results -> addResults(results).resolveMissingTails(cluster));
     }
 
-    private StreamCut addResults(List<SegmentTails> results) {
+    private StreamCut addResults(List<SegmentTail> results) {
         Map<Long, SegmentTail> newTails = new HashMap<>(tails);
         Set<SegmentInfo> successors = new LinkedHashSet<>();
-        for (SegmentTails result : results) {
-            for (SegmentTail tail : result.tails()) {
-                newTails.put(tail.segmentId(), tail);
-                successors.addAll(tail.successors());
-            }
+        for (SegmentTail tail : results) {
+            newTails.put(tail.segmentId(), tail);
+            successors.addAll(tail.successors());
         }
         return new StreamCut(segments.overlaySegments(List.copyOf(successors)), range, newTails);
     }

@@ -17,7 +17,9 @@ import io.tierstream.protocol.message.ReadMessage.Unsubscribe;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * One reader's subscriptions at one container. After a reconnection it subscribes again at each cursor's position. The
@@ -25,16 +27,18 @@ import java.util.List;
  * segments. Confined to its event loop.
  */
 final class TailChannel implements OwnerConnection.Listener {
-    private final StreamReader reader;
+    private final SegmentReader reader;
     private final EventFilter filter;
     private final OwnerConnection connection;
     private final LongObjectMap<SegmentCursor> cursors = new LongObjectHashMap<>();
+    /** Segments for whose ended subscription the present connection may still deliver messages. */
+    private final Set<Long> unsubscribedIds = new HashSet<>();
     /** Granted and not yet received. Negative after the container has overdrawn it. */
     private long creditBytes;
 
     private long queuedBytes;
 
-    TailChannel(ClusterClient cluster, int containerId, StreamReader reader, EventFilter filter) {
+    TailChannel(ClusterClient cluster, int containerId, SegmentReader reader, EventFilter filter) {
         this.reader = reader;
         this.filter = filter;
         this.connection = new OwnerConnection(cluster, containerId, false, this);
@@ -43,7 +47,9 @@ final class TailChannel implements OwnerConnection.Listener {
     void subscribe(SegmentCursor cursor) {
         boolean wasWaiting = isWaiting();
         cursors.put(cursor.getSegmentId(), cursor);
-        if (connection.isConnected()) {
+        if (connection.isConnected() && unsubscribedIds.contains(cursor.getSegmentId())) {
+            connection.reconnect("a segment was started again, and its old messages would look like a gap");
+        } else if (connection.isConnected()) {
             connection.send(cursor.createSubscription());
             grantCredit();
         }
@@ -55,6 +61,7 @@ final class TailChannel implements OwnerConnection.Listener {
     /** Ends the subscription of {@code cursor}, if it has one. */
     void unsubscribe(SegmentCursor cursor) {
         if (cursors.remove(cursor.getSegmentId()) != null && connection.isConnected()) {
+            unsubscribedIds.add(cursor.getSegmentId());
             connection.send(new Unsubscribe(cursor.getSegmentId()));
         }
     }
@@ -72,6 +79,7 @@ final class TailChannel implements OwnerConnection.Listener {
     @Override
     public void onConnected() {
         creditBytes = 0;
+        unsubscribedIds.clear();
         cursors.values().forEach(cursor -> connection.send(cursor.createSubscription()));
         grantCredit();
     }

@@ -1,0 +1,106 @@
+package io.tierstream.cli;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+
+/** {@code tierstream group}: one subcommand for each reader group operation of {@link Admin}. */
+@Command(
+        name = "group",
+        description = "Inspect, reset and delete the reader groups of a stream.",
+        synopsisSubcommandLabel = "COMMAND")
+final class GroupCommand {
+    private static final String GROUP_HELP = "The name of the reader group.";
+    private static final String JSON_HELP = "Print one JSON object.";
+
+    @Command(name = "list", description = "List the reader groups of a stream.")
+    void listGroups(
+            @Parameters(paramLabel = "STREAM", description = StreamCommand.NAME_HELP) String streamName,
+            @Option(names = "--json", description = JSON_HELP) boolean json,
+            @Mixin ConnectionOptions connection)
+            throws IOException {
+        GroupReport.printList(connection.callAdmin(admin -> admin.listGroups(streamName)), json);
+    }
+
+    @Command(
+            name = "describe",
+            description = "Show the members, committed positions and lag of a reader group.",
+            footer = {"%nExample:", "  tierstream group describe fleet dispatch --json | jq .lag_event_count"})
+    void describeGroup(
+            @Parameters(paramLabel = "STREAM", description = StreamCommand.NAME_HELP) String streamName,
+            @Parameters(paramLabel = "GROUP", description = GROUP_HELP) String groupName,
+            @Option(names = "--json", description = JSON_HELP) boolean json,
+            @Mixin ConnectionOptions connection)
+            throws IOException {
+        GroupReport.printDescription(connection.callAdmin(admin -> admin.describeGroup(streamName, groupName)), json);
+    }
+
+    @Command(
+            name = "reset",
+            description = "Move a reader group, or create it, and describe it. Running members continue there.",
+            footer = {
+                "%nExamples:",
+                "  tierstream group reset fleet dispatch --to 15m",
+                "  tierstream group describe fleet dispatch --json > saved.json",
+                "  tierstream group reset fleet dispatch --cut saved.json"
+            })
+    void resetGroup(
+            @Parameters(paramLabel = "STREAM", description = StreamCommand.NAME_HELP) String streamName,
+            @Parameters(paramLabel = "GROUP", description = GROUP_HELP) String groupName,
+            @Option(
+                            names = "--to",
+                            paramLabel = "start|tail|TIME",
+                            description = "TIME is an inclusive append time: " + TimeParser.FORMS + ".")
+                    @Nullable
+                    String position,
+            @Option(
+                            names = "--cut",
+                            paramLabel = "FILE",
+                            description = "The output of `group describe --json` for any group of the stream.")
+                    @Nullable
+                    Path cutFile,
+            @Option(names = "--json", description = JSON_HELP) boolean json,
+            @Mixin ConnectionOptions connection)
+            throws IOException {
+        if ((position == null) == (cutFile == null)) {
+            throw Converters.createUsageError("pass exactly one of --to and --cut");
+        }
+        GroupStart start =
+                position != null ? Converters.convertStart("--to", position) : readCut(Objects.requireNonNull(cutFile));
+        GroupDescription description = connection.callAdmin(admin -> {
+            admin.resetGroup(streamName, groupName, start);
+            return admin.describeGroup(streamName, groupName);
+        });
+        GroupReport.printDescription(description, json);
+    }
+
+    @Command(name = "delete", description = "Delete a reader group and its positions. Running members fail.")
+    void deleteGroup(
+            @Parameters(paramLabel = "STREAM", description = StreamCommand.NAME_HELP) String streamName,
+            @Parameters(paramLabel = "GROUP", description = GROUP_HELP) String groupName,
+            @Option(names = "--json", description = JSON_HELP) boolean json,
+            @Mixin ConnectionOptions connection)
+            throws IOException {
+        try (TierstreamClient client = connection.connectClient()) {
+            client.getAdmin().deleteGroup(streamName, groupName);
+        }
+        if (json) {
+            Output.printJson(Map.of("deleted", groupName));
+        } else {
+            System.out.printf("Deleted group %s of stream %s.%n", groupName, streamName);
+        }
+    }
+
+    private static GroupStart readCut(Path file) throws IOException {
+        try (JsonParser parser = new JsonFactory().createParser(Files.newInputStream(file))) {
+            while (parser.nextToken() != null) {
+                if (GroupReport.CUT_FIELD.equals(parser.currentName()) && parser.currentToken().isScalarValue()) {
+                    return GroupStart.Cut.decodeText(parser.getText());
+                }
+            }
+        } catch (JsonProcessingException exception) {
+            throw Converters.createUsageError("--cut=%s is not JSON: %s".formatted(file, exception.getOriginalMessage()));
+        }
+        throw Converters.createUsageError("--cut=%s has no field '%s'".formatted(file, GroupReport.CUT_FIELD));
+    }
+}

@@ -1,0 +1,54 @@
+package io.tierstream.cli.read;
+
+import java.util.concurrent.CountDownLatch;
+import io.tierstream.client.Event;
+
+/**
+ * Prints the events of a group member. An event counts as processed only after it has been flushed. On SIGINT or SIGTERM
+ * the member commits and leaves, so that the next one neither waits for its session nor repeats a line.
+ */
+public final class GroupPrinter {
+    private static final Duration POLL_TIMEOUT = Duration.ofMillis(200);
+    /** The output may be a pipe that nothing reads any more. */
+    private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(3);
+
+    private final GroupReader reader;
+    private final CountDownLatch finished = new CountDownLatch(1);
+    private volatile boolean stopRequested;
+
+    /** Takes ownership of {@code reader}, which counts events as processed at the next poll. */
+    public GroupPrinter(GroupReader reader) {
+        this.reader = reader;
+    }
+
+    /** Prints until the end of the stream or a signal, and leaves the group. */
+    public void printEvents(EventPrinter printer) throws IOException {
+        Runtime.getRuntime().addShutdownHook(new Thread(this::stopPrinting));
+        try {
+            while (!stopRequested && !reader.isEndOfStream()) {
+                for (Event event : reader.poll(POLL_TIMEOUT)) {
+                    printer.printEvent(event);
+                }
+                printer.flush();
+            }
+            reader.close();
+        } finally {
+            try {
+                reader.abort(); // Has an effect only after a failure, when the last events may not have been written.
+            } finally {
+                finished.countDown();
+            }
+        }
+    }
+
+    private void stopPrinting() {
+        stopRequested = true;
+        try {
+            if (!finished.await(SHUTDOWN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)) {
+                System.err.println("tierstream: could not leave the group; its last events may be printed again");
+            }
+        } catch (InterruptedException interrupt) {
+            Thread.currentThread().interrupt();
+        }
+    }
+}

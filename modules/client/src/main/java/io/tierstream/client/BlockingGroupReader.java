@@ -1,0 +1,112 @@
+package io.tierstream.client;
+
+import io.tierstream.client.group.GroupMember;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.TierstreamException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+
+/**
+ * The {@link GroupReader} that runs each call of a {@link GroupMember} on its loop, and waits for it. The member's queue
+ * stays on the loop, so it always knows exactly which events the application has received.
+ */
+final class BlockingGroupReader implements GroupReader {
+    private final ClientLoop loop;
+    private final GroupMember member;
+    private final AtomicBoolean closed = new AtomicBoolean();
+    private volatile boolean ended;
+
+    private BlockingGroupReader(ClientLoop loop, GroupMember member) {
+        this.loop = loop;
+        this.member = member;
+    }
+
+    static GroupReader join(
+            ClientLoop loop, Executor decoders, String streamName, String groupName, GroupOptions options) {
+        GroupMember member = loop.runOperation(
+                () -> GroupMember.join(loop.getCluster(), decoders, streamName, groupName, options)
+                        .thenApply(joined -> {
+                            loop.registerResource(joined::terminate, joined.getTermination());
+                            return joined;
+                        }),
+                GroupMember::abort);
+        return new BlockingGroupReader(loop, member);
+    }
+
+    @Override
+    public List<Event> poll(Duration timeout) {
+        long timeoutNanos = TimeUnit.NANOSECONDS.convert(timeout);
+        try {
+            return loop.runOperation(() -> member.poll(timeoutNanos).thenApply(this::recordEnd));
+        } catch (TierstreamException exception) {
+            // Events that the member has handed out meanwhile would otherwise count as processed at the next call.
+            List<Event> events = isInterrupt(exception) ? runUninterruptibly(member::endPoll) : List.of();
+            if (events.isEmpty()) {
+                throw exception;
+            }
+            return events;
+        }
+    }
+
+    @Override
+    public boolean isEndOfStream() {
+        return ended;
+    }
+
+    @Override
+    public void commit() {
+        loop.runOperation(member::commit);
+    }
+
+    @Override
+    public void close() {
+        leaveGroup(member::close);
+    }
+
+    @Override
+    public void abort() {
+        leaveGroup(member::abort);
+    }
+
+    private List<Event> recordEnd(List<Event> events) {
+        ended = member.isEndOfStream();
+        return events;
+    }
+
+    private void leaveGroup(Supplier<CompletableFuture<Void>> operation) {
+        loop.checkMayBlock();
+        if (!closed.getAndSet(true) && !member.getTermination().isDone()) {
+            runUninterruptibly(operation);
+        }
+    }
+
+    /** Repeats an idempotent {@code operation} after each interrupt, and keeps the interrupt status. */
+    private <T> T runUninterruptibly(Supplier<CompletableFuture<T>> operation) {
+        boolean interrupted = false;
+        try {
+            while (true) {
+                interrupted |= Thread.interrupted();
+                try {
+                    return loop.runOperation(operation);
+                } catch (TierstreamException exception) {
+                    if (!isInterrupt(exception)) {
+                        throw exception;
+                    }
+                }
+            }
+        } finally {
+            if (interrupted) {
+                Thread.currentThread().interrupt();
+            }
+        }
+    }
+
+    private static boolean isInterrupt(TierstreamException exception) {
+        return exception.getCode() == ErrorCode.INTERRUPTED;
+    }
+}

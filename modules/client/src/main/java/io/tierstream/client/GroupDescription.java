@@ -1,0 +1,30 @@
+package io.tierstream.client;
+
+import io.tierstream.protocol.message.GroupMessage.GroupKey;
+import io.tierstream.protocol.message.GroupMessage.MemberInfo;
+import io.tierstream.protocol.model.SegmentPosition;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of a reader group.
+ *
+ * @param segments the committed position of each unfinished segment that the group has reached, and its member
+ * @param lagEventCount the events after those positions, in these segments and all their descendants
+ */
+public record GroupDescription(GroupKey group, List<MemberInfo> members, List<Segment> segments, long lagEventCount) {
+    /**
+     * The state of the group in one segment.
+     *
+     * @param memberId null if the segment waits for a predecessor, or the group has no member for it
+     * @param lagEventCount the events after {@code position} in this segment alone
+     */
+    public record Segment(
+            SegmentPosition position, @Nullable Long memberId, long lagEventCount) {}
+
+    /** Returns the committed positions. */
+    public GroupStart.Cut getCut() {
+        return new GroupStart.Cut(
+                group.streamId(), segments.stream().map(Segment::position).toList());
+    }
+}

@@ -1,0 +1,68 @@
+package io.tierstream.client;
+
+import io.tierstream.protocol.model.Limits;
+import java.time.Duration;
+
+/**
+ * The settings of a {@link GroupReader}. Start from {@link #DEFAULT}.
+ *
+ * @param start where the group starts if it does not exist yet
+ * @param memberName a label for this member in descriptions of the group
+ * @param follow if false, the reader ends once the group has committed everything up to the tail as of this member's join;
+ *     until then it may also return newer events
+ * @param manualCommit whether only {@link GroupReader#commit} counts events as processed. Splits and moves then wait for it,
+ *     so the application must also commit after an empty poll.
+ * @param sessionTimeout the silence after which the member's segments go to other members
+ * @param processingTimeout how long the application may leave events waiting or uncommitted without a poll or a commit; the
+ *     member then lets its session expire
+ * @param bufferBytes the approximate limit on events that are requested or received, but not yet polled
+ */
+public record GroupOptions(
+        GroupStart start,
+        String memberName,
+        boolean follow,
+        boolean manualCommit,
+        Duration sessionTimeout,
+        Duration processingTimeout,
+        long bufferBytes) {
+    public static final GroupOptions DEFAULT = new GroupOptions(
+            GroupStart.Boundary.START, "", true, false, Duration.ofSeconds(10), Duration.ofMinutes(5), 128 << 20);
+
+    public GroupOptions {
+        OptionChecks.checkRange("memberName length", memberName.length(), 0, Limits.MAX_GROUP_NAME_LENGTH);
+        OptionChecks.checkTimeout(
+                "sessionTimeout", sessionTimeout, Limits.MIN_SESSION_TIMEOUT, Limits.MAX_SESSION_TIMEOUT);
+        OptionChecks.checkTimeout("processingTimeout", processingTimeout, Duration.ofMillis(1));
+        OptionChecks.checkRange("bufferBytes", bufferBytes, 1, 1L << 40);
+    }
+
+    public GroupOptions withStart(GroupStart newStart) {
+        return new GroupOptions(
+                newStart, memberName, follow, manualCommit, sessionTimeout, processingTimeout, bufferBytes);
+    }
+
+    public GroupOptions withMemberName(String name) {
+        return new GroupOptions(start, name, follow, manualCommit, sessionTimeout, processingTimeout, bufferBytes);
+    }
+
+    public GroupOptions withFollow(boolean enabled) {
+        return new GroupOptions(
+                start, memberName, enabled, manualCommit, sessionTimeout, processingTimeout, bufferBytes);
+    }
+
+    public GroupOptions withManualCommit(boolean enabled) {
+        return new GroupOptions(start, memberName, follow, enabled, sessionTimeout, processingTimeout, bufferBytes);
+    }
+
+    public GroupOptions withSessionTimeout(Duration timeout) {
+        return new GroupOptions(start, memberName, follow, manualCommit, timeout, processingTimeout, bufferBytes);
+    }
+
+    public GroupOptions withProcessingTimeout(Duration timeout) {
+        return new GroupOptions(start, memberName, follow, manualCommit, sessionTimeout, timeout, bufferBytes);
+    }
+
+    public GroupOptions withBufferBytes(long byteCount) {
+        return new GroupOptions(start, memberName, follow, manualCommit, sessionTimeout, processingTimeout, byteCount);
+    }
+}

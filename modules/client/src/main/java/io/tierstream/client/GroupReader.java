@@ -1,0 +1,58 @@
+package io.tierstream.client;
+
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * One member of a reader group. The members share the segments of a stream, and together read each key in append order, at
+ * least once. An event is delivered again only if its member fails, or is cut off, before the event is committed.
+ *
+ * <p>By default, the events of one {@link #poll} count as processed at the next {@code poll}, {@link #commit} or
+ * {@link #close}, and processed events are committed in the background. A segment moves to another member, and its successors
+ * start, only when its polled events are processed.
+ *
+ * <pre>{@code
+ * try (GroupReader reader = client.joinReaderGroup("fleet", "dispatch")) {
+ *     try {
+ *         while (running) {
+ *             reader.poll(Duration.ofSeconds(1)).forEach(this::process);
+ *         }
+ *     } catch (RuntimeException exception) {
+ *         reader.abort(); // The last events may not have been processed.
+ *         throw exception;
+ *     }
+ * }
+ * }</pre>
+ *
+ * <p>Thread-safe, but only one thread may poll at a time.
+ */
+public interface GroupReader extends EventReader {
+    /**
+     * Returns the next events of this member's segments, waiting up to {@code timeout} for the first. The member waits
+     * through outages, and joins again by itself after its session has expired. A permanent failure is thrown by this and
+     * every later call.
+     */
+    @Override
+    List<Event> poll(Duration timeout);
+
+    /** Returns whether the whole group has reached the end of a member that does not {@link GroupOptions#follow}. */
+    @Override
+    boolean isEndOfStream();
+
+    /**
+     * Counts all polled events as processed, and blocks until they are committed. It fails with {@code TIMEOUT} after
+     * {@link ClientOptions#requestTimeout}, and with {@code MEMBER_EXPIRED} if the session has expired and some may be
+     * delivered again. The member remains usable in both cases.
+     */
+    void commit();
+
+    /**
+     * Commits the processed events and leaves the group. Unless {@link GroupOptions#manualCommit} is set, they include those
+     * of the last poll. It fails like {@link #commit}, but the reader is closed in any case. Idempotent.
+     */
+    @Override
+    void close();
+
+    /** Like {@link #close}, but never counts further events as processed: those of the last poll are delivered again. */
+    void abort();
+}

@@ -1,0 +1,293 @@
+package io.tierstream.client.group;
+
+import io.tierstream.client.Event;
+import io.tierstream.client.GroupOptions;
+import io.tierstream.client.cluster.ClusterClient;
+import io.tierstream.client.cluster.Failures;
+import io.tierstream.client.cluster.Futures;
+import io.tierstream.client.reader.StreamCut;
+import io.tierstream.protocol.message.GroupMessage.GroupKey;
+import io.tierstream.protocol.message.GroupMessage.LeaveGroup;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.protocol.runtime.Timer;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The non-blocking form of {@link GroupReader}, which documents the operations. Confined to its event loop, on which its
+ * futures complete; a poll never completes inside the call that started it.
+ *
+ * <p>Transitions: joining, then polling, then leaving, then terminated. A failure ends polling but still allows leaving.
+ */
+public final class GroupMember {
+    private static final long MAX_REPORT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final int MIN_REPORTS_PER_SESSION_TIMEOUT = 5;
+    /** The first intervals are shorter, so that a short bounded read ends soon. */
+    private static final long FIRST_REPORT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(16);
+
+    private static final long MAX_POLL_TIMEOUT_NANOS = TimeUnit.DAYS.toNanos(365);
+
+    private final EventLoop loop;
+    private final StreamGroups stream;
+    private final GroupKey key;
+    private final GroupOptions options;
+    private final MemberAssignment assignment;
+    private final MemberSession session;
+    private final @Nullable StreamCut endCut;
+    private final CompletableFuture<Void> termination = new CompletableFuture<>();
+    private CompletableFuture<List<Event>> lastPoll = CompletableFuture.completedFuture(List.of());
+    private @Nullable Timer pollTimer;
+    private @Nullable CompletableFuture<Void> departure;
+    private @Nullable TierstreamException failure;
+    private long lastActivityNanos;
+    private boolean deliveryScheduled;
+    private boolean checkingEnd;
+    private boolean ended;
+
+    private GroupMember(
+            StreamGroups stream, Executor workers, String groupName, GroupOptions options, @Nullable StreamCut endCut) {
+        this.loop = stream.cluster().getLoop();
+        this.stream = stream;
+        this.key = stream.createKey(groupName);
+        this.options = options;
+        this.endCut = endCut;
+        this.lastActivityNanos = loop.getNanos();
+        var listener = new PartListener();
+        this.assignment = new MemberAssignment(stream, workers, options.bufferBytes(), listener);
+        this.session = new MemberSession(stream, key, options, assignment, listener);
+    }
+
+    /** Creates the group if it does not exist, and joins it. {@code workers} decode slices. */
+    public static CompletableFuture<GroupMember> join(
+            ClusterClient cluster, Executor workers, String streamName, String groupName, GroupOptions options) {
+        return new GroupOperations(cluster, workers)
+                .ensureGroup(streamName, groupName, options.start())
+                .thenCompose(stream -> options.follow()
+                        ? new GroupMember(stream, workers, groupName, options, null).start()
+                        : StreamCut.resolveTail(cluster, streamName)
+                                .thenCompose(
+                                        tail -> new GroupMember(stream, workers, groupName, options, tail).start()));
+    }
+
+    public CompletableFuture<List<Event>> poll(long timeoutNanos) {
+        if (failure != null) {
+            return CompletableFuture.failedFuture(failure);
+        }
+        if (!lastPoll.isDone()) {
+            return CompletableFuture.failedFuture(new TierstreamException(
+                    ErrorCode.INVALID_ARGUMENT, "another poll of group='%s' is in progress".formatted(key.name())));
+        }
+        recordActivity();
+        if (!options.manualCommit()) {
+            assignment.markProcessed();
+            session.ignoreLostProgress();
+        }
+        lastPoll = new CompletableFuture<>();
+        pollTimer = loop.schedule(
+                Math.max(Math.min(timeoutNanos, MAX_POLL_TIMEOUT_NANOS), 0), () -> completePoll(takeEvents()));
+        scheduleDelivery();
+        return lastPoll;
+    }
+
+    /** Ends a pending poll without events, and returns the result of the last poll. */
+    public CompletableFuture<List<Event>> endPoll() {
+        completePoll(List.of());
+        return lastPoll;
+    }
+
+    public boolean isEndOfStream() {
+        return ended;
+    }
+
+    public CompletableFuture<Void> commit() {
+        if (departure != null || termination.isDone()) {
+            return CompletableFuture.failedFuture(Objects.requireNonNull(failure));
+        }
+        assignment.markProcessed();
+        return saveProgress();
+    }
+
+    public CompletableFuture<Void> close() {
+        if (departure == null && !options.manualCommit()) {
+            assignment.markProcessed();
+        }
+        return abort();
+    }
+
+    public CompletableFuture<Void> abort() {
+        if (departure == null) {
+            departure = termination.isDone() ? termination : leaveGroup();
+        }
+        return departure;
+    }
+
+    /** Stops at once, without a commit. The segments stay assigned until the session expires. */
+    public void terminate(TierstreamException error) {
+        stopPolling(error);
+        termination.complete(null);
+        session.close(error);
+    }
+
+    /** Returns a future that completes when the member has no connection or timer left. Any thread may query it. */
+    public CompletableFuture<Void> getTermination() {
+        return termination;
+    }
+
+    private CompletableFuture<GroupMember> start() {
+        session.start();
+        scheduleReport(FIRST_REPORT_INTERVAL_NANOS);
+        return saveProgress()
+                .whenComplete((ignored, error) -> {
+                    if (error != null) {
+                        terminate(Failures.unwrapError(error));
+                    }
+                })
+                .thenApply(ignored -> this);
+    }
+
+    /** After a timeout the coordinator is not asked to remove the member, which would take as long again. */
+    private CompletableFuture<Void> leaveGroup() {
+        var closed = new TierstreamException(ErrorCode.CLOSED, "the reader is closed");
+        stopPolling(closed);
+        CompletableFuture<Void> commit = saveProgress();
+        return commit.handle((ignored, error) ->
+                        error == null || !Failures.unwrapError(error).isRetryable())
+                .thenCompose(reachable -> {
+                    session.close(closed);
+                    return reachable ? stream.sendCommand(new LeaveGroup(key, session.getMemberId())) : commit;
+                })
+                .handle((ignored, leaveError) -> commit) // A member that could not leave expires.
+                .thenCompose(Function.identity())
+                .whenComplete((ignored, error) -> terminate(closed));
+    }
+
+    private CompletableFuture<Void> saveProgress() {
+        recordActivity();
+        CompletableFuture<Void> result = session.commit();
+        long timeoutNanos = stream.cluster().getRequestTimeoutNanos();
+        Timer timer = loop.schedule(
+                timeoutNanos,
+                () -> result.completeExceptionally(new TierstreamException(
+                        ErrorCode.TIMEOUT,
+                        "containerId=%d did not save the state of group='%s' within %d ms"
+                                .formatted(stream.getContainerId(), key.name(), timeoutNanos / 1_000_000))));
+        return result.whenComplete((ignored, error) -> timer.cancel());
+    }
+
+    private void recordActivity() {
+        lastActivityNanos = loop.getNanos();
+        session.setSuspended(false);
+    }
+
+    private void scheduleReport(long intervalNanos) {
+        long maxIntervalNanos = Math.min(
+                MAX_REPORT_INTERVAL_NANOS, options.sessionTimeout().toNanos() / MIN_REPORTS_PER_SESSION_TIMEOUT);
+        loop.schedule(intervalNanos, () -> {
+            if (!termination.isDone()) {
+                checkProcessingTimeout();
+                session.sendHeartbeat();
+                checkEnd();
+                scheduleReport(Math.min(2 * intervalNanos, maxIntervalNanos));
+            }
+        });
+    }
+
+    private void checkProcessingTimeout() {
+        if (!lastPoll.isDone() || (failure == null && !assignment.isAwaitingApplication())) {
+            lastActivityNanos = loop.getNanos();
+        } else if (loop.getNanos() - lastActivityNanos
+                > options.processingTimeout().toNanos()) {
+            session.setSuspended(true);
+        }
+    }
+
+    /** The end depends on the whole group: the segments of a dead member, for example, come here after its expiry. */
+    private void checkEnd() {
+        StreamCut cut = endCut;
+        if (cut == null || ended || checkingEnd || failure != null) {
+            return;
+        }
+        checkingEnd = true;
+        Futures.handleOutcome(
+                loop,
+                stream.fetchSnapshot(key.name()),
+                snapshot -> {
+                    checkingEnd = false;
+                    ended = snapshot.segments().stream().allMatch(state -> cut.isReachedBy(state.position()));
+                    scheduleDelivery();
+                },
+                error -> checkingEnd = false); // The session reports a permanent failure.
+    }
+
+    /** Delivers in a later task, so that one poll takes everything that arrives in this loop iteration. */
+    private void scheduleDelivery() {
+        if (deliveryScheduled || lastPoll.isDone()) {
+            return;
+        }
+        deliveryScheduled = true;
+        loop.execute(() -> {
+            deliveryScheduled = false;
+            List<Event> events = takeEvents();
+            if (ended || !events.isEmpty()) {
+                completePoll(events);
+            }
+        });
+    }
+
+    private List<Event> takeEvents() {
+        return lastPoll.isDone() || ended || !session.hasLease() ? List.of() : assignment.takeEvents();
+    }
+
+    private void completePoll(List<Event> events) {
+        cancelPollTimer();
+        lastPoll.complete(events);
+    }
+
+    private void stopPolling(TierstreamException error) {
+        failure = error;
+        assignment.stopReading();
+        cancelPollTimer();
+        lastPoll.completeExceptionally(error);
+    }
+
+    private void cancelPollTimer() {
+        if (pollTimer != null) {
+            pollTimer.cancel();
+            pollTimer = null;
+        }
+    }
+
+    private final class PartListener implements MemberAssignment.Listener, MemberSession.Listener {
+        @Override
+        public void onEventsQueued() {
+            scheduleDelivery();
+        }
+
+        @Override
+        public void onSegmentReleasable() {
+            session.requestReport();
+        }
+
+        @Override
+        public void onReadFailure(TierstreamException error) {
+            stopPolling(error);
+        }
+
+        @Override
+        public void onLeaseExtended() {
+            scheduleDelivery();
+        }
+
+        @Override
+        public void onRefused(TierstreamException error) {
+            terminate(error);
+        }
+    }
+}

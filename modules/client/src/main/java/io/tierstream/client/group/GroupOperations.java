@@ -1,0 +1,72 @@
+package io.tierstream.client.group;
+
+import io.tierstream.client.GroupDescription;
+import io.tierstream.client.GroupStart;
+import io.tierstream.client.cluster.ClusterClient;
+import io.tierstream.protocol.message.GroupMessage.CreateGroup;
+import io.tierstream.protocol.message.GroupMessage.DeleteGroup;
+import io.tierstream.protocol.message.GroupMessage.GroupKey;
+import io.tierstream.protocol.message.GroupMessage.GroupSummary;
+import io.tierstream.protocol.message.GroupMessage.Groups;
+import io.tierstream.protocol.message.GroupMessage.ResetGroup;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** The non-blocking form of the group operations of {@link Admin}. Confined to its cluster client's loop. */
+public final class GroupOperations {
+    private final ClusterClient cluster;
+    private final Executor workers;
+
+    /** {@code workers} decode the slices that a reset to a time reads. */
+    public GroupOperations(ClusterClient cluster, Executor workers) {
+        this.cluster = cluster;
+        this.workers = workers;
+    }
+
+    public CompletableFuture<List<GroupSummary>> listGroups(String streamName) {
+        return StreamGroups.locate(cluster, streamName)
+                .thenCompose(StreamGroups::listGroups)
+                .thenApply(Groups::groups);
+    }
+
+    public CompletableFuture<GroupDescription> describeGroup(String streamName, String groupName) {
+        return StreamGroups.locate(cluster, streamName)
+                .thenCompose(stream -> stream.fetchSnapshot(groupName))
+                .thenCompose(snapshot -> new LagCounter(cluster).describeGroup(snapshot));
+    }
+
+    public CompletableFuture<Void> resetGroup(String streamName, String groupName, GroupStart start) {
+        return StreamGroups.locate(cluster, streamName)
+                .thenCompose(stream -> StartResolver.resolveStart(stream, workers, start)
+                        .thenCompose(positions -> stream.listGroups()
+                                .thenCompose(groups -> stream.sendCommand(
+                                        new ResetGroup(stream.createKey(groupName), groups.generation(), positions)))));
+    }
+
+    public CompletableFuture<Void> deleteGroup(String streamName, String groupName) {
+        return StreamGroups.locate(cluster, streamName)
+                .thenCompose(stream -> stream.listGroups().thenCompose(groups -> {
+                    GroupKey key = stream.createKey(groupName);
+                    if (!StreamGroups.containsGroup(groups, groupName)) {
+                        throw key.createNotFoundException();
+                    }
+                    return stream.sendCommand(new DeleteGroup(key, groups.generation()));
+                }));
+    }
+
+    /** Creates the group at {@code start} unless it exists. */
+    CompletableFuture<StreamGroups> ensureGroup(String streamName, String groupName, GroupStart start) {
+        return StreamGroups.locate(cluster, streamName)
+                .thenCompose(stream -> stream.listGroups()
+                        .thenCompose(groups -> StreamGroups.containsGroup(groups, groupName)
+                                ? CompletableFuture.completedFuture(stream)
+                                : createGroup(stream, groupName, start)));
+    }
+
+    private CompletableFuture<StreamGroups> createGroup(StreamGroups stream, String groupName, GroupStart start) {
+        return StartResolver.resolveStart(stream, workers, start)
+                .thenCompose(positions -> stream.sendCommand(new CreateGroup(stream.createKey(groupName), positions)))
+                .thenApply(ignored -> stream);
+    }
+}

@@ -1,0 +1,235 @@
+package io.tierstream.client.group;
+
+import io.netty.util.collection.LongObjectHashMap;
+import io.netty.util.collection.LongObjectMap;
+import io.tierstream.client.Event;
+import io.tierstream.client.ReaderOptions;
+import io.tierstream.client.reader.EventBatch;
+import io.tierstream.client.reader.EventFilter;
+import io.tierstream.client.reader.SegmentReader;
+import io.tierstream.protocol.message.GroupMessage.Assignment;
+import io.tierstream.protocol.message.GroupMessage.Grant;
+import io.tierstream.protocol.message.GroupMessage.Progress;
+import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+
+/**
+ * The segments of one member: reads them into a queue, and tracks which events are polled, processed and saved. Queued
+ * events of a segment that is revoked or lost are dropped when they reach the head. Confined to its event loop.
+ */
+final class MemberAssignment implements SegmentReader.Listener {
+    /** One poll merges queued batches until it has this many bytes. */
+    private static final int POLL_TARGET_BYTES = 1 << 20;
+
+    private static final long BACKLOG_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private final EventLoop loop;
+    private final SegmentReader reader;
+    private final Listener listener;
+    private final LongObjectMap<AssignedSegment> segments = new LongObjectHashMap<>();
+    private final Deque<Entry> queue = new ArrayDeque<>();
+    /** The segments with polled events that are not processed. */
+    private final List<AssignedSegment> unprocessedSegments = new ArrayList<>();
+    /** The segments whose progress is neither saved nor being reported. */
+    private final Set<AssignedSegment> changedSegments = new LinkedHashSet<>();
+
+    private long nextEntryNumber;
+
+    /** The owner of the assignment. Called on the loop. */
+    interface Listener {
+        void onEventsQueued();
+
+        /** A segment can be released, and other members may be waiting for the report. */
+        void onSegmentReleasable();
+
+        void onReadFailure(TierstreamException error);
+    }
+
+    private sealed interface Entry {}
+
+    private record EventsEntry(long number, long arrivalNanos, EventBatch batch) implements Entry {}
+
+    private record EndEntry(AssignedSegment segment, List<SegmentInfo> successors) implements Entry {}
+
+    MemberAssignment(StreamGroups stream, Executor workers, long bufferBytes, Listener listener) {
+        this.loop = stream.cluster().getLoop();
+        this.listener = listener;
+        var filter = new EventFilter(
+                ReaderOptions.DEFAULT, stream.getStream().config().routing());
+        this.reader = new SegmentReader(stream.cluster(), workers, filter, bufferBytes, this);
+    }
+
+    /** Starts new assignments, and continues those whose generation is unchanged. */
+    void applyAssignment(Assignment assignment) {
+        if (assignment.complete()) {
+            Set<Long> grantedIds = assignment.grants().stream()
+                    .map(grant -> grant.position().getSegmentId())
+                    .collect(Collectors.toSet());
+            List.copyOf(segments.values()).stream()
+                    .filter(segment -> !grantedIds.contains(segment.segmentId))
+                    .forEach(this::removeSegment);
+        }
+        assignment.grants().forEach(this::applyGrant);
+        for (long segmentId : assignment.revokedSegmentIds()) {
+            AssignedSegment segment = segments.get(segmentId);
+            if (segment != null) {
+                segment.revoked = true;
+                reader.stopSegment(segmentId);
+                reportIfReleasable(segment);
+            }
+        }
+    }
+
+    /** Drops all segments, and returns whether a polled event of theirs may not have been saved. */
+    boolean removeAllSegments() {
+        List<AssignedSegment> lostSegments = List.copyOf(segments.values());
+        lostSegments.forEach(this::removeSegment);
+        return lostSegments.stream().anyMatch(segment -> segment.polledOffset > segment.savedOffset);
+    }
+
+    /** Removes the next events from the queue, and counts them as polled. */
+    List<Event> takeEvents() {
+        List<Event> events = new ArrayList<>();
+        long byteCount = 0;
+        while (byteCount < POLL_TARGET_BYTES && queue.peek() instanceof EventsEntry entry) {
+            queue.remove();
+            int previousCount = events.size();
+            selectEvents(entry, events);
+            byteCount += events.size() > previousCount ? entry.batch().byteCount() : 0;
+            entry.batch().releaseAction().run();
+            applyLeadingEnds();
+        }
+        return events;
+    }
+
+    /** Counts all polled events as processed. */
+    void markProcessed() {
+        for (AssignedSegment segment : unprocessedSegments) {
+            segment.processedOffset = segment.polledOffset;
+            changedSegments.add(segment);
+            reportIfReleasable(segment);
+        }
+        unprocessedSegments.clear();
+    }
+
+    /** Returns whether progress depends on the application. */
+    boolean isAwaitingApplication() {
+        return !queue.isEmpty() || !unprocessedSegments.isEmpty();
+    }
+
+    boolean isBacklogged() {
+        return queue.peek() instanceof EventsEntry entry && loop.getNanos() - entry.arrivalNanos() > BACKLOG_AGE_NANOS;
+    }
+
+    /** Returns the progress since the last call. The caller passes it to {@link #finishReport}. */
+    List<Progress> startReport() {
+        List<Progress> report = changedSegments.stream()
+                .filter(this::isCurrent)
+                .map(AssignedSegment::createProgress)
+                .toList();
+        changedSegments.clear();
+        return report;
+    }
+
+    /** Forgets the released segments of a saved report, or includes the segments of another one in the next. */
+    void finishReport(List<Progress> report, boolean saved) {
+        for (Progress progress : report) {
+            AssignedSegment segment = segments.get(progress.segmentId());
+            if (segment == null || segment.generation != progress.generation()) {
+                continue;
+            }
+            if (!saved) {
+                changedSegments.add(segment);
+            } else if (progress.released()) {
+                removeSegment(segment);
+            } else {
+                segment.savedOffset = progress.offset();
+            }
+        }
+    }
+
+    /** Stops reading and drops the queue. Progress can still be reported. */
+    void stopReading() {
+        reader.close();
+        queue.clear();
+    }
+
+    @Override
+    public void onEvents(EventBatch batch) {
+        queue.add(new EventsEntry(nextEntryNumber++, loop.getNanos(), batch));
+        listener.onEventsQueued();
+    }
+
+    @Override
+    public void onSegmentEnd(SegmentInfo segment, List<SegmentInfo> successors) {
+        queue.add(new EndEntry(Objects.requireNonNull(segments.get(segment.segmentId())), successors));
+        applyLeadingEnds();
+    }
+
+    @Override
+    public void onFailure(TierstreamException error) {
+        listener.onReadFailure(error);
+    }
+
+    private void applyGrant(Grant grant) {
+        AssignedSegment previous = segments.get(grant.position().getSegmentId());
+        if (previous != null && previous.generation == grant.generation()) {
+            return;
+        }
+        var segment = new AssignedSegment(grant, nextEntryNumber);
+        segments.put(segment.segmentId, segment);
+        reader.stopSegment(segment.segmentId);
+        reader.startSegment(grant.position().segment(), grant.position().offset());
+    }
+
+    private void removeSegment(AssignedSegment segment) {
+        segments.remove(segment.segmentId);
+        reader.stopSegment(segment.segmentId);
+    }
+
+    private void selectEvents(EventsEntry entry, List<Event> selected) {
+        for (Event event : entry.batch().events()) {
+            AssignedSegment segment = segments.get(event.segmentId());
+            if (segment != null && !segment.revoked && entry.number() >= segment.firstEntryNumber) {
+                if (segment.polledOffset == segment.processedOffset) {
+                    unprocessedSegments.add(segment);
+                }
+                segment.polledOffset = event.offset() + 1;
+                selected.add(event);
+            }
+        }
+    }
+
+    /** A revoked segment does not end here, since some of its events may have been dropped. */
+    private void applyLeadingEnds() {
+        while (queue.peek() instanceof EndEntry end) {
+            queue.remove();
+            if (!end.segment().revoked) {
+                end.segment().successors = end.successors();
+                reportIfReleasable(end.segment());
+            }
+        }
+    }
+
+    private void reportIfReleasable(AssignedSegment segment) {
+        if (segment.isReleasable()) {
+            changedSegments.add(segment);
+            listener.onSegmentReleasable();
+        }
+    }
+
+    private boolean isCurrent(AssignedSegment segment) {
+        return segment.equals(segments.get(segment.segmentId));
+    }
+}

@@ -1,0 +1,49 @@
+package io.tierstream.client.group;
+
+import io.tierstream.client.cluster.ClusterClient;
+import io.tierstream.protocol.message.ControllerMessage.Layout;
+import io.tierstream.protocol.message.GroupMessage.DescribeGroup;
+import io.tierstream.protocol.message.GroupMessage.GroupKey;
+import io.tierstream.protocol.message.GroupMessage.GroupRequest;
+import io.tierstream.protocol.message.GroupMessage.GroupSnapshot;
+import io.tierstream.protocol.message.GroupMessage.Groups;
+import io.tierstream.protocol.message.GroupMessage.ListGroups;
+import io.tierstream.protocol.message.Message.Success;
+import io.tierstream.protocol.model.StreamInfo;
+import java.util.concurrent.CompletableFuture;
+
+/** Sends requests to the container that coordinates the groups of one stream. Finding it needs no controller quorum. */
+record StreamGroups(ClusterClient cluster, Layout initialLayout) {
+    static CompletableFuture<StreamGroups> locate(ClusterClient cluster, String streamName) {
+        return cluster.fetchLayout(streamName, true).thenApply(layout -> new StreamGroups(cluster, layout));
+    }
+
+    static boolean containsGroup(Groups groups, String groupName) {
+        return groups.groups().stream().anyMatch(group -> group.name().equals(groupName));
+    }
+
+    StreamInfo getStream() {
+        return initialLayout.stream();
+    }
+
+    int getContainerId() {
+        return initialLayout.segments().get(0).containerId();
+    }
+
+    GroupKey createKey(String groupName) {
+        return new GroupKey(getStream().streamId(), groupName);
+    }
+
+    CompletableFuture<Groups> listGroups() {
+        return cluster.callContainer(
+                getContainerId(), new ListGroups(getStream().streamId()), Groups.class);
+    }
+
+    CompletableFuture<GroupSnapshot> fetchSnapshot(String groupName) {
+        return cluster.callContainer(getContainerId(), new DescribeGroup(createKey(groupName)), GroupSnapshot.class);
+    }
+
+    CompletableFuture<Void> sendCommand(GroupRequest request) {
+        return cluster.callContainer(getContainerId(), request, Success.class).thenRun(() -> {});
+    }
+}

@@ -1,0 +1,88 @@
+package io.tierstream.client.group;
+
+import io.tierstream.client.Event;
+import io.tierstream.client.ReaderOptions;
+import io.tierstream.client.reader.EventBatch;
+import io.tierstream.client.reader.EventFilter;
+import io.tierstream.client.reader.SegmentReader;
+import io.tierstream.client.reader.StreamCut;
+import io.tierstream.protocol.model.KeyRange;
+import io.tierstream.protocol.model.SegmentFrontier;
+import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.model.SegmentPosition;
+import io.tierstream.protocol.model.TierstreamException;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/**
+ * Finds the positions of a time: it follows the lineage like a reader from that time, but stops each segment at its first
+ * event. Append times never decrease along a lineage, so every event after those positions is at or after the time.
+ */
+final class TimeSeeker implements SegmentReader.Listener {
+    private static final long BUFFER_BYTES = 64 << 20;
+
+    private final StreamCut tail;
+    private final SegmentFrontier frontier;
+    private final SegmentReader reader;
+    private final Map<Long, Long> offsets = new HashMap<>();
+    private final CompletableFuture<List<SegmentPosition>> result = new CompletableFuture<>();
+
+    TimeSeeker(StreamGroups stream, Executor workers, Instant time, StreamCut tail) {
+        this.tail = tail;
+        this.frontier = new SegmentFrontier(KeyRange.ALL, stream.initialLayout().segments());
+        var filter = new EventFilter(
+                ReaderOptions.DEFAULT.withFromTime(time),
+                stream.getStream().config().routing());
+        this.reader = new SegmentReader(stream.cluster(), workers, filter, BUFFER_BYTES, this);
+    }
+
+    CompletableFuture<List<SegmentPosition>> findPositions() {
+        reader.limitTo(tail);
+        frontier.getSegments().forEach(segment -> reader.startSegment(segment, 0));
+        return result;
+    }
+
+    @Override
+    public void onEvents(EventBatch batch) {
+        for (Event event : batch.events()) {
+            if (reader.stopSegment(event.segmentId())) {
+                offsets.put(event.segmentId(), event.offset());
+            }
+        }
+        batch.releaseAction().run();
+        completeIfDone();
+    }
+
+    @Override
+    public void onSegmentEnd(SegmentInfo segment, List<SegmentInfo> successors) {
+        if (successors.isEmpty()) {
+            offsets.put(
+                    segment.segmentId(),
+                    Objects.requireNonNull(tail.findTail(segment)).endOffset());
+        } else {
+            frontier.finishSegment(segment, successors).stream()
+                    .filter(frontier::isReadable)
+                    .forEach(successor -> reader.startSegment(successor, 0));
+        }
+        completeIfDone();
+    }
+
+    @Override
+    public void onFailure(TierstreamException error) {
+        result.completeExceptionally(error);
+    }
+
+    private void completeIfDone() {
+        if (!reader.isReading()) {
+            reader.close();
+            result.complete(frontier.getSegments().stream()
+                    .map(segment -> new SegmentPosition(segment, offsets.getOrDefault(segment.segmentId(), 0L)))
+                    .toList());
+        }
+    }
+}

@@ -1,0 +1,162 @@
+package io.tierstream.client.reader;
+
+import io.tierstream.client.Event;
+import io.tierstream.client.cluster.ClusterClient;
+import io.tierstream.protocol.message.ReadMessage.SegmentEnd;
+import io.tierstream.protocol.model.SegmentFrontier;
+import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.model.Slice;
+import io.tierstream.protocol.model.TierstreamException;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a changing set of segments from whichever tier holds their events, within one memory budget. Each started segment
+ * has a cursor, which alternates between a subscription at its container and tiered slices. Its user decides which segments
+ * to start. Confined to its event loop; no method blocks or calls the listener.
+ */
+public final class SegmentReader {
+    private static final long MIN_WINDOW_BYTES = 1 << 10;
+    private static final long MAX_WINDOW_BYTES = 8 << 20;
+
+    private final ClusterClient cluster;
+    private final EventFilter filter;
+    private final Listener listener;
+    private final long tailBudgetBytes;
+    private final SlicePipeline slices;
+    private final Map<Integer, TailChannel> channels = new TreeMap<>();
+    private final Map<Long, SegmentCursor> cursors = new TreeMap<>();
+    private @Nullable StreamCut endCut;
+    private boolean closed;
+
+    /** The consumer. Called on the loop. */
+    public interface Listener {
+        void onEvents(EventBatch batch);
+
+        /**
+         * Every selected event of {@code segment} has been passed to {@link #onEvents}.
+         *
+         * @param successors empty if the reader has reached its end time or end cut, instead of the seal
+         */
+        void onSegmentEnd(SegmentInfo segment, List<SegmentInfo> successors);
+
+        /** The reader has failed, and is closed. */
+        void onFailure(TierstreamException error);
+    }
+
+    /** Creates a reader without segments. {@code workers} decode slices. */
+    public SegmentReader(
+            ClusterClient cluster, Executor workers, EventFilter filter, long bufferBytes, Listener listener) {
+        this.cluster = cluster;
+        this.filter = filter;
+        this.listener = listener;
+        this.tailBudgetBytes = bufferBytes / 4;
+        this.slices = new SlicePipeline(cluster, workers, this, filter, bufferBytes - tailBudgetBytes);
+    }
+
+    /** Returns whether any segment has been started, and has neither ended nor been stopped. */
+    public boolean isReading() {
+        return !cursors.isEmpty();
+    }
+
+    /** Subscribes in a later task, when the channels that share the memory budget all exist. */
+    public void startSegment(SegmentInfo segment, long offset) {
+        if (closed) {
+            return;
+        }
+        var cursor = new SegmentCursor(segment, offset, filter.getTimes());
+        if (endCut != null) {
+            cursor.limitTo(endCut);
+        }
+        cursors.put(segment.segmentId(), cursor);
+        getChannel(segment);
+        cluster.getLoop().execute(() -> continueSegment(cursor));
+    }
+
+    /** Stops a segment, of which the listener then hears nothing until it is started again. Returns whether it was read. */
+    public boolean stopSegment(long segmentId) {
+        SegmentCursor cursor = cursors.remove(segmentId);
+        if (cursor != null) {
+            cursor.stop();
+            getChannel(cursor.getSegment()).unsubscribe(cursor);
+        }
+        return cursor != null;
+    }
+
+    /** Ends present and future segments at {@code cut}. */
+    public void limitTo(StreamCut cut) {
+        endCut = cut;
+        for (SegmentCursor cursor : cursors.values()) {
+            cursor.limitTo(cut);
+            if (cursor.isAtEnd()) {
+                cluster.getLoop().execute(() -> finishSegment(cursor, List.of()));
+            }
+        }
+    }
+
+    /** Stops reading. The listener receives no further callback. */
+    public void close() {
+        closed = true;
+        cursors.clear();
+        channels.values().forEach(TailChannel::close);
+        slices.close();
+    }
+
+    /** Returns each container's share of the memory for pushed events. */
+    long getWindowBytes() {
+        return Math.max(Math.min(tailBudgetBytes / channels.size(), MAX_WINDOW_BYTES), MIN_WINDOW_BYTES);
+    }
+
+    void deliverEvents(List<Event> events, long byteCount, Runnable releaseAction) {
+        if (events.isEmpty()) {
+            releaseAction.run();
+        } else if (!closed) {
+            listener.onEvents(new EventBatch(events, byteCount, releaseAction));
+        }
+    }
+
+    void readSlices(SegmentCursor cursor, List<Slice> tieredSlices) {
+        slices.readSlices(cursor, tieredSlices);
+    }
+
+    /** Finishes a segment if its cursor is at the reader's end, and otherwise subscribes at its position. */
+    void continueSegment(SegmentCursor cursor) {
+        if (cursor.isAtEnd()) {
+            finishSegment(cursor, List.of());
+        } else if (!closed) {
+            getChannel(cursor.getSegment()).subscribe(cursor);
+        }
+    }
+
+    void handleSegmentEnd(SegmentCursor cursor, SegmentEnd end) {
+        try {
+            cursor.checkSealedLength(end.endOffset());
+            SegmentFrontier.checkSuccessors(cursor.getSegment(), end.successors());
+        } catch (TierstreamException error) {
+            fail(error);
+            return;
+        }
+        finishSegment(cursor, end.successors());
+    }
+
+    void fail(TierstreamException error) {
+        if (!closed) {
+            close();
+            listener.onFailure(error);
+        }
+    }
+
+    private void finishSegment(SegmentCursor cursor, List<SegmentInfo> successors) {
+        if (cursors.remove(cursor.getSegmentId(), cursor)) {
+            getChannel(cursor.getSegment()).unsubscribe(cursor);
+            listener.onSegmentEnd(cursor.getSegment(), successors);
+        }
+    }
+
+    private TailChannel getChannel(SegmentInfo segment) {
+        return channels.computeIfAbsent(segment.containerId(), id -> new TailChannel(cluster, id, this, filter));
+    }
+}
