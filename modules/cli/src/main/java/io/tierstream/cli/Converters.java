@@ -1,11 +1,13 @@
 package io.tierstream.cli;
 
+import io.tierstream.client.GroupStart;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.server.config.Units;
 import java.time.Clock;
 import java.time.Instant;
 import java.time.ZoneId;
+import java.util.Locale;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ITypeConverter;
@@ -25,6 +27,20 @@ final class Converters {
 
     static Instant convertTime(String text) {
         return convertText(text, new TimeParser(Clock.system(ZoneId.systemDefault()))::parseTime);
+    }
+
+    /** Converts {@code start}, {@code tail} or a time, or throws a usage error that names {@code optionName}. */
+    static GroupStart convertStart(String optionName, String text) {
+        try {
+            return switch (text.strip().toLowerCase(Locale.ROOT)) {
+                case "start" -> GroupStart.Boundary.START;
+                case "tail" -> GroupStart.Boundary.TAIL;
+                default -> new GroupStart.Time(convertTime(text));
+            };
+        } catch (TypeConversionException exception) {
+            throw createUsageError(
+                    "%s must be start, tail or a time: %s".formatted(optionName, exception.getMessage()));
+        }
     }
 
     static <T> T convertText(String text, Function<String, T> parser) {

@@ -3,6 +3,19 @@ package io.tierstream.cli;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import io.tierstream.client.GroupDescription;
+import io.tierstream.client.GroupStart;
+import io.tierstream.client.TierstreamClient;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 /** {@code tierstream group}: one subcommand for each reader group operation of {@link Admin}. */
 @Command(
@@ -94,12 +107,14 @@ final class GroupCommand {
     private static GroupStart readCut(Path file) throws IOException {
         try (JsonParser parser = new JsonFactory().createParser(Files.newInputStream(file))) {
             while (parser.nextToken() != null) {
-                if (GroupReport.CUT_FIELD.equals(parser.currentName()) && parser.currentToken().isScalarValue()) {
+                if (GroupReport.CUT_FIELD.equals(parser.currentName())
+                        && parser.currentToken().isScalarValue()) {
                     return GroupStart.Cut.decodeText(parser.getText());
                 }
             }
         } catch (JsonProcessingException exception) {
-            throw Converters.createUsageError("--cut=%s is not JSON: %s".formatted(file, exception.getOriginalMessage()));
+            throw Converters.createUsageError(
+                    "--cut=%s is not JSON: %s".formatted(file, exception.getOriginalMessage()));
         }
         throw Converters.createUsageError("--cut=%s has no field '%s'".formatted(file, GroupReport.CUT_FIELD));
     }

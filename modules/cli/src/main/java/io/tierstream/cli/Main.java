@@ -45,6 +45,7 @@ public final class Main {
             StreamCommand.class,
             AppendCommand.class,
             ReadCommand.class,
+            GroupCommand.class,
             NodeCommand.class,
             ObjectStoreCommand.class,
             BenchCommand.class);

@@ -1,9 +1,12 @@
 package io.tierstream.cli;
 
 import io.tierstream.cli.read.EventPrinter;
+import io.tierstream.cli.read.GroupPrinter;
 import io.tierstream.cli.read.PacedReader;
 import io.tierstream.client.Event;
 import io.tierstream.client.EventReader;
+import io.tierstream.client.GroupOptions;
+import io.tierstream.client.GroupStart;
 import io.tierstream.client.ReaderOptions;
 import io.tierstream.client.TierstreamClient;
 import io.tierstream.protocol.model.Bytes;
@@ -12,7 +15,6 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -20,7 +22,6 @@ import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.TypeConversionException;
 
 /** {@code tierstream read}. */
 @Command(
@@ -30,6 +31,7 @@ import picocli.CommandLine.TypeConversionException;
             "%nExamples:",
             "  tierstream read fleet --key us-west/truck-7",
             "  tierstream read fleet --from tail --follow --format json",
+            "  tierstream read fleet --group dispatch --follow",
             "  tierstream read fleet --key-prefix us-west/ --from 2027-01-07T08:00Z --to 2027-01-07T09:00Z --speed 5"
         })
 final class ReadCommand implements Callable<Integer> {
@@ -72,6 +74,14 @@ final class ReadCommand implements Callable<Integer> {
             description = "value (default): the bytes unchanged. json: also key, times, position and headers.")
     EventPrinter.Format format = EventPrinter.Format.VALUE;
 
+    @Option(
+            names = "--group",
+            paramLabel = "GROUP",
+            description = "Share the stream with the other members of a reader group, and continue where it stopped."
+                    + " --from applies only if the group is new.")
+    @Nullable
+    String groupName;
+
     @Mixin
     ConnectionOptions connection;
 
@@ -80,10 +90,13 @@ final class ReadCommand implements Callable<Integer> {
         if (speed != null && !(speed > 0 && Double.isFinite(speed))) {
             throw Converters.createUsageError("--speed=%s must be a number greater than 0".formatted(speed));
         }
-        ReaderOptions options = createReaderOptions();
-        try (TierstreamClient client = connection.connectClient();
-                EventReader reader = client.createReader(streamName, options)) {
-            printEvents(speed == null ? reader : new PacedReader(reader, speed, System::nanoTime));
+        var printer = new EventPrinter(new FileOutputStream(FileDescriptor.out), format);
+        try {
+            if (groupName == null) {
+                readStream(printer);
+            } else {
+                readGroup(groupName, printer);
+            }
         } catch (IOException exception) {
             // The JDK exposes EPIPE only through the message. A consumer such as `head` has read all that it needs.
             if (!"Broken pipe".equals(exception.getMessage())) {
@@ -93,8 +106,29 @@ final class ReadCommand implements Callable<Integer> {
         return ExitCode.OK;
     }
 
-    private void printEvents(EventReader reader) throws IOException {
-        var printer = new EventPrinter(new FileOutputStream(FileDescriptor.out), format);
+    private void readStream(EventPrinter printer) throws IOException {
+        ReaderOptions options = createReaderOptions();
+        try (TierstreamClient client = connection.connectClient();
+                EventReader reader = client.createReader(streamName, options)) {
+            printEvents(speed == null ? reader : new PacedReader(reader, speed, System::nanoTime), printer);
+        }
+    }
+
+    private void readGroup(String group, EventPrinter printer) throws IOException {
+        if (toTime != null || key != null || keyPrefix != null || speed != null) {
+            throw Converters.createUsageError(
+                    "--group reads every event, and excludes --to, --key, --key-prefix and --speed");
+        }
+        GroupOptions options = GroupOptions.DEFAULT
+                .withStart(Converters.convertStart("--from", startPosition))
+                .withMemberName("read-" + ProcessHandle.current().pid())
+                .withFollow(follow);
+        try (TierstreamClient client = connection.connectClient()) {
+            new GroupPrinter(client.joinReaderGroup(streamName, group, options)).printEvents(printer);
+        }
+    }
+
+    private static void printEvents(EventReader reader, EventPrinter printer) throws IOException {
         while (!reader.isEndOfStream()) {
             for (Event event : reader.poll(POLL_TIMEOUT)) {
                 printer.printEvent(event);
@@ -119,14 +153,10 @@ final class ReadCommand implements Callable<Integer> {
     }
 
     private ReaderOptions createStartOptions() {
-        try {
-            return switch (startPosition.strip().toLowerCase(Locale.ROOT)) {
-                case "start" -> ReaderOptions.DEFAULT;
-                case "tail" -> ReaderOptions.DEFAULT.withFromTail();
-                default -> ReaderOptions.DEFAULT.withFromTime(Converters.convertTime(startPosition));
-            };
-        } catch (TypeConversionException exception) {
-            throw Converters.createUsageError("--from must be start, tail or a time: " + exception.getMessage());
+        GroupStart start = Converters.convertStart("--from", startPosition);
+        if (start instanceof GroupStart.Time(Instant time)) {
+            return ReaderOptions.DEFAULT.withFromTime(time);
         }
+        return start == GroupStart.Boundary.TAIL ? ReaderOptions.DEFAULT.withFromTail() : ReaderOptions.DEFAULT;
     }
 }

@@ -86,7 +86,7 @@ final class StreamReport {
         return fields;
     }
 
-    private static Map<String, @Nullable Object> describeSegment(SegmentInfo segment) {
+    static Map<String, @Nullable Object> describeSegment(SegmentInfo segment) {
         Bytes end = segment.range().end();
         Map<String, @Nullable Object> fields = new LinkedHashMap<>();
         fields.put("id", segment.segmentId());

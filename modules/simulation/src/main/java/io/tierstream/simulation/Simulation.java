@@ -102,6 +102,7 @@ final class Simulation {
             cluster.getNodes().forEach(node -> node.getProcess().losePower());
             cluster.getNodes().forEach(SimulatedNode::start);
         }
+        verifier.drainGroups(workload);
         verifier.readStreams(workload);
         workload.checkHistories();
         verifier.checkAccounting(workload, cluster.getObjectStore());

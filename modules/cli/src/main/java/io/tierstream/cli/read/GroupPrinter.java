@@ -1,7 +1,11 @@
 package io.tierstream.cli.read;
 
-import java.util.concurrent.CountDownLatch;
 import io.tierstream.client.Event;
+import io.tierstream.client.GroupReader;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Prints the events of a group member. An event counts as processed only after it has been flushed. On SIGINT or SIGTERM

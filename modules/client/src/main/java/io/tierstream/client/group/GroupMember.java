@@ -47,6 +47,7 @@ public final class GroupMember {
     private @Nullable CompletableFuture<Void> departure;
     private @Nullable TierstreamException failure;
     private long lastActivityNanos;
+    private int pendingCommitCount;
     private boolean deliveryScheduled;
     private boolean checkingEnd;
     private boolean ended;
@@ -78,7 +79,8 @@ public final class GroupMember {
 
     public CompletableFuture<List<Event>> poll(long timeoutNanos) {
         if (failure != null) {
-            return CompletableFuture.failedFuture(failure);
+            lastPoll = CompletableFuture.failedFuture(failure);
+            return lastPoll;
         }
         if (!lastPoll.isDone()) {
             return CompletableFuture.failedFuture(new TierstreamException(
@@ -100,6 +102,11 @@ public final class GroupMember {
     public CompletableFuture<List<Event>> endPoll() {
         completePoll(List.of());
         return lastPoll;
+    }
+
+    /** Returns the id in descriptions of the group, which changes when the session expires. */
+    public long getMemberId() {
+        return session.getMemberId();
     }
 
     public boolean isEndOfStream() {
@@ -178,7 +185,11 @@ public final class GroupMember {
                         ErrorCode.TIMEOUT,
                         "containerId=%d did not save the state of group='%s' within %d ms"
                                 .formatted(stream.getContainerId(), key.name(), timeoutNanos / 1_000_000))));
-        return result.whenComplete((ignored, error) -> timer.cancel());
+        pendingCommitCount++;
+        return result.whenComplete((ignored, error) -> {
+            pendingCommitCount--;
+            timer.cancel();
+        });
     }
 
     private void recordActivity() {
@@ -200,7 +211,7 @@ public final class GroupMember {
     }
 
     private void checkProcessingTimeout() {
-        if (!lastPoll.isDone() || (failure == null && !assignment.isAwaitingApplication())) {
+        if (!lastPoll.isDone() || pendingCommitCount > 0 || (failure == null && !assignment.isAwaitingApplication())) {
             lastActivityNanos = loop.getNanos();
         } else if (loop.getNanos() - lastActivityNanos
                 > options.processingTimeout().toNanos()) {

@@ -3,6 +3,7 @@ package io.tierstream.simulation.history;
 import io.tierstream.client.ReaderOptions;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that the clients of one stream sent and received. Calls and results are stamped with ticks of one logical
@@ -14,6 +15,7 @@ public final class History {
 
     private final List<AppendOperation> appends = new ArrayList<>();
     private final List<ReadOperation> reads = new ArrayList<>();
+    private @Nullable GroupHistory group;
     private long tick;
 
     /**
@@ -37,6 +39,18 @@ public final class History {
         var read = new ReadOperation(this, readerName, options);
         reads.add(read);
         return read;
+    }
+
+    /** Returns the history of the stream's reader group. The group is checked if this has been called. */
+    public GroupHistory getGroup() {
+        if (group == null) {
+            group = new GroupHistory(this);
+        }
+        return group;
+    }
+
+    public boolean hasGroup() {
+        return group != null;
     }
 
     public int getNextEventId() {

@@ -33,6 +33,9 @@ public final class HistoryChecker {
             checkSegmentOrder(read, stream);
             stream.getEventsByKey().values().forEach(events -> checkNothingSkipped(read, events));
         }
+        if (history.hasGroup()) {
+            GroupChecker.checkGroup(history.getGroup(), stream);
+        }
     }
 
     private static void checkEventsAreKnownAndUnique(ReadOperation read, List<AppendOperation> appends) {

@@ -1,6 +1,7 @@
 package io.tierstream.simulation.swarm;
 
 import io.tierstream.protocol.message.AppendMessage.AppendResult;
+import io.tierstream.protocol.message.GroupMessage.Assignment;
 import io.tierstream.protocol.message.JournalMessage.Inventory;
 import io.tierstream.protocol.message.JournalMessage.WriteEntries;
 import io.tierstream.protocol.message.Message;
@@ -40,6 +41,9 @@ public final class Coverage {
             }
             case SealSegment seal when seal.successors().size() > 1 -> incrementCounter("scaling.splits");
             case ActivateSegment activation when activation.handoffs().size() > 1 -> incrementCounter("scaling.merges");
+            case Assignment assignment ->
+                addToCounter(
+                        "group.revokedSegments", assignment.revokedSegmentIds().size());
             case WriteEntries write ->
                 incrementCounter(write.recovery() ? "journal.recoveryWrites" : "journal.repairWrites");
             case Inventory inventory

@@ -2,8 +2,11 @@ package io.tierstream.simulation.workload;
 
 import static io.tierstream.simulation.swarm.ProgressWaiter.waitForProgress;
 
+import io.tierstream.client.GroupDescription;
+import io.tierstream.client.GroupOptions;
 import io.tierstream.client.ReaderOptions;
 import io.tierstream.client.StreamDescription;
+import io.tierstream.client.group.GroupOperations;
 import io.tierstream.protocol.message.ControllerMessage.ClusterStatus;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.Bytes;
@@ -55,6 +58,13 @@ public final class Verifier {
         workload.getStreams().forEach(this::readStream);
     }
 
+    /** Reads the rest of every reader group, and requires that it then has no lag. No writer may be active. */
+    public void drainGroups(Workload workload) {
+        workload.getStreams().stream()
+                .filter(stream -> stream.history.hasGroup())
+                .forEach(this::drainGroup);
+    }
+
     /** Compares the totals and the chunk list of each flushed stream with its last read and with the bucket. */
     public void checkAccounting(Workload workload, SimulatedObjectStore bucket) {
         List<String> storedUrls = bucket.getKeys().stream()
@@ -97,6 +107,26 @@ public final class Verifier {
             }
             return reader[0].isEnded() ? "" : reader[0].toString();
         });
+    }
+
+    private void drainGroup(TestStream stream) {
+        RecordingMember[] member = {joinGroup(stream)};
+        waitForProgress(world, "the end of a group", () -> {
+            if (member[0].isClosed() && !member[0].isEnded()) {
+                member[0] = joinGroup(stream);
+            }
+            return member[0].isClosed() ? "" : member[0].toString();
+        });
+        var groups = new GroupOperations(client.cluster(), client.process().getWorkers());
+        GroupDescription description =
+                runOperation("describeGroup", () -> groups.describeGroup(stream.name, RecordingMember.GROUP_NAME));
+        if (description.lagEventCount() != 0) {
+            throw new Violation(Violation.Kind.WRONG_ACCOUNTING, "a group at the end has " + description);
+        }
+    }
+
+    private RecordingMember joinGroup(TestStream stream) {
+        return new RecordingMember(stream, client, GroupOptions.DEFAULT.withFollow(false), 1);
     }
 
     private RecordingReader openReader(TestStream stream) {

@@ -38,6 +38,9 @@ public final class Workload {
             for (int index = choices.chooseOne(List.of(1, 1, 2)); index > 0; index--) {
                 actors.add(new AdminActor(stream));
             }
+            for (int index = choices.chooseOne(List.of(0, 0, 2, 3)); index > 0; index--) {
+                actors.add(new GroupActor(stream));
+            }
         }
         actors.forEach(actor -> choices.chooseOne(machines).addActor(actor));
     }

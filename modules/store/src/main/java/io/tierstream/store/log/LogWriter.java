@@ -6,11 +6,13 @@ import io.tierstream.protocol.event.EventBlock;
 import io.tierstream.protocol.log.ContainerLog;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.store.group.GroupRecord.GroupStarted;
 import io.tierstream.store.log.LogEntry.Fragment;
 import io.tierstream.store.log.LogEntry.SessionDefinition;
 import io.tierstream.store.state.ContainerState;
 import io.tierstream.store.state.Segment;
 import io.tierstream.store.state.StoreRecord;
+import io.tierstream.store.state.StoreRecord.GroupChanged;
 import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -131,7 +133,11 @@ public final class LogWriter {
     }
 
     public void appendRecord(StoreRecord record) {
-        recordBytesSinceCheckpoint += addFragments(record);
+        int byteCount = addFragments(record);
+        // Group records repeat for as long as members run, and mostly replace state instead of adding to it.
+        if (!(record instanceof GroupChanged changed) || changed.change() instanceof GroupStarted) {
+            recordBytesSinceCheckpoint += byteCount;
+        }
         state.applyRecord(record, openIndex, loop.getNanos());
     }
 
