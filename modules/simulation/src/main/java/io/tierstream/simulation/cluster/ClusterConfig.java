@@ -40,7 +40,7 @@ public record ClusterConfig(
                 choices.chooseMagnitude(16 * KIB, 1024 * KIB));
     }
 
-    static Address getAddress(int nodeId) {
+    public static Address getAddress(int nodeId) {
         return new Address("node" + nodeId, 7400);
     }
 

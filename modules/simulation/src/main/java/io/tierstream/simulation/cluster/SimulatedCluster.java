@@ -27,6 +27,7 @@ public final class SimulatedCluster {
     private final SimulatedWorld world;
     private final ClusterConfig config;
     private final SimulatedObjectStore objectStore;
+    private final SimulatedConsensus consensus;
     private final List<SimulatedNode> nodes = new ArrayList<>();
     private final Map<Address, SpaceReport> spaceReports = new HashMap<>();
 
@@ -35,7 +36,7 @@ public final class SimulatedCluster {
         this.world = world;
         this.config = config;
         this.objectStore = new SimulatedObjectStore(world);
-        var consensus = new SimulatedConsensus(world, config.controller().getVoterIds());
+        this.consensus = new SimulatedConsensus(world, config.controller().getVoterIds());
         for (int nodeId = 1; nodeId <= config.nodeCount(); nodeId++) {
             nodes.add(new SimulatedNode(world, nodeId, config, consensus, objectStore));
         }
@@ -48,6 +49,10 @@ public final class SimulatedCluster {
 
     public SimulatedObjectStore getObjectStore() {
         return objectStore;
+    }
+
+    public SimulatedConsensus getConsensus() {
+        return consensus;
     }
 
     public List<SimulatedNode> getNodes() {

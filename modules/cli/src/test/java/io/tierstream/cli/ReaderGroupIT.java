@@ -1,0 +1,172 @@
+package io.tierstream.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tierstream.cli.cluster.LocalCluster;
+import io.tierstream.cli.cluster.TemporaryCluster;
+import io.tierstream.client.Event;
+import io.tierstream.client.EventWriter;
+import io.tierstream.client.GroupDescription;
+import io.tierstream.client.GroupReader;
+import io.tierstream.client.TierstreamClient;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.TierstreamException;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Reader groups on three node processes, through the command line and the Java API. */
+@Timeout(180)
+class ReaderGroupIT {
+    @TempDir
+    static Path directory;
+
+    private static TemporaryCluster temporaryCluster;
+    private static TierstreamClient client;
+    private static CommandRunner commands;
+
+    @BeforeAll
+    static void startCluster() throws IOException {
+        temporaryCluster = TemporaryCluster.start(3, Map.of("journal.capacity", "256MiB"));
+        String endpoints = temporaryCluster.getCluster().getEndpoints();
+        client = TierstreamClient.connect(endpoints);
+        commands = new CommandRunner(directory, endpoints);
+    }
+
+    @AfterAll
+    static void deleteCluster() {
+        if (client != null) {
+            client.close();
+            temporaryCluster.close();
+        }
+    }
+
+    @Test
+    void continuesAcrossScalingAndAClusterRestartAndResets() throws IOException {
+        client.getAdmin().createStream("runs");
+        List<String> oldLines = appendLines("runs", 0, 100);
+        assertThat(commands.runCommand("read runs --group g").getLines()).isEqualTo(oldLines);
+        Files.writeString(
+                directory.resolve("cut.json"),
+                commands.runCommand("group describe runs g --json").output());
+        commands.runCommand("stream scale runs --split-at m");
+        List<String> newLines = appendLines("runs", 100, 50);
+        LocalCluster cluster = temporaryCluster.getCluster();
+        for (int nodeId : cluster.getSpec().getNodeIds()) {
+            cluster.getNode(nodeId).kill();
+        }
+        cluster.start();
+
+        assertThat(getLag("group describe runs g")).isEqualTo(50);
+        assertThat(commands.runCommand("read runs --group g").getLines()).isEqualTo(newLines);
+        assertThat(commands.runCommand("read runs --group g").getLines()).isEmpty();
+        assertThat(getLag("group reset runs g --to 1h")).isEqualTo(150);
+        assertThat(getLag("group reset runs other --cut cut.json")).isEqualTo(50);
+        commands.runCommand("group delete runs g");
+        JsonNode groups = commands.runCommand("group list runs --json").parseJson();
+        assertThat(groups.findValuesAsText("name")).containsExactly("other");
+        assertThat(commands.runFailingCommand(1, "group describe runs g")).contains("group='g' does not exist");
+        assertThat(commands.runFailingCommand(2, "read runs --group a/b")).contains("a/b");
+        assertThat(commands.runFailingCommand(2, "read runs --group g --key a")).contains("--key");
+    }
+
+    @Test
+    void commitsAndLeavesOnATerminationSignal() throws IOException, InterruptedException {
+        client.getAdmin().createStream("signal");
+        List<String> lines = appendLines("signal", 0, 100);
+        Process follower = commands.startProcess("read signal --group g --follow");
+        try (BufferedReader output = follower.inputReader(UTF_8)) {
+            assertThat(output.lines().limit(lines.size())).isEqualTo(lines);
+            follower.toHandle().destroy();
+            follower.waitFor();
+        } finally {
+            follower.destroyForcibly();
+        }
+
+        GroupDescription description = client.getAdmin().describeGroup("signal", "g");
+        assertThat(description.members()).isEmpty();
+        assertThat(description.lagEventCount()).isZero();
+    }
+
+    @Test
+    void commitsNothingThatCouldNotBeWritten() throws IOException, InterruptedException {
+        client.getAdmin().createStream("pipe");
+        Process follower = commands.startProcess("read pipe --group g --follow");
+        try {
+            follower.getInputStream().close();
+            appendLines("pipe", 0, 100);
+            assertThat(follower.waitFor()).isZero();
+        } finally {
+            follower.destroyForcibly();
+        }
+
+        assertThat(getLag("group describe pipe g")).isEqualTo(100);
+    }
+
+    @Test
+    void losesNoEventWhenPollsAreInterrupted() {
+        client.getAdmin().createStream("interrupts");
+        List<String> received = new ArrayList<>();
+        try (GroupReader reader = client.joinReaderGroup("interrupts", "g")) {
+            for (int index = 0; index < 20; index++) {
+                appendLines("interrupts", index, 1);
+                while (received.size() <= index) {
+                    Thread.currentThread().interrupt();
+                    pollValues(reader, received);
+                    assertThat(Thread.interrupted()).isTrue();
+                }
+            }
+            Thread.currentThread().interrupt();
+        } finally {
+            assertThat(Thread.interrupted()).isTrue();
+        }
+
+        assertThat(received).isEqualTo(createLines(0, 20));
+        assertThat(client.getAdmin().describeGroup("interrupts", "g").lagEventCount())
+                .isZero();
+    }
+
+    private static void pollValues(GroupReader reader, List<String> values) {
+        try {
+            for (Event event : reader.poll(Duration.ofSeconds(1))) {
+                values.add(new String(event.value(), UTF_8));
+            }
+        } catch (TierstreamException exception) {
+            assertThat(exception.getCode()).isEqualTo(ErrorCode.INTERRUPTED);
+        }
+    }
+
+    private static long getLag(String commandLine) throws IOException {
+        return commands.runCommand(commandLine + " --json")
+                .parseJson()
+                .get("lag_event_count")
+                .asLong();
+    }
+
+    private static List<String> createLines(int firstIndex, int lineCount) {
+        return IntStream.range(firstIndex, firstIndex + lineCount)
+                .mapToObj(index -> "line " + index)
+                .toList();
+    }
+
+    private static List<String> appendLines(String streamName, int firstIndex, int lineCount) {
+        List<String> lines = createLines(firstIndex, lineCount);
+        try (EventWriter writer = client.createWriter(streamName)) {
+            lines.forEach(line -> writer.append("key".getBytes(UTF_8), line.getBytes(UTF_8)));
+        }
+        return lines;
+    }
+}

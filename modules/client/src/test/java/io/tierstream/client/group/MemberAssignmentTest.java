@@ -1,0 +1,142 @@
+package io.tierstream.client.group;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tierstream.client.Event;
+import io.tierstream.client.GroupStart;
+import io.tierstream.client.fake.ClientFixture;
+import io.tierstream.client.fake.FakeCluster;
+import io.tierstream.client.fake.FakeSegment;
+import io.tierstream.protocol.message.GroupMessage.Assignment;
+import io.tierstream.protocol.message.GroupMessage.Grant;
+import io.tierstream.protocol.message.GroupMessage.Progress;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.model.SegmentPosition;
+import io.tierstream.protocol.model.TierstreamException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MemberAssignmentTest implements MemberAssignment.Listener {
+    private final ClientFixture fixture = new ClientFixture(1);
+    private final FakeSegment segment = fixture.cluster.createStream().get(0);
+    private final SegmentInfo info = fixture.awaitResult(fixture.client.fetchLayout(FakeCluster.STREAM_NAME, true))
+            .segments()
+            .get(0);
+    private final MemberAssignment assignment = new MemberAssignment(
+            fixture.awaitResult(StreamGroups.locate(fixture.client, FakeCluster.STREAM_NAME)),
+            fixture.clientProcess.getWorkers(),
+            1 << 20,
+            this);
+
+    @Test
+    void finishesASealedSegmentOnlyWhenItsEventsAreProcessed() {
+        storeEvents(3);
+        fixture.cluster.scaleSegments(List.of(segment), "m");
+        grantSegment(0, 1);
+        assertThat(assignment.startReport()).isEmpty();
+
+        assertThat(takeOffsets()).containsExactly(0L, 1L, 2L);
+        assertThat(assignment.startReport()).isEmpty();
+        assignment.markProcessed();
+
+        assertThat(assignment.startReport()).singleElement().satisfies(progress -> {
+            assertThat(progress.offset()).isEqualTo(3);
+            assertThat(progress.successors()).hasSize(2);
+        });
+    }
+
+    @Test
+    void releasesARevokedSegmentAtTheProcessedOffsetWithoutItsQueuedEvents() {
+        storeEvents(2);
+        grantSegment(0, 1);
+        takeOffsets();
+        storeEvents(2);
+        fixture.cluster.scaleSegments(List.of(segment), "m");
+        fixture.runForMillis(10);
+
+        assignment.applyAssignment(new Assignment(false, List.of(), List.of(info.segmentId())));
+        assertThat(takeOffsets()).isEmpty();
+        assertThat(assignment.startReport()).isEmpty();
+        assignment.markProcessed();
+
+        assertThat(assignment.startReport()).containsExactly(new Progress(info.segmentId(), 1, 2, true, List.of()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restartsASegmentWhileEventsOfItsEarlierAssignmentAreInTransit(boolean tiered) {
+        storeEvents(3);
+        grantSegment(0, 1);
+        storeEvents(3);
+        if (tiered) {
+            fixture.cluster.tierSegment(segment, 2);
+        }
+
+        grantSegment(1, 2);
+
+        assertThat(takeOffsets()).containsExactly(1L, 2L, 3L, 4L, 5L);
+        fixture.checkNoLeaks();
+    }
+
+    @Test
+    void continuesAnUnchangedAssignmentAndReportsOnlyChanges() {
+        storeEvents(2);
+        grantSegment(0, 1);
+        takeOffsets();
+        assignment.markProcessed();
+        List<Progress> report = assignment.startReport();
+        assignment.finishReport(report, false);
+        grantSegment(0, 1);
+
+        assertThat(takeOffsets()).isEmpty();
+        assertThat(assignment.startReport()).hasSize(1).isEqualTo(report);
+        assignment.finishReport(report, true);
+        assertThat(assignment.startReport()).isEmpty();
+        assertThat(assignment.removeAllSegments()).as("lost progress").isFalse();
+    }
+
+    @Test
+    void encodesACutAsTextAndRefusesOtherText() {
+        var cut = new GroupStart.Cut(1, List.of(new SegmentPosition(info, 7)));
+        String text = cut.encodeText();
+
+        assertThat(GroupStart.Cut.decodeText(text)).isEqualTo(cut);
+        for (String invalid : List.of("", "start", text + "!", text.substring(0, text.length() - 4))) {
+            assertThatThrownBy(() -> GroupStart.Cut.decodeText(invalid))
+                    .isInstanceOfSatisfying(
+                            TierstreamException.class,
+                            error -> assertThat(error.getCode()).isEqualTo(ErrorCode.INVALID_ARGUMENT));
+        }
+    }
+
+    @Override
+    public void onEventsQueued() {}
+
+    @Override
+    public void onSegmentReleasable() {}
+
+    @Override
+    public void onReadFailure(TierstreamException error) {
+        throw error;
+    }
+
+    private void storeEvents(int eventCount) {
+        for (int index = 0; index < eventCount; index++) {
+            fixture.cluster.storeEvent("a", "value");
+        }
+    }
+
+    private void grantSegment(long offset, long generation) {
+        var grant = new Grant(new SegmentPosition(info, offset), generation);
+        assignment.applyAssignment(new Assignment(true, List.of(grant), List.of()));
+        fixture.runForMillis(100);
+    }
+
+    private List<Long> takeOffsets() {
+        return assignment.takeEvents().stream().map(Event::offset).toList();
+    }
+}
