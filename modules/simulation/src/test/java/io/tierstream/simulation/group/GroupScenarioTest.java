@@ -272,7 +272,7 @@ class GroupScenarioTest extends GroupFixture {
         startMember();
         readToEnd();
 
-        assertThat(Duration.ofNanos(world.getNanos() - startNanos)).isLessThan(Duration.ofMillis(200 * 20));
+        assertThat(Duration.ofNanos(world.getNanos() - startNanos)).isLessThan(Duration.ofSeconds(4));
         assertDeliveredOnceInOrder();
     }
 
