@@ -55,6 +55,7 @@ class MembershipTest {
 
     @Test
     void silentNodeIsSuspectedAfterFailureTimeout() {
+        cluster.world.runFor(cluster.config.startupTimeout());
         TestNode victim = cluster.getFollower();
         victim.process.pause();
 
@@ -63,7 +64,17 @@ class MembershipTest {
     }
 
     @Test
+    void nodeThatHasJustStartedGetsLongerTimeout() {
+        TestNode victim = cluster.getFollower();
+        victim.process.pause();
+
+        assertThat(cluster.runUntil(() -> cluster.countContainers(victim) == 0))
+                .isBetween(Duration.ofMillis(1590), Duration.ofMillis(1720));
+    }
+
+    @Test
     void detectionOfPausedLeaderOverlapsElection() {
+        cluster.world.runFor(cluster.config.startupTimeout());
         TestNode victim = cluster.getLeader();
         victim.process.pause();
 

@@ -182,7 +182,8 @@ class RequestTest {
 
         cluster.runUntil(() -> cluster.containers.getSegments(Status.ACTIVE).size() == 2);
         assertThat(cluster.consensus.getLeaderId()).isEqualTo(ConsensusLog.NO_LEADER);
-        assertThat(getStarts(cluster.getLayout("fleet"))).containsExactly("", "m");
+        assertThat(getStarts((Layout) cluster.callController(new GetLayout("fleet", false))))
+                .containsExactly("", "m");
         cluster.consensus.setQuorumBlocked(false);
         cluster.runUntil(cluster.containers::isSettled);
     }

@@ -1,7 +1,7 @@
 package io.tierstream.controller;
 
 import io.tierstream.protocol.message.ControllerMessage.CreateStream;
-import io.tierstream.protocol.message.ControllerMessage.GetLayout;
+import io.tierstream.protocol.message.ControllerMessage.GetCurrentLayout;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.message.ControllerMessage.ScaleStream;
 import io.tierstream.protocol.message.Message;
@@ -159,6 +159,6 @@ final class TestCluster {
     }
 
     Layout getLayout(String name) {
-        return (Layout) callController(new GetLayout(name, false));
+        return (Layout) callController(new GetCurrentLayout(name));
     }
 }

@@ -34,6 +34,9 @@ public final class FailureDetector {
     /** A voter acknowledges the first heartbeat of a connection, and then one in this many. */
     public static final int HEARTBEATS_PER_ACKNOWLEDGEMENT = 10;
 
+    /** Class loading and JIT compilation can starve the loop of a process that has just started on a small machine. */
+    private static final int WARM_UP_TIMEOUT_FACTOR = 3;
+
     private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
 
     private final ControllerConfig config;
@@ -75,6 +78,9 @@ public final class FailureDetector {
         }
         if (changed && heartbeat.awaited().isEmpty()) {
             startedNodeIds.add(heartbeat.node().nodeId());
+        }
+        if (!session.heartbeat.awaited().isEmpty()) {
+            session.startedNanos = clockNanos;
         }
         session.heartbeat = heartbeat;
         session.lastHeardNanos = clockNanos;
@@ -202,7 +208,10 @@ public final class FailureDetector {
     }
 
     private boolean isLive(NodeSession session) {
-        return clockNanos - session.lastHeardNanos <= config.failureTimeout().toNanos();
+        boolean warmingUp = session.lastHeardNanos - session.startedNanos
+                < config.startupTimeout().toNanos();
+        return clockNanos - session.lastHeardNanos
+                <= config.failureTimeout().toNanos() * (warmingUp ? WARM_UP_TIMEOUT_FACTOR : 1);
     }
 
     private static boolean isRegistered(ClusterView view, NodeSession session) {

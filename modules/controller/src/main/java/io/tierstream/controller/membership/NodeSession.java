@@ -16,6 +16,9 @@ final class NodeSession {
     long lastHeardNanos;
     long heartbeatCount;
 
+    /** The first heartbeat that awaited nothing. */
+    long startedNanos;
+
     /** The greatest view version that the node has reported or has been sent. */
     long viewVersion;
 
@@ -23,6 +26,7 @@ final class NodeSession {
         this.connection = connection;
         this.heartbeat = heartbeat;
         this.firstHeardNanos = nowNanos;
+        this.startedNanos = nowNanos;
     }
 
     NodeInfo getNode() {
