@@ -1,5 +1,7 @@
 package io.tierstream.bench;
 
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.TierstreamException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +19,13 @@ public interface BenchCluster extends AutoCloseable {
 
     /** Returns the means to inject faults, which only a cluster that was started for the run has. */
     Optional<FaultControl> findFaultControl();
+
+    /** Returns the means to inject faults, or throws an error that names the {@code feature} that needs them. */
+    default FaultControl getFaultControl(String feature) {
+        return findFaultControl()
+                .orElseThrow(() -> new TierstreamException(
+                        ErrorCode.INVALID_ARGUMENT, feature + " needs a cluster of its own; omit --endpoints"));
+    }
 
     /** Stops a cluster that was started for the run, and deletes its data. */
     @Override

@@ -44,11 +44,20 @@ public record BenchOptions(
 
     /** Returns an estimate of the value bytes that the run appends. */
     public long estimateAppendedBytes() {
-        int valueBytes = payloadFormat == PayloadFormat.RANDOM ? eventBytes : TELEMETRY_BYTES;
-        return rate * valueBytes * warmup.plus(duration).toSeconds();
+        return rate * estimateValueBytes() * warmup.plus(duration).toSeconds();
     }
 
-    private static void checkRange(String name, Number value, long min, long max) {
+    public int estimateValueBytes() {
+        return payloadFormat == PayloadFormat.RANDOM ? eventBytes : TELEMETRY_BYTES;
+    }
+
+    public BenchOptions withLoad(long newRate, Duration newDuration) {
+        return new BenchOptions(
+                newRate, newDuration, warmup, seed, payloadFormat, eventBytes, keyCount, skew, writerCount);
+    }
+
+    /** Throws {@code INVALID_ARGUMENT} unless {@code value} is in [{@code min}, {@code max}]. */
+    public static void checkRange(String name, Number value, long min, long max) {
         if (!(value.doubleValue() >= min && value.doubleValue() <= max)) {
             throw new TierstreamException(
                     ErrorCode.INVALID_ARGUMENT, "%s=%s is outside the range [%d, %d]".formatted(name, value, min, max));

@@ -32,6 +32,9 @@ public interface FaultControl {
     /** Launches a node that is not running, and returns without waiting for it to serve. */
     void startNode(int nodeId) throws IOException;
 
+    /** Launches an additional node, and returns its id without waiting for it to serve. */
+    int addNode() throws IOException;
+
     /** Deletes the data directory of a node that is not running. */
     void wipeDisk(int nodeId) throws IOException;
 

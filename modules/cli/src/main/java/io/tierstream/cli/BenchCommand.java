@@ -3,15 +3,20 @@ package io.tierstream.cli;
 import io.tierstream.bench.BenchCluster;
 import io.tierstream.bench.BenchOptions;
 import io.tierstream.bench.Report;
+import io.tierstream.bench.TimelinePlot;
 import io.tierstream.bench.chaos.ChaosScenario;
 import io.tierstream.bench.payload.PayloadFormat;
+import io.tierstream.bench.scenario.EpochsScenario;
 import io.tierstream.bench.scenario.FailoverScenario;
 import io.tierstream.bench.scenario.IngestScenario;
+import io.tierstream.bench.scenario.RushScenario;
+import io.tierstream.bench.scenario.ScaleOutScenario;
 import io.tierstream.cli.bench.LocalBenchCluster;
 import io.tierstream.cli.bench.RemoteBenchCluster;
 import io.tierstream.cli.cluster.ClusterSpec;
 import io.tierstream.server.config.NodeConfig;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,6 +29,7 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -40,15 +46,24 @@ import picocli.CommandLine.Parameters;
 final class BenchCommand implements Callable<Integer> {
     enum Scenario {
         INGEST,
+        RUSH,
+        SCALE_OUT,
+        EPOCHS,
         FAILOVER,
-        CHAOS
+        CHAOS;
+
+        /** Returns the spelling on the command line. */
+        @Override
+        public String toString() {
+            return Output.formatConstant(this).replace('_', '-');
+        }
     }
 
     enum Target {
         TIERSTREAM
     }
 
-    @Parameters(paramLabel = "SCENARIO", description = "ingest, failover or chaos.")
+    @Parameters(paramLabel = "SCENARIO", description = "One of: ${COMPLETION-CANDIDATES}.")
     Scenario scenario = Scenario.INGEST;
 
     @Option(
@@ -118,6 +133,13 @@ final class BenchCommand implements Callable<Integer> {
     @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting for every node.")
     List<String> overrides = new ArrayList<>();
 
+    @Option(names = "--plot", paramLabel = "FILE", description = "Write the timeline as an SVG image.")
+    @Nullable
+    Path plotFile;
+
+    @Mixin
+    ScalingBenchOptions scaling = new ScalingBenchOptions();
+
     @Option(names = "--json", description = "Print one JSON object, with a timeline.")
     boolean json;
 
@@ -142,6 +164,9 @@ final class BenchCommand implements Callable<Integer> {
         Report report = switch (scenario) {
             case FAILOVER -> FailoverScenario.runScenario(options, launcher);
             case INGEST -> IngestScenario.runScenario(options, launcher);
+            case RUSH -> RushScenario.runScenario(options, scaling.getRushOptions(), launcher);
+            case SCALE_OUT -> ScaleOutScenario.runScenario(options, launcher);
+            case EPOCHS -> EpochsScenario.runScenario(options, scaling.epochCount, launcher);
             case CHAOS -> ChaosScenario.runScenario(options, launcher);
         };
         report.put("target", Output.formatConstant(target));
@@ -153,6 +178,12 @@ final class BenchCommand implements Callable<Integer> {
             Output.printTable(fields.entrySet().stream()
                     .map(field -> Arrays.<@Nullable Object>asList(field.getKey(), field.getValue()))
                     .toList());
+        }
+        if (plotFile != null) {
+            if (!(report.getFields().get("timeline") instanceof List<?> timeline)) {
+                throw Converters.createUsageError("--plot needs a scenario with a timeline");
+            }
+            Files.writeString(plotFile, TimelinePlot.createSvg(timeline));
         }
         return report.getViolationCount() == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
     }

@@ -39,7 +39,8 @@ final class ClusterStartCommand implements Callable<Integer> {
     @Option(
             names = "--nodes",
             paramLabel = "N",
-            description = "The number of nodes. Default: " + ClusterSpec.DEFAULT_NODE_COUNT + ".")
+            description = "The number of nodes. A greater one than before adds nodes. Default: "
+                    + ClusterSpec.DEFAULT_NODE_COUNT + ".")
     @Nullable
     Integer nodeCount;
 
@@ -104,13 +105,13 @@ final class ClusterStartCommand implements Callable<Integer> {
 
     private ClusterSpec updateSpec(ClusterSpec savedSpec) {
         ClusterSpec requestedSpec = createSpec();
-        checkUnchanged("--nodes", nodeCount, savedSpec.nodeCount());
         checkUnchanged("--base-port", basePort, savedSpec.basePort());
         checkUnchanged("--object-store-dir", requestedSpec.objectStoreDirectory(), savedSpec.objectStoreDirectory());
         Map<String, String> mergedOverrides = new TreeMap<>(savedSpec.overrides());
         mergedOverrides.putAll(requestedSpec.overrides());
         return new ClusterSpec(
-                savedSpec.nodeCount(), savedSpec.basePort(), savedSpec.objectStoreDirectory(), mergedOverrides);
+                        savedSpec.nodeCount(), savedSpec.basePort(), savedSpec.objectStoreDirectory(), mergedOverrides)
+                .withNodeCount(Objects.requireNonNullElse(nodeCount, savedSpec.nodeCount()));
     }
 
     private void checkUnchanged(String optionName, @Nullable Object value, @Nullable Object savedValue) {

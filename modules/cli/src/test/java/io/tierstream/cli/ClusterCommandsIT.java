@@ -47,6 +47,21 @@ class ClusterCommandsIT {
     }
 
     @Test
+    void addsANodeToARunningCluster() throws IOException {
+        commands.runCommand(startCommand);
+        commands.runCommand("stream create events");
+        cluster = new LocalCluster(cluster.getDirectory(), cluster.getSpec().withNodeCount(4));
+
+        assertThat(commands.runCommand("cluster start --nodes 4").output()).contains("Started node-4 in");
+
+        JsonNode status = commands.runCommand("cluster status --json").parseJson();
+        assertThat(status.at("/nodes/3/state").asText()).isEqualTo("up");
+        commands.runWithInput("append events --key k", "value\n").assertStatus(0);
+        assertThat(commands.runFailingCommand(2, "cluster start --nodes 3"))
+                .contains("--nodes=3 is outside the range [4, 50]");
+    }
+
+    @Test
     void reportsAndRestartsNodesThatAreDown() throws IOException {
         commands.runCommand(startCommand);
         commands.runCommand("stream create events");
@@ -98,7 +113,8 @@ class ClusterCommandsIT {
                 .isEqualTo(new FaultSettings(Duration.ofMillis(300), Duration.ZERO, 20_000_000, 0.1));
         commands.runCommand("object-store set --reset");
         assertThat(cluster.createObjectStoreClient().getFaults()).isEqualTo(FaultSettings.NONE);
-        assertThat(commands.runFailingCommand(2, "cluster start --nodes 3")).contains("--nodes=3 differs from 1");
+        assertThat(commands.runFailingCommand(2, "cluster start --nodes 3"))
+                .contains("--nodes=3 is outside the range [1, 2]");
     }
 
     @Test

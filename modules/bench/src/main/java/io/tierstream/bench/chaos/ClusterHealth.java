@@ -15,7 +15,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Judges a cluster by its status, as an operator would before taking the next node out of service. */
-final class ClusterHealth {
+public final class ClusterHealth {
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
 
     private final FaultControl control;
@@ -26,23 +26,23 @@ final class ClusterHealth {
 
     private @Nullable ClusterStatus lastStatus;
 
-    ClusterHealth(FaultControl control, RunLog log) {
+    public ClusterHealth(FaultControl control, RunLog log) {
         this.control = control;
         this.log = log;
     }
 
     /** Returns the controller's leader as of the last successful {@link #awaitHealth}. */
-    int getLeaderId() {
+    public int getLeaderId() {
         return Objects.requireNonNull(lastStatus).leaderNodeId();
     }
 
-    void recordProcessEnd(int nodeId) {
+    public void recordProcessEnd(int nodeId) {
         Member member = Objects.requireNonNull(lastStatus).view().findMember(nodeId);
         endedIncarnations.add(Objects.requireNonNull(member).node().incarnation());
     }
 
     /** Waits until every node is up, every container is ready, and every extent has all its copies. */
-    void awaitHealth() throws IOException, InterruptedException, NoProgressException {
+    public void awaitHealth() throws IOException, InterruptedException, NoProgressException {
         Progress.waitUntil(() -> {
             restartExitedNodes();
             ClusterStatus status = control.fetchStatus(STATUS_TIMEOUT).orElse(null);

@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /** Prints what happens in a run, with the wall time so that it can be matched with node logs, and counts it. Thread-safe. */
-final class RunLog {
+public final class RunLog {
     private static final int MAX_PRINTED_VIOLATIONS = 50;
     private static final DateTimeFormatter TIME_FORMAT =
             DateTimeFormatter.ofPattern("HH:mm:ss.SSS").withZone(ZoneId.systemDefault());
@@ -19,15 +19,15 @@ final class RunLog {
     private final Report report;
     private final Map<String, Map<String, Long>> countsByField = new TreeMap<>();
 
-    RunLog(Report report) {
+    public RunLog(Report report) {
         this.report = report;
     }
 
-    void printLine(String text) {
+    public void printLine(String text) {
         System.err.println(formatLine(text));
     }
 
-    void addViolation(String description) {
+    public void addViolation(String description) {
         if (report.getViolationCount() < MAX_PRINTED_VIOLATIONS) {
             printLine("VIOLATION " + description);
         }

@@ -65,6 +65,11 @@ final class LocalFaultControl implements FaultControl, AutoCloseable {
     }
 
     @Override
+    public int addNode() throws IOException {
+        return cluster.addNode();
+    }
+
+    @Override
     public void wipeDisk(int nodeId) throws IOException {
         Directories.deleteRecursively(cluster.getNodeDataDirectory(nodeId));
     }

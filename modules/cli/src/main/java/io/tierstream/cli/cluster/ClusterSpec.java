@@ -67,11 +67,27 @@ public record ClusterSpec(
         overrides = Collections.unmodifiableMap(new TreeMap<>(overrides));
     }
 
-    /** Returns a definition whose ports are free at the time of the call. */
+    /** Returns a definition whose ports, and those of one more node, are free at the time of the call. */
     public static ClusterSpec createOnFreePorts(
             int nodeCount, @Nullable Path objectStoreDirectory, Map<String, String> overrides) throws IOException {
         return new ClusterSpec(
-                nodeCount, Ports.findFreeRange(nodeCount * PORTS_PER_NODE), objectStoreDirectory, overrides);
+                nodeCount, Ports.findFreeRange((nodeCount + 1) * PORTS_PER_NODE), objectStoreDirectory, overrides);
+    }
+
+    /** Returns this cluster with added nodes. The voters are fixed, so it cannot grow from below three to three. */
+    public ClusterSpec withNodeCount(int newNodeCount) {
+        var grown = new ClusterSpec(newNodeCount, basePort, objectStoreDirectory, overrides);
+        if (newNodeCount < nodeCount || grown.getVoterCount() != getVoterCount()) {
+            throw new TierstreamException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "--nodes=%d is outside the range [%d, %d]: a cluster keeps its nodes and its %d voters; use another --dir"
+                            .formatted(
+                                    newNodeCount,
+                                    nodeCount,
+                                    getVoterCount() == 1 ? QUORUM_NODE_COUNT - 1 : PORT_COUNT / PORTS_PER_NODE,
+                                    getVoterCount()));
+        }
+        return grown;
     }
 
     public List<Integer> getNodeIds() {

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 
 /**
  * Node processes and an S3 emulator on loopback. All state is in one directory, so any process can open the cluster:
@@ -39,10 +40,10 @@ public final class LocalCluster {
     private static final Duration PROBE_TIMEOUT = Duration.ofMillis(200);
 
     private final Path directory;
-    private final ClusterSpec spec;
     private final List<String> launchArguments;
     private final ManagedProcess objectStore;
-    private final List<ManagedProcess> nodes = new ArrayList<>();
+    private final List<ManagedProcess> nodes = new CopyOnWriteArrayList<>();
+    private volatile ClusterSpec spec;
     private volatile boolean destroyed;
 
     /** Describes a cluster whose processes outlive this one. Creates {@code directory}, and starts nothing. */
@@ -62,11 +63,7 @@ public final class LocalCluster {
                 "object-store",
                 List.of("object-store", "serve", "--port=" + port, "--data-dir=" + getObjectStoreDirectory()),
                 List.of(port));
-        for (int nodeId : spec.getNodeIds()) {
-            List<String> arguments =
-                    List.of("node", "--config", getConfigFile(nodeId).toString());
-            nodes.add(new ManagedProcess(this.directory, "node-" + nodeId, arguments, spec.getNodePorts(nodeId)));
-        }
+        spec.getNodeIds().forEach(this::addNodeProcess);
     }
 
     /** Returns whether a cluster has been started in {@code directory}. */
@@ -158,6 +155,16 @@ public final class LocalCluster {
         }
     }
 
+    /** Launches an additional node of a cluster that has been started, and returns its id. Does not wait for it. */
+    public synchronized int addNode() throws IOException {
+        spec = spec.withNodeCount(spec.nodeCount() + 1);
+        addNodeProcess(spec.nodeCount());
+        spec.writeFile(directory.resolve(SPEC_FILE_NAME));
+        writeConfiguration();
+        launchNode(spec.nodeCount());
+        return spec.nodeCount();
+    }
+
     /** Ends all processes, and keeps the data. */
     public synchronized void stop() throws IOException {
         try (FileChannel lockFile = openLockFile()) {
@@ -184,6 +191,12 @@ public final class LocalCluster {
         List<ManagedProcess> processes = new ArrayList<>(nodes);
         processes.addFirst(objectStore);
         return processes;
+    }
+
+    private void addNodeProcess(int nodeId) {
+        List<String> arguments =
+                List.of("node", "--config", getConfigFile(nodeId).toString());
+        nodes.add(new ManagedProcess(directory, "node-" + nodeId, arguments, spec.getNodePorts(nodeId)));
     }
 
     private void validateSettings() {
