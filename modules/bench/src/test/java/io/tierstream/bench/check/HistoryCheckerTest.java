@@ -50,6 +50,13 @@ class HistoryCheckerTest {
     }
 
     @Test
+    void rejectsOnlyLaterGapsWhenAnyFirstSequenceIsAllowed() {
+        checker.allowAnyFirstSequence();
+        assertThat(checkHistory(0, 9, 4, 5, 7)).isEqualTo(Map.of(Violation.LOST, 1L));
+        assertThat(checker.getFirstSequence(KEY_INDEX)).isEqualTo(4);
+    }
+
+    @Test
     void rejectsADuplicate() {
         assertThat(checkHistory(3, 3, 0, 1, 1, 2)).isEqualTo(Map.of(Violation.DUPLICATE, 1L));
     }
