@@ -15,7 +15,8 @@ class ChaosIT {
     @Test
     void injectsFaultsVerifiesEveryEventAndCleansUp() throws IOException {
         JsonNode report = new CommandRunner(directory, "")
-                .runCommand("bench chaos --seed 3 --rate 500 --keys 500 --writers 4 --warmup 0s --duration 10s --dir . --json")
+                .runCommand(
+                        "bench chaos --seed 3 --rate 500 --keys 500 --writers 4 --warmup 0s --duration 10s --dir . --json")
                 .parseJson();
 
         assertThat(report.get("violations")).isEmpty();

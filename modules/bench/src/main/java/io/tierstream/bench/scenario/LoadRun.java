@@ -15,6 +15,7 @@ import io.tierstream.client.Admin;
 import io.tierstream.client.ClientOptions;
 import io.tierstream.client.EventWriter;
 import io.tierstream.client.ReaderOptions;
+import io.tierstream.client.StreamDescription;
 import io.tierstream.client.TierstreamClient;
 import io.tierstream.client.WriterOptions;
 import io.tierstream.protocol.model.Bytes;
@@ -24,6 +25,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -123,9 +125,7 @@ final class LoadRun implements AutoCloseable {
         if (failure != null) {
             report.addViolations(1, List.of("a writer failed: " + failure));
         }
-        tailReader.awaitEvents(IntStream.range(0, keySpace.getKeyCount())
-                .mapToLong(generator::getAcknowledgedCount)
-                .sum());
+        tailReader.awaitEvents(sumCounts(generator::getAcknowledgedCount));
         var figures = new RunFigures(options, generator, tailLatencies, monitor.stop());
         figures.addFigures(report, endSeconds);
         report.put("max_node_resident_bytes", usage.getMaxResidentBytes());
@@ -152,12 +152,32 @@ final class LoadRun implements AutoCloseable {
                 observer);
     }
 
+    private long sumCounts(IntUnaryOperator counts) {
+        return IntStream.range(0, keySpace.getKeyCount())
+                .mapToLong(counts::applyAsInt)
+                .sum();
+    }
+
     private void verifyHistory() throws InterruptedException {
         System.err.println("Flushing the stream, and verifying it from object storage.");
         getAdmin().flushStream(streamName);
+        StreamDescription description = getAdmin().describeStream(streamName);
+        long sentCount = sumCounts(generator::getSentCount);
+        long acknowledgedCount = sumCounts(generator::getAcknowledgedCount);
+        if (acknowledgedCount != sentCount
+                || description.eventCount() != sentCount
+                || description.untieredBytes() != 0) {
+            report.addViolations(
+                    1,
+                    List.of("after the flush of sentCount=%d: acknowledgedCount=%d eventCount=%d untieredBytes=%d"
+                            .formatted(
+                                    sentCount,
+                                    acknowledgedCount,
+                                    description.eventCount(),
+                                    description.untieredBytes())));
+        }
         report.putDecimal(
-                "stored_bytes_per_value_byte",
-                (double) getAdmin().describeStream(streamName).storedBytes() / generator.getSentValueBytes());
+                "stored_bytes_per_value_byte", (double) description.storedBytes() / generator.getSentValueBytes());
         List<CheckedReader> readers = IntStream.range(0, KeySpace.REGION_COUNT)
                 .mapToObj(region -> startReader(
                         "replay-" + region,
