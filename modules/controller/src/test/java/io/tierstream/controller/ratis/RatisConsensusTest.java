@@ -113,8 +113,8 @@ class RatisConsensusTest {
         }
 
         cluster.startVoters(2, 3);
-        awaitCondition(2, "until voters [1] answer");
         assertNoLeaderIsElected();
+        awaitCondition(2, "until voters [1] answer");
 
         cluster.startVoters(1);
         cluster.commitEntries("c");
@@ -143,8 +143,8 @@ class RatisConsensusTest {
         cluster.waitUntil("voter 3 steps down", () -> cluster.findLeader() == null);
 
         cluster.startVoters(1, 2);
-        awaitCondition(1, "voters [1, 2] have empty disks");
         assertNoLeaderIsElected();
+        awaitCondition(1, "voters [1, 2] have empty disks");
 
         cluster.getVoter(1).runOnLoop(log -> log.declareVoterLost(1));
         cluster.commitEntries("b");

@@ -1,0 +1,69 @@
+# Voters that return with an empty or old disk
+
+## Problem
+
+Raft assumes that a voter remembers its votes and the entries that it acknowledged. Let A and B commit an entry while C
+lags. If B returns with an old disk while A is down, B and C elect a leader without the entry, and an owner epoch can be
+granted twice. Two wiped voters would start a second cluster. A voter cannot tell an old disk from an intact one, so the
+rule must cover every start.
+
+## Options
+
+| Option | Why not |
+| --- | --- |
+| Rejoin as a Ratis listener, and be promoted | A configuration change needs a leader, so a restart of all voters needs a second mechanism. |
+| Treat only an empty directory as suspect | Misses a restored copy. |
+| Compare logs before starting Ratis | A voter that is behind must run to catch up, and must not vote freely meanwhile. |
+| **Filter the Raft calls** | Chosen. It needs both directions, since a candidate votes for itself. Ratis therefore runs on the project's own transport, on its own port, instead of gRPC. |
+
+## Rule
+
+After each start, a voter asks the others for their term and last entry, and takes no part until the answers suffice:
+
+- the voters that have themselves recovered intersect every majority; or
+- every voter has answered or been declared lost, and either only a minority has an empty log, or all have (a first start).
+
+The greatest term and entry among the answers bound what it can have forgotten. It then follows no leader of an older
+term, votes only in later terms, and supports no candidate, itself included, whose log ends before that entry. Once its own
+log reaches the entry, it has recovered.
+
+| Case | Outcome |
+| --- | --- |
+| One voter restarts, with any disk | Unattended |
+| All restart, at most a minority with a wiped or old disk | Unattended, once all are running |
+| First start | Needs all voters |
+| One of three is down, and another restarts | No quorum until the first returns, or `tierstream cluster declare-lost` names it |
+| A majority is wiped | No quorum until the operator declares them lost; recent metadata can be lost |
+| A disk from another cluster, or with other voters | Refused |
+
+The bounding entry is the **lowest** over all sufficient sets of answers. A bound that followed the latest answers would
+move away from a voter behind a busy leader. One that stayed fixed could name an uncommitted entry that its only holder
+then loses, and no candidate would ever qualify.
+
+## What Ratis 3.3 needed besides
+
+These come from reading its source; the transport corrects each.
+
+- A leader never lowers a follower's match index, and its default appender returns to that index after each rejected
+  heartbeat. The transport resets the index when a follower reports less than it had acknowledged.
+- The default appender takes the follower's next index as proof of a match, although a stale suffix can extend beyond the
+  entries that were sent.
+- A candidate with commits discards votes from empty logs, which would block the recovery of a wiped majority.
+- A received snapshot is not synced.
+
+## Checks
+
+`RatisConsensusTest` runs the example above on real Ratis, with a wiped and with a restored disk, and the case of two wiped
+voters. With the sufficiency test removed, all three elect a leader and fail. On node processes with 100,000 streams, a
+wiped voter, a voter with an old log, a kill of all three, and `declare-lost` all recovered.
+
+## Limits
+
+- A majority of **old** disks cannot be detected, and neither can the loss of a single voter's disk.
+- With five voters, the answers can omit one voter. If that one is a candidate that holds the vote of the wiped voter's
+  previous process, a second vote in that term is possible. Ratis abandons a round after one election timeout, so the wipe
+  and restart would have to fit in 500 ms, or in a pause of the candidate just as it counts. An entry that such an omitted
+  leader is about to commit has a similar window. With three voters all others are always asked, and no timing is involved.
+  Closing the window needs incarnation vectors in the replies.
+- The set of voters is fixed. A voter is replaced by starting a node with the same id and an empty disk.
+- The simulator's model of consensus does not include this rule; only the tests on real Ratis cover it.
