@@ -1,0 +1,109 @@
+# The deterministic simulator
+
+## Problem
+
+The guarantees depend on the order of crashes, fences, seals and uploads across four modules. Tests with real processes
+reach few such orders and cannot repeat one. The simulator runs the production state machines on one thread and virtual
+time. `docs/testing.md` says how to use it.
+
+## Decisions
+
+- **The network fails as TCP does.** It never drops or reorders single messages, because the transport cannot. Loss is the
+  suffix of a reset connection, and reordering is an old connection's message arriving after a new one's. Messages pass
+  through the real codec. Within one process they pass by reference, as in the Netty transport, so aliasing defects are
+  reachable.
+- **Consensus is a model.** Ratis has its own threads and clocks. The price is that a voter's wiped log is not simulated.
+- **The final read is the reference.** An unacknowledged event may or may not be stored, so no expected log can be computed
+  from the writers. The last read defines the stream, and every other observation must agree with it. An event counts as
+  confirmed once it is acknowledged *or read*, which also catches a read of uncommitted data.
+- **Faults have no budget, except destroyed data.** Safety may not depend on how many nodes are down, and progress is
+  required only after healing. Wipes, old disks, bit flips and a lost machine stay within one fixed minority.
+- **Half of the faults are triggered by a message.** Recovery lasts milliseconds. In 4,000 seeds, 2,748 had a fault within
+  5 ms of a fence, an extent update, a session start or a copy.
+
+## Cost
+
+4,000 seeds took 48 s on 12 threads of a busy 32-core machine: 124 ms of CPU for a seed, with on average 17 virtual seconds
+(10 of them idle, after shutdown) and 2,100 journal append messages. A profile without the replicated log was flat, with
+no method above 4%. So `bin/test` runs 600 seeds, not thousands.
+
+## Defects found
+
+Seeds are those of the code at the time; any change of timing gives a seed another run.
+
+### 1. A flush returned with acknowledged events untiered
+
+14 of 5,000 seeds, first seed 255. A voter that has no leader answers `GetLayout` from its own state. That is safe for
+writers and readers, because sealed segments name their successors. But flush, describe and the chunk list take their list
+of containers from the same answer, and a stale list omits containers. They now send `GetCurrentLayout`, which the leader
+answers after a committed barrier. The price is that they need a controller quorum.
+
+### 2. A full journal never recovered
+
+1 of 1,000 seeds (904). Appends were throttled correctly while uploads failed. But every request to a container writes an
+entry, if only 13 bytes to prove ownership, and nothing limited those. They took the last 28 KB. The record that commits a
+chunk then had no space, so nothing could be truncated again. In production each such entry costs up to 4 KiB, so
+monitoring that describes a stream during a long outage would do the same.
+
+The first fix refused requests below 7% of free space. It was not enough: 2 of 4,000 seeds (141 and 2931) still
+deadlocked.
+
+### 3. Checkpoints spent the final reserve
+
+In those two seeds a checkpoint was about 5% of the journal. In seed 141 two containers wrote one each while a third
+container's untiered window pinned the old files, so the checkpoints freed nothing and left no room for that window's
+668-byte commit. Four changes went in together, and were not measured one by one:
+
+- Every throttling level keeps the size of one checkpoint free for each log that shares the replica.
+- Inside the final reserve a container writes only the checkpoint that releases its whole log.
+- While space is short, a replica asks for its oldest files only, and not by age, which made idle containers repeat
+  checkpoints.
+- The number of logs that share a replica comes from the view and the replication factor. It was assumed to be three for
+  each owned container, which is too few with five replicas.
+
+The same 4,000 seeds then passed. Two limits remain. The space kept for checkpoints is capped at a third of the journal, and
+each container assumes that the others' checkpoints are as large as its own, so the reserve is an estimate and not a proof.
+And a bounded reader cannot open while the journal is in its final reserve, because its ownership check is a write. A round
+trip on the append sessions would remove that.
+
+### A defect of the simulator
+
+In seed 5760 the simulated operator saw a dead node `DOWN` and declared it lost. In between, a heartbeat that a partition had
+held made the node `UP` again, and the controller refused, as documented. The operator now waits one second after healing
+before it looks. The refusal still fails a run.
+
+## Planted defects
+
+Each defect was planted alone, and seeds 0 to 599 were run, at the commit "Simulate whole clusters under seeded faults" or
+just after it. A lost event often shows first as `NO_PROGRESS`, because a following reader waits for it.
+
+| Defect | Failing seeds of 600 | First seed | Its failure |
+| --- | --- | --- | --- |
+| A replica acknowledges before its sync | 15 | 34 | `NO_PROGRESS` |
+| An entry commits with one copy less than a majority | 31 | 6 | `NO_PROGRESS` |
+| A fence leaves open sessions running | 10 | 3 | `NO_PROGRESS` |
+| Recovery trusts a wiped or restarted replica | 13 | 15 | livelock |
+| Recovery trusts a restarted replica's old disk | 5 | 42 | `NO_PROGRESS` |
+| Recovery does not copy the tail to a majority | 2 | 349 | `NO_PROGRESS` |
+| The controller accepts extents from an old epoch | 3 | 292 | `NO_PROGRESS` |
+| Truncation before the chunk commit has committed | 1 | 144 | `NO_PROGRESS` |
+| Truncation of untiered entries | 402 | 0 | livelock |
+| A merge applies each parent's sequence to the whole range | 126 | 0 | `LOST_EVENT` |
+| Successors inherit no writer entries | 196 | 0 | `DUPLICATE_EVENT` |
+| Batch counters are not checked | 59 | 6 | `NO_PROGRESS` |
+| An older writer session is accepted | 88 | 0 | `WRONG_ACCOUNTING` |
+| A container acknowledges before the commit | 131 | 3 | `NO_PROGRESS` |
+| Successors do not inherit the append time | 63 | 3 | `DECREASING_APPEND_TIME` |
+| A failed upload counts as stored | 137 | 6 | `UNEXPECTED_ERROR` |
+| Journal reads skip their checksums | 25 | 16 | `UNKNOWN_EVENT` |
+| A closed read cursor keeps its buffers | 8 | 15 | leak |
+| An owner reports its tail without an ownership check | 0 | | |
+| Object keys omit the owner epoch | 0 | | |
+
+The missing ownership check needs a reader that reaches only a replaced, idle owner while another client appends. Readers
+that poll the tail, and a partition of one random client with one random node, still missed it in 3,000 seeds. Cutting off
+the very reader and owner of the last tail query caught it in 1 of 1,500 seeds (229, `SKIPPED_EVENT`). That is still weak,
+as are the three rows with fewer than five failures: only long runs protect those rules.
+
+Keys without the epoch probably change nothing here: a later owner encodes the same window to the same bytes, and nothing
+deletes objects.
