@@ -68,11 +68,17 @@ public final class ContainerBudget {
         return getShareOfFreeBytes(FINAL_RESERVE_PERCENT);
     }
 
+    /**
+     * Scales the levels into the space between the checkpoint reserve and half of the capacity. Replicas ask for truncation
+     * only until half is free, so a higher level could refuse appends forever.
+     */
     private long getShareOfFreeBytes(int reservedPercent) {
         ContainerLog.Space space = log.getSpace();
         int sharingLogCount = log.getSharingLogCount();
-        long reservedBytes = space.capacityBytes() / 100 * reservedPercent
-                + Math.min(checkpointBytes * sharingLogCount, space.capacityBytes() / CHECKPOINT_RESERVE_DIVISOR);
+        long checkpointReserveBytes =
+                Math.min(checkpointBytes * sharingLogCount, space.capacityBytes() / CHECKPOINT_RESERVE_DIVISOR);
+        long reservedBytes =
+                checkpointReserveBytes + (space.capacityBytes() - 2 * checkpointReserveBytes) / 100 * reservedPercent;
         return (space.freeBytes() - reservedBytes) / sharingLogCount;
     }
 }
