@@ -66,6 +66,23 @@ each container assumes that the others' checkpoints are as large as its own, so 
 And a bounded reader cannot open while the journal is in its final reserve, because its ownership check is a write. A round
 trip on the append sessions would remove that.
 
+### 4. The checkpoint reserve refused appends forever
+
+3 of 24,000 seeds (10328, 11836 and 18867), caused by the previous fix. Adding up to a third of the journal to every level
+could require 68% free space, while replicas ask for truncation only until half is free. The levels are now scaled into
+the space between the checkpoint reserve and one half. The three seeds pass on the same code with only that change.
+
+### Open failures
+
+With reader groups added to the workload, 4 of seeds 0 to 8,999 end in `NO_PROGRESS`. Their histories were not checked,
+since a run stops at its first failure.
+
+| Seed | Observation |
+| --- | --- |
+| 1689 | One replica reaches 0 free bytes during an object store outage, after 24 KB of entries were written with 21 KB free. Another node is lost, so the full one is needed for every majority. Probably those entries are checkpoints, and the estimate of the reserve was too small |
+| 5516 | No fault. Free space stays below half while the containers keep writing. Probably their checkpoints alone exceed half of the journal. A checkpoint lists every slice and sealed segment, so it has no bound |
+| 2947, 7771 | Members of a reader group do not finish, although the journal has space. The cause is unknown |
+
 ### A defect of the simulator
 
 In seed 5760 the simulated operator saw a dead node `DOWN` and declared it lost. In between, a heartbeat that a partition had
