@@ -24,8 +24,8 @@ import java.util.function.ToIntFunction;
 
 /**
  * The faults of a failover run, and the stall during each. A cap on the object store's write bandwidth builds the backlog,
- * and a rolling restart runs meanwhile. Each later fault waits until its victim owns the required backlog, and the cap
- * stays until the cluster has recovered. A part of the backlog then drains, which bounds the size of the journals.
+ * and a rolling restart runs meanwhile. Each later fault waits until its victim owns the required backlog. The cap is
+ * lifted after the last one.
  *
  * <p>A phase covers whole seconds, and its stall is the greatest latency of an append that was due in them.
  */
@@ -43,8 +43,10 @@ final class FailoverPhases {
     /** The write bandwidth under the cap for each event per second, which is about 1% of what arrives. */
     private static final int CAPPED_BYTES_PER_EVENT = 10;
 
-    /** The total backlog down to which the cap is lifted after a fault. */
-    private static final long DRAINED_BYTES = 5_500_000_000L;
+    /** The last phase ends when the backlog has shrunk to this part. */
+    private static final int DRAINED_BACKLOG_DIVISOR = 4;
+
+    private static final long DEFAULT_WINDOW_BYTES = 64 << 20;
 
     private final FaultControl faults;
     private final RunClock clock;
@@ -90,15 +92,14 @@ final class FailoverPhases {
         }
 
         int killedId = failNode(Kind.KILL, this::findFollowerWithMostBacklog, faults::killNode, report);
-        drainBacklog();
         returnNode(killedId, faults::startNode);
 
         // The leader is the worst victim of a pause, which then needs both the failure timeout and an election.
         int pausedId = failNode(Kind.PAUSE, ClusterSnapshot::getLeaderId, faults::pauseNode, report);
-        drainBacklog();
         returnNode(pausedId, faults::resumeNode);
 
         failNode(Kind.LEADER_KILL, ClusterSnapshot::getLeaderId, faults::killNode, report);
+        drainBacklog();
     }
 
     /** Adds the stall of each phase, and the latencies of the other seconds in [{@code fromSecond}, {@code toSecond}). */
@@ -169,15 +170,17 @@ final class FailoverPhases {
         runPhase(Kind.RETURN, nodeId, action, state -> state.isBalanced(faults.getNodeIds()));
     }
 
+    /** A backlog within the bytes of the open windows needs no drain, and would wait for their age limit. */
     private void drainBacklog() throws IOException, InterruptedException {
-        Predicate<ClusterSnapshot> isDrained = state -> state.getTotalUntieredBytes() <= DRAINED_BYTES;
-        if (!isDrained.test(waitUntil("all containers", ClusterSnapshot::isServing))) {
-            runPhase(
-                    Kind.DRAIN,
-                    ClusterView.NO_NODE,
-                    _ -> faults.setObjectStoreFaults(ObjectStoreFaults.NONE),
-                    isDrained.and(ClusterSnapshot::isServing));
-        }
+        ClusterSnapshot snapshot = waitUntil("all containers", ClusterSnapshot::isServing);
+        long drainedBytes = Math.max(
+                snapshot.getTotalUntieredBytes() / DRAINED_BACKLOG_DIVISOR,
+                snapshot.status().containers().size() * DEFAULT_WINDOW_BYTES);
+        runPhase(
+                Kind.DRAIN,
+                ClusterView.NO_NODE,
+                _ -> faults.setObjectStoreFaults(ObjectStoreFaults.NONE),
+                state -> state.isServing() && state.getTotalUntieredBytes() <= drainedBytes);
     }
 
     private void runPhase(Kind kind, int nodeId, NodeAction action, Predicate<ClusterSnapshot> isComplete)
@@ -191,9 +194,6 @@ final class FailoverPhases {
                 startSecond, kind.getName(), nodeId == ClusterView.NO_NODE ? "" : " of node " + nodeId, Instant.now());
         action.run(nodeId);
         waitUntil("the end of phase=" + kind.getName(), isComplete);
-        if (kind == Kind.DRAIN) {
-            faults.setObjectStoreFaults(bandwidthCap);
-        }
         Thread.sleep(SETTLING_TIME);
         phases.add(
                 new Phase(kind, nodeId, before, startSecond, clock.getElapsed().toSeconds() + 1));

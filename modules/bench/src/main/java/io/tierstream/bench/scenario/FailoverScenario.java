@@ -36,12 +36,12 @@ public final class FailoverScenario {
     private static final Duration MAX_PHASES_DURATION = Duration.ofMinutes(15);
 
     /** About how long the phases last at the full scale, for the estimates of disk space. */
-    private static final Duration EXPECTED_PHASES_DURATION = Duration.ofSeconds(160);
+    private static final Duration EXPECTED_PHASES_DURATION = Duration.ofSeconds(130);
 
     private static final long MIN_JOURNAL_BYTES = 256L << 20;
 
-    /** Holds the full backlog of three nodes, and what arrives during a fault. */
-    private static final long MAX_JOURNAL_BYTES = 9_472L << 20;
+    /** Holds the full backlog of three nodes, and what arrives during the faults. Files are created only as needed. */
+    private static final long MAX_JOURNAL_BYTES = 13L << 30;
 
     private FailoverScenario() {}
 
@@ -102,7 +102,6 @@ public final class FailoverScenario {
             run.getClock().sleepUntil(options.warmup().plus(options.duration()));
             long endSecond = run.stopLoad();
             history.finish();
-            faults.setObjectStoreFaults(FaultControl.ObjectStoreFaults.NONE);
             run.getReport().put("scaled_down", !scale.equals(FailoverScale.FULL));
             Report report = run.finish();
             phases.addFigures(
