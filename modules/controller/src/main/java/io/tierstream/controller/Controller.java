@@ -28,6 +28,7 @@ import io.tierstream.protocol.runtime.ConsensusLog;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.ServiceRegistry;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -64,6 +65,7 @@ public final class Controller {
     private @Nullable Leader leader;
     private int leaderNodeId = ConsensusLog.NO_LEADER;
     private long leaderChangeNanos;
+    private boolean leaderAlive;
     private boolean closed;
 
     /** Opens the log and starts to serve {@code Service.CONTROLLER}. */
@@ -112,6 +114,26 @@ public final class Controller {
     private void reconcileView() {
         if (leader != null) {
             leader.reconcileView();
+        } else if (leaderNodeId != ConsensusLog.NO_LEADER) {
+            checkLeader();
+        }
+    }
+
+    /**
+     * Replaces a leader whose node has failed sooner than the election timeout would. Only the first live voter stands, so
+     * that the votes are not split, and only with a live majority, so that an isolated voter disturbs nobody later.
+     */
+    private void checkLeader() {
+        boolean wasAlive = leaderAlive;
+        leaderAlive = detector.isAlive(state.getView(), leaderNodeId);
+        if (wasAlive && !leaderAlive) {
+            List<Integer> liveVoterIds = config.getVoterIds().stream()
+                    .filter(voterId -> detector.isAlive(state.getView(), voterId))
+                    .toList();
+            if (liveVoterIds.size() > config.voters().size() / 2
+                    && Collections.min(liveVoterIds) == agent.getNodeId()) {
+                log.suspectLeader(leaderNodeId);
+            }
         }
     }
 
@@ -226,6 +248,7 @@ public final class Controller {
 
         @Override
         public void onMessage(Connection connection, Message message) {
+            detector.advanceClock(loop.getNanos());
             if (message instanceof Heartbeat heartbeat && detector.recordHeartbeat(connection, heartbeat)) {
                 distributeView();
                 reconcileView();
@@ -257,6 +280,7 @@ public final class Controller {
         public void onLeaderChanged(int newLeaderNodeId) {
             endLeadership();
             leaderNodeId = newLeaderNodeId;
+            leaderAlive = false;
             leaderChangeNanos = detector.getClockNanos();
             distributeView();
             if (newLeaderNodeId == agent.getNodeId()) {

@@ -7,7 +7,7 @@ import java.util.List;
 /**
  * The settings of the controller, which are the same on every node.
  *
- * @param failureTimeout the silence after which a node is suspected
+ * @param failureTimeout the silence after which any node is suspected; a third of it suffices for a punctual one
  * @param startupTimeout how long a restarted controller waits for the known nodes before it assigns containers,
  *     and for how long a node that has just started gets a longer failure timeout
  * @param rebalanceDelay how long a node must be up before containers move to it from other live nodes

@@ -3,6 +3,7 @@ package io.tierstream.testkit;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.runtime.ConsensusLog;
 import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.testkit.SimulatedProcess.Listener;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -197,6 +198,15 @@ public final class SimulatedConsensus {
 
         @Override
         public void declareVoterLost(int lostNodeId) {}
+
+        @Override
+        public void suspectLeader(int leaderNodeId) {
+            world.schedule(random.nextLong(TICK_NANOS), () -> {
+                if (leader != null && leader.nodeId == leaderNodeId && hasQuorum(this)) {
+                    electLeader();
+                }
+            });
+        }
 
         @Override
         public void close() {

@@ -50,7 +50,7 @@ public final class FailureDetector {
         this.lastTickNanos = nowNanos;
     }
 
-    /** Advances the clock. Called once per heartbeat interval. */
+    /** Advances the clock. Called once per heartbeat interval, and before each heartbeat is recorded. */
     public void advanceClock(long nowNanos) {
         clockNanos +=
                 Math.min(nowNanos - lastTickNanos, config.heartbeatInterval().toNanos() * 3 / 2);
@@ -73,7 +73,7 @@ public final class FailureDetector {
             }
         }
         if (session == null) {
-            session = new NodeSession(connection, heartbeat, clockNanos);
+            session = new NodeSession(connection, heartbeat, new AdaptiveTimeout(config), clockNanos);
             sessions.put(connection, session);
         }
         if (changed && heartbeat.awaited().isEmpty()) {
@@ -83,6 +83,7 @@ public final class FailureDetector {
             session.startedNanos = clockNanos;
         }
         session.heartbeat = heartbeat;
+        session.timeout.recordGap(clockNanos - session.lastHeardNanos);
         session.lastHeardNanos = clockNanos;
         session.viewVersion = Math.max(session.viewVersion, heartbeat.viewVersion());
         session.statuses = Objects.requireNonNullElse(heartbeat.containers(), session.statuses);
@@ -211,7 +212,7 @@ public final class FailureDetector {
         boolean warmingUp = session.lastHeardNanos - session.startedNanos
                 < config.startupTimeout().toNanos();
         return clockNanos - session.lastHeardNanos
-                <= config.failureTimeout().toNanos() * (warmingUp ? WARM_UP_TIMEOUT_FACTOR : 1);
+                <= session.timeout.getNanos() * (warmingUp ? WARM_UP_TIMEOUT_FACTOR : 1);
     }
 
     private static boolean isRegistered(ClusterView view, NodeSession session) {

@@ -11,6 +11,7 @@ import java.util.List;
 final class NodeSession {
     final Connection connection;
     final long firstHeardNanos;
+    final AdaptiveTimeout timeout;
     Heartbeat heartbeat;
     List<ContainerStatus> statuses = List.of();
     long lastHeardNanos;
@@ -22,10 +23,12 @@ final class NodeSession {
     /** The greatest view version that the node has reported or has been sent. */
     long viewVersion;
 
-    NodeSession(Connection connection, Heartbeat heartbeat, long nowNanos) {
+    NodeSession(Connection connection, Heartbeat heartbeat, AdaptiveTimeout timeout, long nowNanos) {
         this.connection = connection;
         this.heartbeat = heartbeat;
+        this.timeout = timeout;
         this.firstHeardNanos = nowNanos;
+        this.lastHeardNanos = nowNanos;
         this.startedNanos = nowNanos;
     }
 

@@ -20,6 +20,9 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroup;
@@ -159,6 +162,29 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
                 () -> runOrFail(() -> pollServer(division, bridge)), 0, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     }
 
+    /** Makes the call by which a leader transfers its leadership, in that leader's name. It skips the pre-vote. */
+    private void startElection(RaftPeerId leaderId) {
+        RaftServer started = server;
+        if (started == null || !recovery.isRecovered()) {
+            return;
+        }
+        try {
+            RaftServer.Division division = started.getDivision(GROUP_ID);
+            TermIndex lastEntry = division.getRaftLog().getLastEntryTermIndex();
+            if (lastEntry != null && leaderId.equals(division.getInfo().getLeaderId())) {
+                started.startLeaderElection(StartLeaderElectionRequestProto.newBuilder()
+                        .setServerRequest(RaftRpcRequestProto.newBuilder()
+                                .setRequestorId(leaderId.toByteString())
+                                .setReplyId(started.getId().toByteString())
+                                .setRaftGroupId(RaftGroupIdProto.newBuilder().setId(GROUP_ID.toByteString())))
+                        .setLeaderLastEntry(lastEntry.toProto())
+                        .build());
+            }
+        } catch (IOException | RuntimeException exception) {
+            LOG.debug("An early election did not start; the election timeout starts one", exception);
+        }
+    }
+
     private static List<String> getPeerIds(Collection<RaftPeer> peers) {
         return peers.stream().map(peer -> peer.getId().toString()).sorted().toList();
     }
@@ -243,6 +269,11 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
         @Override
         public void declareVoterLost(int nodeId) {
             recovery.declareLost(nodeId);
+        }
+
+        @Override
+        public void suspectLeader(int leaderNodeId) {
+            control.execute(() -> startElection(RaftPeerId.valueOf(Integer.toString(leaderNodeId))));
         }
 
         @Override

@@ -61,6 +61,24 @@ class RatisConsensusTest {
     }
 
     @Test
+    void followerThatSuspectsALiveLeaderReplacesItWithoutLosingEntries() throws IOException {
+        startCluster("a");
+        RatisCluster.Voter leader = cluster.awaitLeader();
+        int changeCount = leader.leaderChangeCount;
+        RatisCluster.Voter follower =
+                cluster.getVoter(cluster.getOtherIds(leader.nodeId).getFirst());
+        cluster.waitUntil(
+                "the follower may vote",
+                () -> follower.log.getAwaitedCondition().isEmpty());
+
+        follower.runOnLoop(log -> log.suspectLeader(leader.nodeId));
+
+        cluster.waitUntil("the leadership ends", () -> leader.leaderChangeCount > changeCount);
+        cluster.commitEntries("b");
+        cluster.awaitEntries(List.of("a", "b"));
+    }
+
+    @Test
     void wipedFollowerCatchesUpFromIdleLeaderAndVotesAgain() throws IOException {
         startCluster("a", "b");
         int leaderId = cluster.awaitLeader().nodeId;

@@ -29,6 +29,12 @@ public interface ConsensusLog {
     /** Stops waiting for the data of a voter, on an operator's command. Has no effect while there is a leader. */
     void declareVoterLost(int nodeId);
 
+    /**
+     * Stands for election without waiting for the election timeout, if this voter still follows {@code leaderNodeId}. A
+     * wrong suspicion costs only a change of the leader.
+     */
+    void suspectLeader(int leaderNodeId);
+
     void close();
 
     /** The replicated state machine. */
