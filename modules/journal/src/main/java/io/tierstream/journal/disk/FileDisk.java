@@ -2,6 +2,8 @@ package io.tierstream.journal.disk;
 
 import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.runtime.Disk;
+import io.tierstream.protocol.runtime.Disk.FileInfo;
+import io.tierstream.protocol.runtime.Disk.Span;
 import io.tierstream.protocol.runtime.EventLoop;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -34,7 +36,9 @@ public final class FileDisk implements Disk, AutoCloseable {
     /** The replica writes a batch, a footer and its manifest concurrently. */
     private static final int WRITE_THREAD_COUNT = 3;
 
-    private static final int READ_THREAD_COUNT = 4;
+    /** The entries of one log are scattered, so a recovery makes many small reads, and waits for their latency. */
+    private static final int READ_THREAD_COUNT = 16;
+
     private static final long CLOSE_TIMEOUT_SECONDS = 10;
 
     private final LockedDirectory directory;

@@ -6,9 +6,12 @@ import io.tierstream.protocol.message.ControllerMessage.UpdateExtents;
 import io.tierstream.protocol.message.JournalMessage.LogStart;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Success;
+import io.tierstream.protocol.model.Address;
+import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.Extent;
 import io.tierstream.protocol.rpc.ControllerClient;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -36,7 +39,7 @@ final class ExtentRegister {
 
     ExtentRegister(LogContext context) {
         this.context = context;
-        this.controller = new ControllerClient(context.loop, context.getView().voters());
+        this.controller = new ControllerClient(context.loop, rankVoters(context.getView()));
     }
 
     void load(Runnable onLoaded) {
@@ -125,6 +128,17 @@ final class ExtentRegister {
 
     void close() {
         controller.close();
+    }
+
+    /** Puts the voters that are up first: one that is paused would cost a recovery the timeout of an attempt. */
+    private static List<Address> rankVoters(ClusterView view) {
+        List<Address> upAddresses = view.members().stream()
+                .filter(member -> member.state() == ClusterView.NodeState.UP)
+                .map(member -> member.node().address())
+                .toList();
+        return view.voters().stream()
+                .sorted(Comparator.comparing(address -> !upAddresses.contains(address)))
+                .toList();
     }
 
     private boolean isEmptyOrTruncated(Extent extent) {

@@ -2,7 +2,9 @@ package io.tierstream.journal.log;
 
 import io.netty.buffer.ByteBuf;
 import io.tierstream.journal.JournalConfig;
+import io.tierstream.journal.log.ReplicaStream.Listener;
 import io.tierstream.protocol.log.ContainerLog;
+import io.tierstream.protocol.log.ContainerLog.Space;
 import io.tierstream.protocol.message.JournalMessage.Entries;
 import io.tierstream.protocol.message.JournalMessage.EntryInfo;
 import io.tierstream.protocol.message.JournalMessage.IndexRange;
@@ -15,14 +17,19 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The {@link ContainerLog} of one owner epoch. It runs {@link Recovery}, then appends through the {@link QuorumWriter} to
  * the replicas that the {@link ExtentRoller} chooses, while the {@link Repairer} looks after sealed extents.
  */
 final class ReplicatedLog implements ContainerLog {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ReplicatedLog.class);
+
     private final ServiceRegistry registry;
     private final Listener listener;
     private final LogContext context;
@@ -31,6 +38,8 @@ final class ReplicatedLog implements ContainerLog {
     private final ExtentRoller roller;
     private final EntryFetcher fetcher;
     private final Set<Read> failingReads = new LinkedHashSet<>();
+    private final long startNanos;
+    private long fencedNanos;
     private int sharingLogCount;
     private @Nullable Recovery recovery;
     private @Nullable TruncationService truncationService;
@@ -46,6 +55,7 @@ final class ReplicatedLog implements ContainerLog {
             Listener listener) {
         this.registry = registry;
         this.listener = listener;
+        this.startNanos = loop.getNanos();
         this.context = new LogContext(loop, config, localNodeId, containerId, ownerEpoch, view, this::handleFenced);
         this.register = new ExtentRegister(context);
         this.writer = new QuorumWriter(context);
@@ -150,11 +160,17 @@ final class ReplicatedLog implements ContainerLog {
 
     private void handleRecoveredEnd(long endIndex) {
         recovery = null;
+        fencedNanos = context.loop.getNanos();
         writer.startAt(endIndex);
         roller.onRecovered();
     }
 
     private void handleFirstExtent() {
+        LOGGER.debug(
+                "containerId={} recovered its log: fenceMillis={} registrationMillis={}",
+                context.containerId,
+                TimeUnit.NANOSECONDS.toMillis(fencedNanos - startNanos),
+                TimeUnit.NANOSECONDS.toMillis(context.loop.getNanos() - fencedNanos));
         truncationService = new TruncationService(context, registry, register, writer, listener::onTruncationRequested);
         new Repairer(context, register, fetcher).scheduleRound();
         listener.onRecovered(writer.getCommitIndex());

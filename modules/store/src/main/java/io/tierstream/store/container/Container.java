@@ -49,6 +49,7 @@ public final class Container implements ContainerLog.Listener {
     private final ContainerBudget budget;
     private final ServiceRegistry.Registration registration;
     private @Nullable ContainerServices services;
+    private @Nullable LogRecovery replay;
     private long logRecoveredNanos;
     private boolean closed;
 
@@ -85,7 +86,8 @@ public final class Container implements ContainerLog.Listener {
     @Override
     public void onRecovered(long endIndex) {
         logRecoveredNanos = loop.getNanos();
-        new LogRecovery(loop, log, state, cache, endIndex, this::startServing).start();
+        replay = new LogRecovery(loop, log, state, cache, endIndex, this::startServing);
+        replay.start();
     }
 
     @Override
@@ -118,6 +120,9 @@ public final class Container implements ContainerLog.Listener {
         if (services != null) {
             services.close();
         }
+        if (replay != null) {
+            replay.close();
+        }
         log.close();
         cache.evictEntries(Long.MAX_VALUE, 0);
         statusListener.accept(new ContainerStatus(ownership.containerId(), ownership.epoch(), false, 0, 0, ""));
@@ -128,6 +133,7 @@ public final class Container implements ContainerLog.Listener {
         var recoveredServices =
                 new ContainerServices(new ContainerContext(loop, config, budget, log, state, cache, writer), target);
         services = recoveredServices;
+        replay = null;
         LOGGER.info(
                 "containerId={} epoch={} recovered in {} ms: replayMillis={} endIndex={} checkpointBytes={}"
                         + " replayedBytes={} activeSegmentCount={}",

@@ -16,6 +16,8 @@ import io.tierstream.store.state.SegmentWriter;
 import io.tierstream.store.state.StoreRecord;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.ByteArrayOutputStream;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -25,7 +27,10 @@ import java.util.function.Consumer;
  * untiered backlog.
  */
 public final class LogRecovery {
-    private static final int READ_BYTES = 8 << 20;
+    private static final int READ_BYTES = 4 << 20;
+
+    /** Entries are scattered among those of other logs, so one read at a time would wait for the disk at each. */
+    private static final int PARALLEL_READ_COUNT = 8;
 
     private final EventLoop loop;
     private final ContainerLog log;
@@ -35,6 +40,7 @@ public final class LogRecovery {
     private final Consumer<Result> callback;
     private final Int2ObjectMap<WriterSession> sessions = new Int2ObjectOpenHashMap<>();
     private final ByteArrayOutputStream recordBytes = new ByteArrayOutputStream();
+    private final Long2ObjectMap<ByteBuf> loadedEntries = new Long2ObjectOpenHashMap<>();
     private final KeyScanner scanner = new KeyScanner();
     private long checkpointIndex = LogEntry.NO_CHECKPOINT;
     private long nextIndex;
@@ -62,34 +68,56 @@ public final class LogRecovery {
 
     public void start() {
         if (endIndex == 0) {
-            replayRemainingEntries();
+            finishIfComplete();
             return;
         }
-        readEntries(endIndex - 1, lastEntry -> checkpointIndex = LogEntry.getCheckpointIndex(lastEntry), () -> {
-            nextIndex = Math.max(checkpointIndex, 0);
-            replayRemainingEntries();
-        });
-    }
-
-    private void replayRemainingEntries() {
-        if (nextIndex == endIndex) {
-            callback.accept(new Result(endIndex, checkpointIndex, checkpointBytes, replayedBytes));
-        } else {
-            readEntries(nextIndex, this::replayEntry, this::replayRemainingEntries);
-        }
-    }
-
-    private void readEntries(long firstIndex, Consumer<ByteBuf> consumer, Runnable continuation) {
-        log.read(firstIndex, endIndex, READ_BYTES, entries -> {
+        log.read(endIndex - 1, endIndex, READ_BYTES, entries -> {
             // Only a later owner truncates beyond our checkpoint, and its fence then closes this container.
             if (!entries.isEmpty()) {
-                entries.forEach(consumer);
+                checkpointIndex = LogEntry.getCheckpointIndex(entries.getFirst());
                 entries.forEach(ByteBuf::release);
-                continuation.run();
+                nextIndex = Math.max(checkpointIndex, 0);
+                startReads();
             }
         });
     }
 
+    /** Releases the entries that were read ahead. The log must be closed too. */
+    public void close() {
+        loadedEntries.values().forEach(ByteBuf::release);
+        loadedEntries.clear();
+    }
+
+    private void startReads() {
+        long entriesPerRange = Math.ceilDiv(endIndex - nextIndex, PARALLEL_READ_COUNT);
+        for (long firstIndex = nextIndex; firstIndex < endIndex; firstIndex += entriesPerRange) {
+            readRange(firstIndex, Math.min(firstIndex + entriesPerRange, endIndex));
+        }
+    }
+
+    private void readRange(long firstIndex, long rangeEndIndex) {
+        log.read(firstIndex, rangeEndIndex, READ_BYTES, entries -> {
+            long index = firstIndex;
+            for (ByteBuf entry : entries) {
+                loadedEntries.put(index++, entry);
+            }
+            if (!entries.isEmpty() && index < rangeEndIndex) {
+                readRange(index, rangeEndIndex);
+            }
+            while (loadedEntries.containsKey(nextIndex)) {
+                replayEntry(loadedEntries.remove(nextIndex));
+            }
+            finishIfComplete();
+        });
+    }
+
+    private void finishIfComplete() {
+        if (nextIndex == endIndex) {
+            callback.accept(new Result(endIndex, checkpointIndex, checkpointBytes, replayedBytes));
+        }
+    }
+
+    /** Takes ownership of {@code entry}. */
     private void replayEntry(ByteBuf entry) {
         long nowNanos = loop.getNanos();
         Trailer trailer = LogEntry.decodeTrailer(entry);
@@ -114,7 +142,7 @@ public final class LogRecovery {
             }
         }
         replayedBytes += LogEntry.getCostBytes(entry);
-        cache.addEntry(nextIndex++, entry.retain());
+        cache.addEntry(nextIndex++, entry);
     }
 
     private void replayBlock(ByteBuf entry, int blockIndex, long nowNanos) {
