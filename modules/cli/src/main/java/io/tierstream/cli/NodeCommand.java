@@ -1,8 +1,10 @@
 package io.tierstream.cli;
 
+import io.tierstream.protocol.model.NodeInfo;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.server.NodeProcess;
 import io.tierstream.server.config.NodeConfig;
+import io.tierstream.server.config.Settings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -36,6 +38,9 @@ final class NodeCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         parent.haltOnParentExit();
         NodeConfig config = NodeConfig.load(configFile, overrides);
+        if (config.hasRole(NodeInfo.Role.STORE) && config.getValue(Settings.WARM_UP)) {
+            NodeWarmUp.startInBackground();
+        }
         try {
             NodeProcess.runUntilTerminated(config);
         } catch (TierstreamException exception) {

@@ -75,7 +75,7 @@ public final class Settings {
             "controller.failure-timeout",
             SettingType.ofDuration("200ms", "10m"),
             "550ms",
-            "The silence after which the controller moves a node's containers. A closed connection moves them at once.");
+            "The silence after which the controller moves a node's containers. It shrinks to a third, or 200 ms, while the node's heartbeats are punctual. A closed connection moves them at once.");
 
     public static final Setting<Boolean> AUTOMATIC_SCALING = define(
             "scaling.automatic",
@@ -113,6 +113,13 @@ public final class Settings {
             "the square root of half the core count, rounded",
             config -> (int) Math.round(Math.sqrt(CORE_COUNT / 2.0)),
             "The threads that host containers. Fewer threads form larger journal entries.");
+
+    public static final Setting<Boolean> WARM_UP = defineDerived(
+            "store.warm-up",
+            SettingType.BOOLEAN,
+            "`true` with at least 8 cores",
+            config -> CORE_COUNT >= 8,
+            "Runs a private cluster in memory for a few seconds at start, which shortens the first takeover of a container.");
 
     public static final Setting<Long> TIERING_WINDOW_SIZE = define(
             "tiering.window-size",

@@ -1,0 +1,125 @@
+package io.tierstream.cli;
+
+import io.tierstream.client.ClientOptions;
+import io.tierstream.client.EventReader;
+import io.tierstream.client.EventWriter;
+import io.tierstream.client.ReaderOptions;
+import io.tierstream.client.TierstreamClient;
+import io.tierstream.client.WriterOptions;
+import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.StreamConfig;
+import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.server.scratch.ScratchCluster;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs appends, tail reads, tiering and recoveries on a {@link ScratchCluster} while a node starts. Without it, the first
+ * container that a node takes over waits for class loading and the interpreter, which makes the stall several times as
+ * long (see {@code journal/failover.md}). A failure is logged, and does not affect the node.
+ */
+final class NodeWarmUp {
+    private static final Logger LOGGER = LoggerFactory.getLogger(NodeWarmUp.class);
+    private static final String STREAM_NAME = "warm-up";
+    private static final int ROUND_COUNT = 4;
+    private static final int SEGMENT_COUNT = 256;
+    private static final int KEY_COUNT = 8 * SEGMENT_COUNT;
+    private static final int WRITER_COUNT = 16;
+
+    /** Somewhat more than a checkpoint interval, so that a recovery reads both a checkpoint and events. */
+    private static final int EVENTS_PER_ROUND = 10_000;
+
+    private static final int EVENT_BYTES = 1024;
+
+    /** Small, since the code that runs once for each request and log entry needs many calls too. */
+    private static final int EVENTS_PER_REQUEST = 4;
+
+    /** Keeps the warm-up from competing with real load for long on a busy machine. */
+    private static final long MAX_ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(800);
+
+    private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
+
+    private NodeWarmUp() {}
+
+    static void startInBackground() {
+        Thread.ofPlatform().name(ScratchCluster.THREAD_PREFIX + "load").daemon().start(() -> {
+            try {
+                runRounds(NodeWarmUp::logFailure);
+            } catch (IOException | TierstreamException exception) {
+                logFailure(exception);
+            }
+        });
+    }
+
+    /** Returns the number of events that were read back. */
+    static long runRounds(Consumer<Throwable> errorHandler) throws IOException {
+        long startNanos = System.nanoTime();
+        LOGGER.info("Warming up on a private cluster in memory, which the warm-up threads' lines are about");
+        List<Bytes> keys = IntStream.range(0, KEY_COUNT)
+                .mapToObj(index -> Bytes.ofUtf8("key-" + (KEY_COUNT * 10 + index)))
+                .toList();
+        var cluster = new ScratchCluster(errorHandler);
+        var readCount = new AtomicLong();
+        for (int round = 0; round < ROUND_COUNT; round++) {
+            boolean first = round == 0;
+            cluster.runNode(endpoint -> {
+                try (var client = TierstreamClient.connect(
+                        endpoint, ClientOptions.DEFAULT.withThreadCount(1).withMaxBatchDelay(Duration.ZERO))) {
+                    if (first) {
+                        client.getAdmin().createStream(STREAM_NAME, StreamConfig.DEFAULT, chooseSplitKeys(keys));
+                    }
+                    readCount.addAndGet(appendAndRead(client, keys));
+                }
+            });
+        }
+        LOGGER.info("Warmed up in {} ms", TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+        return readCount.get();
+    }
+
+    private static List<Bytes> chooseSplitKeys(List<Bytes> keys) {
+        return IntStream.range(1, SEGMENT_COUNT)
+                .mapToObj(index -> keys.get(index * KEY_COUNT / SEGMENT_COUNT))
+                .toList();
+    }
+
+    /** The reader stays at the tail, so it never needs the discarded chunks. */
+    private static long appendAndRead(TierstreamClient client, List<Bytes> keys) {
+        WriterOptions options = WriterOptions.DEFAULT.withDedicatedConnections(true);
+        List<EventWriter> writers = Stream.generate(() -> client.createWriter(STREAM_NAME, options))
+                .limit(WRITER_COUNT)
+                .toList();
+        var random = new SplittableRandom(0);
+        byte[] value = new byte[EVENT_BYTES];
+        long readCount = 0;
+        try (EventReader reader = client.createReader(
+                STREAM_NAME, ReaderOptions.DEFAULT.withFromTail().withFollow(true))) {
+            long startNanos = System.nanoTime();
+            for (int sentCount = 0;
+                    sentCount < EVENTS_PER_ROUND
+                            && (sentCount == 0 || System.nanoTime() - startNanos < MAX_ROUND_NANOS);
+                    sentCount += EVENTS_PER_REQUEST * WRITER_COUNT) {
+                for (EventWriter writer : writers) {
+                    for (int index = 0; index < EVENTS_PER_REQUEST; index++) {
+                        writer.append(keys.get(random.nextInt(KEY_COUNT)).getArray(), value, (_, _) -> {}, 0);
+                    }
+                }
+                writers.forEach(EventWriter::flush);
+                readCount += reader.poll(POLL_TIMEOUT).size();
+            }
+        }
+        return readCount;
+    }
+
+    private static void logFailure(Throwable error) {
+        LOGGER.warn("The warm-up failed, so this node's first takeover of a container is slower", error);
+    }
+}

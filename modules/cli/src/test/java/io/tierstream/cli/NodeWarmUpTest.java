@@ -1,0 +1,19 @@
+package io.tierstream.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.Test;
+
+class NodeWarmUpTest {
+    @Test
+    void appendsAndReadsAcrossRecoveries() throws IOException {
+        List<Throwable> errors = new CopyOnWriteArrayList<>();
+
+        assertThat(NodeWarmUp.runRounds(errors::add)).isPositive();
+
+        assertThat(errors).isEmpty();
+    }
+}

@@ -1,0 +1,71 @@
+package io.tierstream.server.scratch;
+
+import io.tierstream.protocol.runtime.ConsensusLog;
+import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.server.NodeAssembly.Listener;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** The log of a single voter, on the heap, which one node incarnation after another can open. */
+final class MemoryConsensus implements ConsensusLog.Factory {
+    private final int nodeId;
+    private final List<byte[]> entries = new CopyOnWriteArrayList<>();
+
+    MemoryConsensus(int nodeId) {
+        this.nodeId = nodeId;
+    }
+
+    @Override
+    public ConsensusLog openLog(EventLoop loop, ConsensusLog.Listener listener) {
+        var handle = new Handle(loop, listener);
+        handle.runIfOpen(() -> {
+            entries.forEach(listener::applyEntry);
+            listener.onLeaderChanged(nodeId);
+        });
+        return handle;
+    }
+
+    private final class Handle implements ConsensusLog {
+        private final EventLoop loop;
+        private final Listener listener;
+        private boolean closed;
+
+        Handle(EventLoop loop, Listener listener) {
+            this.loop = loop;
+            this.listener = listener;
+        }
+
+        @Override
+        public void propose(byte[] entry) {
+            entries.add(entry);
+            runIfOpen(() -> listener.applyEntry(entry));
+        }
+
+        @Override
+        public void bindClusterId(String clusterId) {}
+
+        @Override
+        public String getAwaitedCondition() {
+            return "";
+        }
+
+        @Override
+        public void declareVoterLost(int lostNodeId) {}
+
+        @Override
+        public void suspectLeader(int leaderNodeId) {}
+
+        @Override
+        public void close() {
+            closed = true;
+        }
+
+        void runIfOpen(Runnable task) {
+            loop.execute(() -> {
+                if (!closed) {
+                    task.run();
+                }
+            });
+        }
+    }
+}

@@ -1,0 +1,91 @@
+package io.tierstream.server.scratch;
+
+import io.tierstream.controller.ControllerConfig;
+import io.tierstream.journal.JournalConfig;
+import io.tierstream.protocol.model.Address;
+import io.tierstream.protocol.model.NodeInfo;
+import io.tierstream.protocol.model.NodeInfo.Role;
+import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.netty.NettyRuntime;
+import io.tierstream.protocol.netty.NettyServer;
+import io.tierstream.server.NodeAssembly;
+import io.tierstream.server.NodeResources;
+import io.tierstream.server.NodeSpec;
+import io.tierstream.store.StoreConfig;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * A private cluster of one node, in this process and on a free loopback port, whose data is in memory and is discarded.
+ * It runs the same code as a real node, which makes the JVM load and compile that code. Not thread-safe.
+ */
+public final class ScratchCluster {
+    /** The prefix of the names of its threads, which marks its lines in the log. */
+    public static final String THREAD_PREFIX = "warm-up-";
+
+    private static final int NODE_ID = 0;
+    private static final String HOST = "127.0.0.1";
+    private static final long MEMORY_BYTES = 256 << 20;
+    private static final long CLOSE_TIMEOUT_SECONDS = 5;
+
+    private final MemoryDisk disk = new MemoryDisk();
+    private final MemoryConsensus consensus = new MemoryConsensus(NODE_ID);
+    private final Consumer<Throwable> errorHandler;
+    private long incarnation;
+
+    /** {@code errorHandler} receives, on any thread, a failure of the node. */
+    public ScratchCluster(Consumer<Throwable> errorHandler) {
+        this.errorHandler = errorHandler;
+    }
+
+    /** Starts the node, which recovers the data of earlier calls, passes its endpoint to {@code load}, and stops it. */
+    public void runNode(Consumer<String> load) throws IOException {
+        try (var runtime = new NettyRuntime(errorHandler)) {
+            NettyServer server = runtime.listen(HOST, 0, HOST);
+            var resources = new NodeResources(
+                    name -> runtime.createLoop(THREAD_PREFIX + name),
+                    server,
+                    disk,
+                    new DiscardingObjectStore(),
+                    consensus,
+                    runtime.createLoop(THREAD_PREFIX + "tiering"));
+            var assembly = new NodeAssembly(createSpec(server.getAddress()), resources, new AssemblyListener());
+            try {
+                load.accept(server.getAddress().toString());
+            } finally {
+                var closed = new CompletableFuture<Boolean>();
+                assembly.close(() -> closed.complete(true));
+                closed.completeOnTimeout(false, CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                        .join();
+            }
+        }
+    }
+
+    private NodeSpec createSpec(Address address) {
+        return new NodeSpec(
+                new NodeInfo(NODE_ID, ++incarnation, address, "scratch", List.of(Role.values()), 1),
+                "",
+                ControllerConfig.createDefault(List.of(new ControllerConfig.Voter(NODE_ID, address))),
+                JournalConfig.createDefault(1, JournalConfig.MIN_CAPACITY_BYTES),
+                StoreConfig.createDefault(MEMORY_BYTES),
+                MEMORY_BYTES);
+    }
+
+    private final class AssemblyListener implements NodeAssembly.Listener {
+        @Override
+        public void onClusterJoined(String clusterId) {}
+
+        @Override
+        public void onJournalFailed(String cause) {
+            errorHandler.accept(new IOException(cause));
+        }
+
+        @Override
+        public void onRefused(TierstreamException cause) {
+            errorHandler.accept(cause);
+        }
+    }
+}
