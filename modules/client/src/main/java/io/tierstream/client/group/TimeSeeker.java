@@ -2,15 +2,18 @@ package io.tierstream.client.group;
 
 import io.tierstream.client.Event;
 import io.tierstream.client.ReaderOptions;
+import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.reader.EventBatch;
 import io.tierstream.client.reader.EventFilter;
 import io.tierstream.client.reader.SegmentReader;
 import io.tierstream.client.reader.StreamCut;
+import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.SegmentFrontier;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.SegmentPosition;
 import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.runtime.Timer;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
@@ -18,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the positions of a time: it follows the lineage like a reader from that time, but stops each segment at its first
@@ -26,13 +30,16 @@ import java.util.concurrent.Executor;
 final class TimeSeeker implements SegmentReader.Listener {
     private static final long BUFFER_BYTES = 64 << 20;
 
+    private final ClusterClient cluster;
     private final StreamCut tail;
     private final SegmentFrontier frontier;
     private final SegmentReader reader;
     private final Map<Long, Long> offsets = new HashMap<>();
     private final CompletableFuture<List<SegmentPosition>> result = new CompletableFuture<>();
+    private @Nullable Timer stallTimer;
 
     TimeSeeker(StreamGroups stream, Executor workers, Instant time, StreamCut tail) {
+        this.cluster = stream.cluster();
         this.tail = tail;
         this.frontier = new SegmentFrontier(KeyRange.ALL, stream.initialLayout().segments());
         var filter = new EventFilter(
@@ -44,7 +51,11 @@ final class TimeSeeker implements SegmentReader.Listener {
     CompletableFuture<List<SegmentPosition>> findPositions() {
         reader.limitTo(tail);
         frontier.getSegments().forEach(segment -> reader.startSegment(segment, 0));
-        return result;
+        restartStallTimer();
+        return result.whenComplete((positions, error) -> {
+            reader.close();
+            Objects.requireNonNull(stallTimer).cancel();
+        });
     }
 
     @Override
@@ -77,9 +88,25 @@ final class TimeSeeker implements SegmentReader.Listener {
         result.completeExceptionally(error);
     }
 
+    /** A reader waits through outages, but an operation must end. */
+    private void restartStallTimer() {
+        if (stallTimer != null) {
+            stallTimer.cancel();
+        }
+        long timeoutNanos = cluster.getRequestTimeoutNanos();
+        stallTimer = cluster.getLoop()
+                .schedule(
+                        timeoutNanos,
+                        () -> onFailure(new TierstreamException(
+                                ErrorCode.TIMEOUT,
+                                "the search for a time received no event within %d ms"
+                                        .formatted(timeoutNanos / 1_000_000))));
+    }
+
     private void completeIfDone() {
-        if (!reader.isReading()) {
-            reader.close();
+        if (reader.isReading()) {
+            restartStallTimer();
+        } else {
             result.complete(frontier.getSegments().stream()
                     .map(segment -> new SegmentPosition(segment, offsets.getOrDefault(segment.segmentId(), 0L)))
                     .toList());

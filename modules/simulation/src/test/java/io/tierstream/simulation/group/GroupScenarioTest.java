@@ -187,6 +187,18 @@ class GroupScenarioTest extends GroupFixture {
     }
 
     @Test
+    void failsAResetToATimeDuringAnObjectStoreOutage() {
+        createStream(List.of());
+        storeKeys(KEYS);
+        awaitResult(admin.flushStream(STREAM));
+        cluster.getObjectStore().setOutage(true);
+
+        assertThatThrownBy(() -> awaitResult(groups.resetGroup(STREAM, GROUP, new GroupStart.Time(Instant.EPOCH))))
+                .hasMessageContaining("no event within 30000 ms");
+        assertThat(awaitResult(groups.listGroups(STREAM))).isEmpty();
+    }
+
+    @Test
     void refusesACutOfAnotherStreamOrBeyondTheTail() {
         createStream(List.of());
         startMember();

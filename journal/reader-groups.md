@@ -1,0 +1,66 @@
+# Reader groups
+
+## Problem
+
+Several processes must share a stream whose segments split and merge hundreds of times in seconds. A key must not be handed to
+its next reader until the previous one has processed it, and a handover must not cost a visible pause. None of this may load the
+controller or the append path.
+
+## Decisions
+
+Only the chosen options were built. The others were rejected by reasoning, not by measurement.
+
+| Question | Chosen | Rejected, and why |
+| --- | --- | --- |
+| Coordinator | The container of the stream's first segment. It is known from the initial layout, which never changes | A hash over the containers: their number grows. The controller: commits would need its quorum |
+| What is logged | Members and assignments, as well as positions | Positions only: a new owner could not tell whose uncommitted progress is valid, so every failover would repeat events |
+| Fencing | A generation for each assignment of a segment | One for the whole group: each split would invalidate every member's commit in flight |
+| Transport | A connection with pushed deltas; the full assignment only on attaching | Polling for the assignment: its interval is added to every split, and each answer would list up to 2,000 segments |
+| Successors | The member reports the end and the successors; the coordinator assigns them after one commit | Members start successors themselves: saves that commit, but merges need the coordinator anyway, so there would be two paths |
+| Client queue | On the event loop; `poll` is a call to that loop | Shared under a lock, as in the plain reader: a revocation would race with a poll, in code that the simulator does not run |
+| Reset to a time | Resolved to exact offsets by reading each segment's first event | A stored time filter: lag would count skipped events, and an idle segment would never lose them |
+| Repeated reset or delete | Conditional on the generation that the caller saw | A request token: it remembers only the last request |
+| End of a bounded read | When the group's committed positions have passed the tail | Stopping each segment at the member's own cut: two members with crossing cuts would wait for each other forever |
+| Session age | Counted in coordinator ticks | Clock time: a paused coordinator would expire every member before it reads their heartbeats |
+
+The frontier rule ("no known unfinished segment with a smaller id overlaps it") was a scan of all unfinished segments for each
+successor. It is now an interval map from each key to its oldest unfinished segment, shared by the reader and the coordinator.
+
+## Traps found in review, before any test ran
+
+- A segment that is assigned again to the same member can start below its old subscription. Messages of that subscription that are
+  still in transit look like a gap. The channel therefore reconnects in this one case.
+- Progress measures the member when the member is the bottleneck. A slow member looks lightly loaded and would attract ever more
+  segments, so the segments of a backlogged member count as at least average.
+- An interrupt can arrive after the loop has handed out a poll's events. Throwing would lose them at the next poll, so the poll
+  returns them and keeps the interrupt status.
+- The journal reserves space for the next checkpoint, estimated from the records since the last one. Position records replace state
+  and do not add to it, so they are left out of the estimate; otherwise a busy group would throttle appends on a small journal.
+
+## Measurements
+
+Three local nodes with journals on tmpfs (not durable), on 32 cores shared with other work (load average 26 to 84). Two runs of a
+throwaway program; the groups and the plain reader ran at the same time or alternately.
+
+2,000 segments, 20,000 events/s of 100 bytes, three members and one plain reader. One key at a time got 1,000 events/s for about
+120 ms, with or without a split of its segment; the figure is the worst delay from `append` to `poll` in each of 80 such windows.
+
+| Worst delay in a window (ms) | Run 1: p50, p90, max | Run 2: p50, p90, max |
+| --- | --- | --- |
+| Group, split | 12.8, 20.8, 55.3 | 10.6, 14.3, 45.7 |
+| Plain reader, split | 12.2, 20.1, 56.4 | 10.3, 12.6, 24.9 |
+| Group, no split | 9.3, 14.4, 27.7 | 8.0, 11.5, 18.0 |
+| Plain reader, no split | 9.3, 14.5, 26.9 | 7.6, 11.1, 17.9 |
+
+The coordinator adds about 0.5 ms to a typical split, because it overlaps with the activation of the successors. Members starting
+successors themselves would gain no more than that. No event was lost, repeated or reordered, and the members' shares were within 4%
+of the mean.
+
+| Bounded read of tiered data, one member (ms) | Group | Plain reader |
+| --- | --- | --- |
+| 400 segments in 200 successive epochs, 20,000 events | 6305, 3519, 3268; 3535, 2517, 2517 | 3533, 2698, 2557; 2363, 2045, 2022 |
+| 4 segments, 2,000,000 events of 100 bytes | 531, 515, 515; 522, 517, 523 | 279, 259, 231; 243, 314, 214 |
+
+Both readers wait for one object store read in each epoch; reading ahead into waiting successors would help both. The first group
+run in each series also read the objects first. Group times are quantized: the end is checked on the report timer, every 250 ms.
+
