@@ -14,6 +14,7 @@ final class GroupActor implements Actor {
     private final double departureProbability;
     private final List<Departure> departures;
     private @Nullable RecordingMember member;
+    private boolean closed;
 
     GroupActor(TestStream stream) {
         this.stream = stream;
@@ -35,7 +36,9 @@ final class GroupActor implements Actor {
 
     /** A finished actor has no member. */
     @Override
-    public void close() {}
+    public void close() {
+        closed = true;
+    }
 
     @Override
     public String toString() {
@@ -52,13 +55,15 @@ final class GroupActor implements Actor {
     }
 
     private void replaceMemberPeriodically(ClientProcess client) {
+        if (closed) {
+            return;
+        }
+        // A late acknowledgement can put the group behind again.
         if (isGroupCaughtUp()) {
             if (member != null) {
                 member.requestDeparture(Departure.CLOSE);
             }
-            return;
-        }
-        if (member == null || member.isClosed()) {
+        } else if (member == null || member.isClosed()) {
             member = new RecordingMember(stream, client, chooseOptions(), choices.chooseOne(List.of(2, 20, 300)));
         } else if (stream.phase == Phase.RUNNING && choices.chooseBoolean(departureProbability)) {
             member.requestDeparture(choices.chooseOne(departures));
