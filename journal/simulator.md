@@ -81,7 +81,7 @@ since a run stops at its first failure.
 | --- | --- |
 | 1689 | One replica reaches 0 free bytes during an object store outage, after 24 KB of entries were written with 21 KB free. Another node is lost, so the full one is needed for every majority. Probably those entries are checkpoints, and the estimate of the reserve was too small |
 | 5516 | No fault. Free space stays below half while the containers keep writing. Probably their checkpoints alone exceed half of the journal. A checkpoint lists every slice and sealed segment, so it has no bound |
-| 2947, 7771 | Members of a reader group do not finish, although the journal has space. The cause is unknown |
+| 2947, 7771 | A defect of the workload, since corrected: members left for good before a late acknowledgement. See [reader groups](reader-groups.md) |
 
 ### A defect of the simulator
 
