@@ -132,6 +132,31 @@ class AppendTest extends StoreFixture {
     }
 
     @Test
+    void leavesTheSpaceThatOtherLogsHaveReserved() {
+        TestConnection writer = connect().openWriter(SESSION);
+        journal.freeBytes = InMemoryJournal.CAPACITY_BYTES * 30 / 100;
+        assertThat(writer.append(ROOT, "a:1")).isNull();
+
+        journal.otherReservedBytes = InMemoryJournal.CAPACITY_BYTES * 25 / 100;
+
+        assertThat(writer.append(ROOT, "a:2")).isEqualTo(ErrorCode.THROTTLED);
+    }
+
+    @Test
+    void reservesSpaceForTheChunkCommitsOfItsBacklog() {
+        bucket.setOutage(true);
+        appendEvents(connect().openWriter(SESSION), 0, 2000);
+        long reservedBytes = journal.ownReservedBytes;
+        long writtenBytes = journal.getWrittenBytes();
+
+        bucket.setOutage(false);
+        journal.requestTruncation(journal.getEndIndex());
+        world.runFor(Duration.ofMinutes(1));
+
+        assertThat(journal.getWrittenBytes() - writtenBytes).isBetween(reservedBytes / 2, reservedBytes * 5 / 4);
+    }
+
+    @Test
     void stopsReadingWhileTooMuchIsUncommitted() {
         TestConnection writer = connect().openWriter(SESSION);
         bucket.setOutage(true);

@@ -24,6 +24,8 @@ final class InMemoryJournal implements ContainerLog.Factory {
     long truncationIndex;
     long freeBytes = CAPACITY_BYTES;
     long readBytes;
+    long ownReservedBytes;
+    long otherReservedBytes;
 
     @Override
     public ContainerLog openLog(
@@ -53,6 +55,10 @@ final class InMemoryJournal implements ContainerLog.Factory {
 
     int getUncommittedCount() {
         return entries.size() - committedIndex;
+    }
+
+    long getWrittenBytes() {
+        return entries.stream().mapToLong(entry -> entry.length).sum();
     }
 
     int getEndIndex() {
@@ -134,7 +140,12 @@ final class InMemoryJournal implements ContainerLog.Factory {
 
         @Override
         public Space getSpace() {
-            return new Space(CAPACITY_BYTES, freeBytes);
+            return new Space(CAPACITY_BYTES, freeBytes, ownReservedBytes + otherReservedBytes);
+        }
+
+        @Override
+        public void reserveSpace(long byteCount) {
+            ownReservedBytes = byteCount;
         }
 
         @Override

@@ -23,11 +23,12 @@ final class QuorumWriter {
     private Space space;
     private long commitIndex;
     private long appendedBytes;
+    private long reservedBytes;
 
     QuorumWriter(LogContext context) {
         this.majority = LogContext.computeMajority(context.config.replicationFactor());
         long capacityBytes = context.config.capacityBytes() - context.config.reserveBytes();
-        this.space = new Space(capacityBytes, capacityBytes);
+        this.space = new Space(capacityBytes, capacityBytes, 0);
     }
 
     /** Sets the end of the recovered log, before the first append. */
@@ -72,7 +73,16 @@ final class QuorumWriter {
     void attachStream(ReplicaStream stream, LogStart start) {
         streams.add(stream);
         stream.sendStart(start);
+        stream.sendReservation(reservedBytes);
         pendingEntries.forEach(entry -> stream.sendEntry(entry, commitIndex));
+    }
+
+    /** Rounds the reservation up, so that small changes need no message. */
+    void reserveSpace(long byteCount) {
+        if (byteCount > reservedBytes || byteCount < reservedBytes - reservedBytes / 4) {
+            reservedBytes = byteCount + byteCount / 8;
+            streams.forEach(stream -> stream.sendReservation(reservedBytes));
+        }
     }
 
     void detachStream(ReplicaStream stream) {
@@ -98,7 +108,7 @@ final class QuorumWriter {
             }
         }
         if (fullest != null) {
-            space = new Space(fullest.capacityBytes(), fullest.freeBytes());
+            space = new Space(fullest.capacityBytes(), fullest.freeBytes(), fullest.reservedBytes());
         }
         return space;
     }

@@ -3,6 +3,7 @@ package io.tierstream.journal.log;
 import io.tierstream.protocol.message.JournalMessage.AppendEntry;
 import io.tierstream.protocol.message.JournalMessage.LogStart;
 import io.tierstream.protocol.message.JournalMessage.OpenSession;
+import io.tierstream.protocol.message.JournalMessage.ReserveSpace;
 import io.tierstream.protocol.message.JournalMessage.SessionStatus;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.model.Extent.Replica;
@@ -76,6 +77,10 @@ final class ReplicaStream implements ConnectionHandler {
         unsyncedEntries.add(new SentEntry(entry.index(), entry.logOffset()));
         connection.send(new AppendEntry(
                 entry.index(), commitIndex, entry.checksum(), entry.content().retainedSlice()));
+    }
+
+    void sendReservation(long byteCount) {
+        connection.send(new ReserveSpace(byteCount));
     }
 
     void sendStart(LogStart start) {

@@ -112,6 +112,11 @@ final class ReplicatedLog implements ContainerLog {
     }
 
     @Override
+    public void reserveSpace(long byteCount) {
+        writer.reserveSpace(byteCount);
+    }
+
+    @Override
     public int getSharingLogCount() {
         return sharingLogCount;
     }

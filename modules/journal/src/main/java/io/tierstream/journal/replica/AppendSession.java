@@ -29,6 +29,7 @@ final class AppendSession {
     private @Nullable SessionStatus sentStatus;
     private long nextIndex = NO_INDEX;
     private long syncedEndIndex;
+    private long reservedBytes;
     private boolean closed;
 
     AppendSession(Connection connection, Origin origin, EntryStore store, long incarnation) {
@@ -71,9 +72,12 @@ final class AppendSession {
         }
     }
 
-    /** Reports the state if the free space has changed at all, or unconditionally as a {@code heartbeat}. */
+    /** Reports the state if the free or reserved space has changed at all, or unconditionally as a {@code heartbeat}. */
     void refreshStatus(boolean heartbeat) {
-        if (sentStatus != null && (heartbeat || sentStatus.freeBytes() != store.getFreeBytes())) {
+        if (sentStatus != null
+                && (heartbeat
+                        || sentStatus.freeBytes() != store.getFreeBytes()
+                        || sentStatus.reservedBytes() != store.getReservedBytes())) {
             sendStatus();
         }
     }
@@ -81,9 +85,20 @@ final class AppendSession {
     /** The first call, made once the fence is durable, tells the owner that the session is open. */
     void sendStatus() {
         if (!closed) {
-            sentStatus = new SessionStatus(incarnation, syncedEndIndex, store.getCapacityBytes(), store.getFreeBytes());
+            sentStatus = new SessionStatus(
+                    incarnation,
+                    syncedEndIndex,
+                    store.getCapacityBytes(),
+                    store.getFreeBytes(),
+                    store.getReservedBytes());
             connection.send(sentStatus);
         }
+    }
+
+    void reserveSpace(long byteCount) {
+        long boundedBytes = Math.clamp(byteCount, 0, store.getCapacityBytes());
+        store.addReservedBytes(boundedBytes - reservedBytes);
+        reservedBytes = boundedBytes;
     }
 
     Origin getOrigin() {
@@ -92,6 +107,7 @@ final class AppendSession {
 
     void close() {
         closed = true;
+        reserveSpace(0);
         waitingEntries.forEach(AppendEntry::release);
         waitingEntries.clear();
     }

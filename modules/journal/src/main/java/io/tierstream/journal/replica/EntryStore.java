@@ -47,6 +47,7 @@ final class EntryStore {
     private final List<Long> incarnations = new ArrayList<>();
     private String clusterId = "";
     private boolean manifestOutdated;
+    private long reservedBytes;
 
     /** {@code onProgress} runs after each sync, and whenever space may have become free. */
     EntryStore(EventLoop loop, JournalConfig config, Disk disk, Runnable onProgress) {
@@ -104,11 +105,21 @@ final class EntryStore {
         return Math.max(0, getFreeBytesWithReserve() - config.reserveBytes());
     }
 
+    /** Returns the part of the free space that owners need in order to truncate their logs. */
+    long getReservedBytes() {
+        return reservedBytes;
+    }
+
+    void addReservedBytes(long deltaBytes) {
+        reservedBytes += deltaBytes;
+    }
+
     boolean hasRoom(Purpose purpose, int byteCount) {
         return switch (purpose) {
             case APPEND -> !batchWriter.isQueueFull() && getFreeBytes() > byteCount;
             case RECOVERY -> getFreeBytesWithReserve() > byteCount;
-            case REPAIR -> !batchWriter.isQueueFull() && getFreeBytes() - byteCount > getCapacityBytes() / 4;
+            case REPAIR ->
+                !batchWriter.isQueueFull() && getFreeBytes() - reservedBytes - byteCount > getCapacityBytes() / 4;
         };
     }
 

@@ -12,6 +12,7 @@ import io.tierstream.protocol.message.JournalMessage.LogStart;
 import io.tierstream.protocol.message.JournalMessage.OpenSession;
 import io.tierstream.protocol.message.JournalMessage.Origin;
 import io.tierstream.protocol.message.JournalMessage.ReadEntries;
+import io.tierstream.protocol.message.JournalMessage.ReserveSpace;
 import io.tierstream.protocol.message.JournalMessage.WriteEntries;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Failure;
@@ -213,6 +214,8 @@ final class ReplicaServer {
         private void handleControlMessage(Message message) {
             if (session != null && message instanceof LogStart start) {
                 store.advanceStart(session.getOrigin().containerId(), start);
+            } else if (session != null && message instanceof ReserveSpace(long byteCount)) {
+                session.reserveSpace(byteCount);
             } else if (session == null && message instanceof OpenSession(Origin origin)) {
                 ContainerEntries container = admitOwner(origin);
                 // A session that is not being read cannot see that its owner has abandoned it.

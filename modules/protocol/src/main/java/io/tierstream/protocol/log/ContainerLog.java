@@ -39,6 +39,9 @@ public interface ContainerLog {
     /** Returns the latest known space of the fullest replica that this log writes to. */
     Space getSpace();
 
+    /** Tells the replicas how much this log must still be able to append before all its entries can be truncated. */
+    void reserveSpace(long byteCount);
+
     /** Returns about how many logs share the space of one replica, according to the latest view. It is at least 1. */
     int getSharingLogCount();
 
@@ -54,8 +57,9 @@ public interface ContainerLog {
      * The disk space of a replica, which all containers share.
      *
      * @param freeBytes what appends can still use, without the space that the replica reserves for recovery
+     * @param reservedBytes the sum of {@link #reserveSpace} over the logs that write to the replica. Owners keep it free.
      */
-    record Space(long capacityBytes, long freeBytes) {}
+    record Space(long capacityBytes, long freeBytes, long reservedBytes) {}
 
     /** Receives the progress of the log. */
     interface Listener {

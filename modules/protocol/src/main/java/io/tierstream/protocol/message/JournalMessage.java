@@ -56,8 +56,12 @@ public sealed interface JournalMessage extends Message {
      * @param syncedEndIndex the entries of this session below it are durable
      */
     @TypeId(42)
-    record SessionStatus(long incarnation, long syncedEndIndex, long capacityBytes, long freeBytes)
+    record SessionStatus(long incarnation, long syncedEndIndex, long capacityBytes, long freeBytes, long reservedBytes)
             implements JournalMessage {}
+
+    /** Replaces the session's part of {@link SessionStatus#reservedBytes}, which starts at 0. */
+    @TypeId(50)
+    record ReserveSpace(long byteCount) implements JournalMessage {}
 
     /**
      * The start of a log. Entries below {@code index}, and all entries of epochs before {@code writerEpoch}, may be

@@ -15,7 +15,6 @@ public final class ContainerBudget {
     private final StoreConfig config;
     private final ContainerLog log;
     private int localContainerCount = 1;
-    private long checkpointBytes;
 
     public ContainerBudget(StoreConfig config, ContainerLog log) {
         this.config = config;
@@ -24,11 +23,6 @@ public final class ContainerBudget {
 
     public void setLocalContainerCount(int count) {
         localContainerCount = Math.max(count, 1);
-    }
-
-    /** Sets the expected size of the next checkpoint, for which space is kept free. */
-    void setCheckpointBytes(long byteCount) {
-        checkpointBytes = byteCount;
     }
 
     /** Returns the limit on cached entries, which is also the limit on windows that are being tiered. */
@@ -74,11 +68,10 @@ public final class ContainerBudget {
      */
     private long getShareOfFreeBytes(int reservedPercent) {
         ContainerLog.Space space = log.getSpace();
-        int sharingLogCount = log.getSharingLogCount();
         long checkpointReserveBytes =
-                Math.min(checkpointBytes * sharingLogCount, space.capacityBytes() / CHECKPOINT_RESERVE_DIVISOR);
+                Math.min(space.reservedBytes(), space.capacityBytes() / CHECKPOINT_RESERVE_DIVISOR);
         long reservedBytes =
                 checkpointReserveBytes + (space.capacityBytes() - 2 * checkpointReserveBytes) / 100 * reservedPercent;
-        return (space.freeBytes() - reservedBytes) / sharingLogCount;
+        return (space.freeBytes() - reservedBytes) / log.getSharingLogCount();
     }
 }

@@ -2,6 +2,7 @@ package io.tierstream.store.log;
 
 import io.tierstream.protocol.log.ContainerLog;
 import io.tierstream.store.state.ContainerState;
+import io.tierstream.store.state.Window;
 
 /**
  * Decides when to write a checkpoint and how far to truncate. The log is truncated only below both a committed
@@ -11,11 +12,15 @@ public final class LogTruncator {
     /** Checkpoints take at most about one part in this many of the log. */
     private static final int LOG_BYTES_PER_CHECKPOINT_BYTE = 8;
 
+    /** The approximate encoded size of a slice, with its object key. */
+    private static final int SLICE_RECORD_BYTES = 110;
+
     private final ContainerLog log;
     private final LogWriter writer;
     private final ContainerState state;
     private final ContainerBudget budget;
     private final long checkpointIntervalBytes;
+    private final int sliceBytes;
     private long requestedIndex = -1;
     private long truncationIndex;
 
@@ -24,6 +29,7 @@ public final class LogTruncator {
         this.writer = context.writer();
         this.state = context.state();
         this.budget = context.budget();
+        this.sliceBytes = context.config().sliceBytes();
         this.checkpointIntervalBytes = context.config().checkpointIntervalBytes();
     }
 
@@ -35,7 +41,7 @@ public final class LogTruncator {
     /** Writes a checkpoint if one is due, and truncates when the changes that allow it have committed. */
     public void advanceTruncation() {
         long firstUntieredIndex = state.getFirstUntieredIndex();
-        budget.setCheckpointBytes(writer.estimateNextCheckpointBytes());
+        log.reserveSpace(estimateReleaseBytes());
         if (isCheckpointDue()) {
             writer.appendCheckpoint();
         }
@@ -44,6 +50,15 @@ public final class LogTruncator {
             truncationIndex = index;
             writer.runAfterCommit(() -> log.truncate(index));
         }
+    }
+
+    /** Returns the size of the chunk commits of all windows, and of the checkpoint that then lists their slices. */
+    private long estimateReleaseBytes() {
+        long sliceCount = 0;
+        for (Window window : state.getWindows()) {
+            sliceCount += window.getRuns().size() + window.getByteCount() / sliceBytes;
+        }
+        return writer.estimateNextCheckpointBytes() + 2 * sliceCount * SLICE_RECORD_BYTES;
     }
 
     /** The final reserve holds one checkpoint, so it is spent only on the one that releases the whole log. */
