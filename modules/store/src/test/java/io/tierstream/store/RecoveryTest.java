@@ -3,6 +3,7 @@ package io.tierstream.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.protocol.message.SegmentMessage.ActivateSegment;
+import io.tierstream.protocol.message.SegmentMessage.StreamTotals;
 import io.tierstream.protocol.model.ContainerStatus;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Handoff;
@@ -68,6 +69,28 @@ class RecoveryTest extends StoreFixture {
 
         assertThat(journal.truncationIndex).isEqualTo(truncationIndex);
         assertThat(seal(ROOT, MERGED).writerEntries()).hasSize(100);
+    }
+
+    @Test
+    void restoresFinishedSegmentsAndTheirTotalsFromACheckpoint() {
+        appendEvents(connect().openWriter(SESSION), 0, 40);
+        scale(List.of(ROOT), LEFT, RIGHT);
+        scale(List.of(LEFT.segmentId(), RIGHT.segmentId()), MERGED);
+        flushStream();
+        StreamTotals totals = getTotals();
+        Handoff handoff = seal(ROOT, LEFT, RIGHT);
+
+        for (int round = 0; round < 2; round++) {
+            journal.requestTruncation(journal.getEndIndex());
+            world.runFor(Duration.ofSeconds(1));
+            startNextEpoch();
+        }
+
+        assertThat(totals.eventCount()).isEqualTo(40);
+        assertThat(totals.storedBytes()).isPositive();
+        assertThat(getTotals()).isEqualTo(totals);
+        assertThat(seal(ROOT, LEFT, RIGHT)).isEqualTo(handoff);
+        assertThat(connect().openWriter(SESSION).append(ROOT, "a:41")).isEqualTo(ErrorCode.SEGMENT_SEALED);
     }
 
     @Test

@@ -8,7 +8,6 @@ import io.tierstream.protocol.message.SegmentMessage.StreamTotals;
 import io.tierstream.protocol.model.Slice;
 import io.tierstream.protocol.runtime.ObjectStore;
 import io.tierstream.store.state.ContainerState;
-import io.tierstream.store.state.Run;
 import io.tierstream.store.state.Segment;
 import io.tierstream.store.state.StoredStream;
 import java.util.ArrayList;
@@ -40,26 +39,23 @@ final class StreamQueries {
     }
 
     StreamTotals getTotals(long streamId) {
-        List<Segment> segments = getSegments(streamId);
-        return new StreamTotals(
-                segments.stream().mapToLong(Segment::getEndOffset).sum(),
-                segments.stream().mapToLong(Segment::getAppendedBytes).sum(),
-                streamRuns(streamId).mapToLong(Run::getByteCount).sum(),
-                segments.stream()
-                        .mapToLong(segment -> segment.getSliceIndex().getStoredBytes())
-                        .sum());
+        StoredStream stream = state.findStream(streamId);
+        return stream == null ? new StreamTotals(0, 0, 0, 0) : stream.getTotals();
     }
 
     /** Returns the index that follows the last window with an event of the stream, or 0. */
     long getUntieredEndIndex(long streamId) {
-        return streamRuns(streamId)
+        return Stream.ofNullable(state.findStream(streamId))
+                .flatMap(stream -> stream.getUnfinishedSegments().stream())
+                .flatMap(segment -> segment.getRuns().stream())
                 .mapToLong(run -> run.getWindow().getEndIndex())
                 .max()
                 .orElse(0);
     }
 
     ChunkUrls listChunks(ListChunks request) {
-        return new ChunkUrls(getSegments(request.streamId()).stream()
+        return new ChunkUrls(Stream.ofNullable(state.findStream(request.streamId()))
+                .flatMap(StoredStream::streamAllSegments)
                 .filter(segment -> segment.getRange().overlaps(request.range()))
                 .flatMap(segment ->
                         segment.getSliceIndex().findSlices(0, request.fromMicros(), Integer.MAX_VALUE).stream())
@@ -68,14 +64,5 @@ final class StreamQueries {
                 .distinct()
                 .map(objectStore::getUrl)
                 .toList());
-    }
-
-    private Stream<Run> streamRuns(long streamId) {
-        return getSegments(streamId).stream().flatMap(segment -> segment.getRuns().stream());
-    }
-
-    private List<Segment> getSegments(long streamId) {
-        StoredStream stream = state.findStream(streamId);
-        return stream == null ? List.of() : stream.getSegments();
     }
 }

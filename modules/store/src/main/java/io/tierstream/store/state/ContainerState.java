@@ -1,7 +1,9 @@
 package io.tierstream.store.state;
 
 import io.netty.buffer.ByteBuf;
+import io.tierstream.protocol.codec.RecordCodec;
 import io.tierstream.protocol.event.EventBlock;
+import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.StreamInfo;
@@ -136,14 +138,13 @@ public final class ContainerState {
 
     public Checkpoint createCheckpoint(long nowNanos) {
         List<StreamSnapshot> streamSnapshots = new ArrayList<>(streams.size());
-        for (StoredStream stream : streams.values()) {
-            List<SegmentSnapshot> segmentSnapshots =
-                    new ArrayList<>(stream.getSegments().size());
-            stream.getSegments().forEach(segment -> segmentSnapshots.add(segment.createSnapshot(nowNanos)));
-            streamSnapshots.add(new StreamSnapshot(stream.getInfo(), segmentSnapshots));
-        }
+        var packer = new WriterEntryPacker();
+        streams.values().forEach(stream -> streamSnapshots.add(stream.createSnapshot(packer, nowNanos)));
         return new Checkpoint(
-                streamSnapshots, windows.stream().map(Window::createSnapshot).toList(), groups.createSnapshot());
+                packer.getSessions(),
+                streamSnapshots,
+                windows.stream().map(Window::createSnapshot).toList(),
+                groups.createSnapshot());
     }
 
     private void restoreCheckpoint(Checkpoint checkpoint, long nowNanos) {
@@ -153,7 +154,15 @@ public final class ContainerState {
         groups.restoreSnapshot(checkpoint.groups());
         for (StreamSnapshot streamSnapshot : checkpoint.streams()) {
             StoredStream stream = putStream(streamSnapshot.stream());
-            streamSnapshot.segments().forEach(snapshot -> addSegment(stream, new Segment(stream, snapshot, nowNanos)));
+            for (SegmentSnapshot snapshot : streamSnapshot.segments()) {
+                addSegment(stream, new Segment(stream, snapshot, checkpoint.sessions(), nowNanos));
+            }
+            for (Bytes encoded : streamSnapshot.finishedSegments()) {
+                SegmentSnapshot snapshot = RecordCodec.decode(SegmentSnapshot.class, encoded.getArray());
+                var segment = new Segment(stream, snapshot, List.of(), nowNanos);
+                stream.addFinishedSegment(segment, encoded);
+                segments.put(segment.getId(), segment);
+            }
         }
         for (WindowSnapshot snapshot : checkpoint.windows()) {
             var window = new Window(snapshot.firstIndex(), snapshot.endIndex(), snapshot.closed());
@@ -172,7 +181,7 @@ public final class ContainerState {
     }
 
     private void addSegment(StoredStream stream, Segment segment) {
-        stream.getSegments().add(segment);
+        stream.addSegment(segment);
         segments.put(segment.getId(), segment);
         if (segment.getStatus() == Segment.Status.ACTIVE) {
             activeSegmentCount++;

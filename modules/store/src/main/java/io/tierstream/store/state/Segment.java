@@ -2,6 +2,7 @@ package io.tierstream.store.state;
 
 import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.event.EventBlock;
+import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.Routing;
 import io.tierstream.protocol.model.SegmentInfo;
@@ -48,14 +49,17 @@ public final class Segment {
         this.info = info;
     }
 
-    Segment(StoredStream stream, SegmentSnapshot snapshot, long nowNanos) {
+    Segment(StoredStream stream, SegmentSnapshot snapshot, List<WriterSession> sessions, long nowNanos) {
         this(stream, snapshot.segment());
-        activate(snapshot.lastAppendTimeMicros(), snapshot.writerEntries(), nowNanos);
+        activate(
+                snapshot.lastAppendTimeMicros(),
+                WriterEntryPacker.unpackEntries(getRange().start(), snapshot.writerEntries(), sessions),
+                nowNanos);
         status = snapshot.status();
         successors = snapshot.successors();
         endOffset = snapshot.endOffset();
         appendedBytes = snapshot.appendedBytes();
-        snapshot.slices().forEach(sliceIndex::addSlice);
+        sliceIndex.restoreSlices(snapshot.slices());
     }
 
     public long getId() {
@@ -163,6 +167,7 @@ public final class Segment {
                     .formatted(getId(), sliceIndex.getEndOffset(), runEndOffset));
         }
         lastRecordIndex = entryIndex;
+        stream.archiveIfFinished(this);
     }
 
     void seal(List<SegmentInfo> newSuccessors, long entryIndex) {
@@ -173,9 +178,15 @@ public final class Segment {
 
     void releaseWriters() {
         writers.clear();
+        stream.archiveIfFinished(this);
     }
 
-    SegmentSnapshot createSnapshot(long nowNanos) {
+    /** Returns whether the segment is sealed, tiered and without writer entries, after which nothing changes it. */
+    boolean isFinished() {
+        return status == Status.SEALED && runs.isEmpty() && writers.isEmpty();
+    }
+
+    SegmentSnapshot createSnapshot(Bytes packedWriterEntries) {
         return new SegmentSnapshot(
                 info,
                 status,
@@ -183,7 +194,7 @@ public final class Segment {
                 appendedBytes,
                 lastAppendTimeMicros,
                 successors,
-                collectWriterEntries(nowNanos),
-                sliceIndex.getSlices());
+                packedWriterEntries,
+                sliceIndex.encodeSlices());
     }
 }

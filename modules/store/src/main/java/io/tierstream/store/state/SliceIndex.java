@@ -1,5 +1,7 @@
 package io.tierstream.store.state;
 
+import io.tierstream.protocol.codec.RecordCodec;
+import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.Slice;
 import java.util.ArrayList;
 import java.util.List;
@@ -7,6 +9,10 @@ import java.util.List;
 /** The tiered prefix of a segment: consecutive slices from offset 0, searchable by offset and append time. */
 public final class SliceIndex {
     private final List<Slice> slices = new ArrayList<>(0);
+
+    /** The encodings of a prefix of the slices, which every checkpoint repeats. */
+    private List<Bytes> encodedSlices = new ArrayList<>(0);
+
     private long storedBytes;
 
     public long getEndOffset() {
@@ -33,8 +39,22 @@ public final class SliceIndex {
         return List.copyOf(slices.subList(low, low + Math.min(maxCount, slices.size() - low)));
     }
 
-    List<Slice> getSlices() {
-        return List.copyOf(slices);
+    /** Returns the encoding of each slice. Only those that were added since the last call are encoded now. */
+    List<Bytes> encodeSlices() {
+        for (Slice slice : slices.subList(encodedSlices.size(), slices.size())) {
+            encodedSlices.add(Bytes.wrap(RecordCodec.encodeToArray(Slice.class, slice)));
+        }
+        return List.copyOf(encodedSlices);
+    }
+
+    /** Fills an empty index from the result of {@link #encodeSlices}. */
+    void restoreSlices(List<Bytes> encodings) {
+        encodings.forEach(encoding -> addSlice(RecordCodec.decode(Slice.class, encoding.getArray())));
+        encodedSlices.addAll(encodings);
+    }
+
+    void discardEncodedSlices() {
+        encodedSlices = new ArrayList<>(0);
     }
 
     void addSlice(Slice slice) {

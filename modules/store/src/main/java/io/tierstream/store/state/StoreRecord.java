@@ -2,10 +2,12 @@ package io.tierstream.store.state;
 
 import io.tierstream.protocol.codec.TypeId;
 import io.tierstream.protocol.message.GroupMessage.GroupKey;
+import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.Slice;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.WriterEntry;
+import io.tierstream.protocol.model.WriterSession;
 import io.tierstream.store.group.GroupCatalog;
 import io.tierstream.store.group.GroupRecord;
 import java.util.List;
@@ -41,7 +43,11 @@ public sealed interface StoreRecord {
 
     /** The whole state as of the end of the preceding entry. {@code windows} are in log order. */
     @TypeId(8)
-    record Checkpoint(List<StreamSnapshot> streams, List<WindowSnapshot> windows, GroupCatalog.Snapshot groups)
+    record Checkpoint(
+            List<WriterSession> sessions,
+            List<StreamSnapshot> streams,
+            List<WindowSnapshot> windows,
+            GroupCatalog.Snapshot groups)
             implements StoreRecord {}
 
     @TypeId(30)
@@ -49,8 +55,15 @@ public sealed interface StoreRecord {
 
     record SegmentSlice(long segmentId, Slice slice) {}
 
-    record StreamSnapshot(StreamInfo stream, List<SegmentSnapshot> segments) {}
+    /** Each of {@code finishedSegments} is an encoded {@link SegmentSnapshot} without writer entries. */
+    record StreamSnapshot(StreamInfo stream, List<SegmentSnapshot> segments, List<Bytes> finishedSegments) {}
 
+    /**
+     * The state of a segment, without its untiered runs.
+     *
+     * @param writerEntries packed by {@link WriterEntryPacker}, with indexes into the checkpoint's sessions
+     * @param slices each an encoded {@link Slice}
+     */
     record SegmentSnapshot(
             SegmentInfo segment,
             Segment.Status status,
@@ -58,8 +71,8 @@ public sealed interface StoreRecord {
             long appendedBytes,
             long lastAppendTimeMicros,
             List<SegmentInfo> successors,
-            List<WriterEntry> writerEntries,
-            List<Slice> slices) {}
+            Bytes writerEntries,
+            List<Bytes> slices) {}
 
     record WindowSnapshot(long firstIndex, long endIndex, boolean closed, List<RunSnapshot> runs) {}
 

@@ -1,0 +1,89 @@
+package io.tierstream.store.state;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.tierstream.protocol.codec.Varints;
+import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.KeyRange;
+import io.tierstream.protocol.model.WriterEntry;
+import io.tierstream.protocol.model.WriterSession;
+import it.unimi.dsi.fastutil.objects.Object2IntLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2IntMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Packs the writer entries of one checkpoint. They number segments times writers, so each session is stated once, and a key
+ * only where it differs from the preceding one. Not thread-safe.
+ *
+ * <pre>
+ * entry: sessionIndex, key (start), key (end), lastSequence, idleMillis     integers are varints
+ * key:   0 for null, or 1 + sharedLength, suffixLength, suffix
+ * </pre>
+ *
+ * A start shares its prefix with the segment's start, and an end with the entry's start.
+ */
+final class WriterEntryPacker {
+    private final Object2IntMap<WriterSession> sessionIndexes = new Object2IntLinkedOpenHashMap<>();
+    private final ByteBuf output = Unpooled.buffer();
+
+    /** Returns the sessions to which the entries that were packed so far refer. */
+    List<WriterSession> getSessions() {
+        return List.copyOf(sessionIndexes.keySet());
+    }
+
+    Bytes packEntries(Bytes segmentStart, List<WriterEntry> entries) {
+        output.clear();
+        for (WriterEntry entry : entries) {
+            int sessionIndex = sessionIndexes.getOrDefault(entry.session(), sessionIndexes.size());
+            if (sessionIndex == sessionIndexes.size()) {
+                sessionIndexes.put(entry.session(), sessionIndex);
+            }
+            Varints.writeUnsigned(sessionIndex, output);
+            writeKey(entry.range().start(), segmentStart);
+            writeKey(entry.range().end(), entry.range().start());
+            Varints.writeSigned(entry.lastSequence(), output);
+            Varints.writeSigned(entry.idleMillis(), output);
+        }
+        return Bytes.wrap(ByteBufUtil.getBytes(output));
+    }
+
+    static List<WriterEntry> unpackEntries(Bytes segmentStart, Bytes packed, List<WriterSession> sessions) {
+        List<WriterEntry> entries = new ArrayList<>();
+        ByteBuf input = Unpooled.wrappedBuffer(packed.getArray());
+        while (input.isReadable()) {
+            WriterSession session = sessions.get((int) Varints.readUnsigned(input));
+            Bytes start = Objects.requireNonNull(readKey(input, segmentStart));
+            var range = new KeyRange(start, readKey(input, start));
+            entries.add(new WriterEntry(session, range, Varints.readSigned(input), Varints.readSigned(input)));
+        }
+        return entries;
+    }
+
+    private void writeKey(@Nullable Bytes key, Bytes precedingKey) {
+        if (key == null) {
+            Varints.writeUnsigned(0, output);
+            return;
+        }
+        int mismatchIndex = Arrays.mismatch(key.getArray(), precedingKey.getArray());
+        int sharedLength = mismatchIndex < 0 ? key.getLength() : mismatchIndex;
+        Varints.writeUnsigned(1L + sharedLength, output);
+        Varints.writeUnsigned(key.getLength() - sharedLength, output);
+        output.writeBytes(key.getArray(), sharedLength, key.getLength() - sharedLength);
+    }
+
+    private static @Nullable Bytes readKey(ByteBuf input, Bytes precedingKey) {
+        int sharedLength = (int) Varints.readUnsigned(input) - 1;
+        if (sharedLength < 0) {
+            return null;
+        }
+        int suffixLength = (int) Varints.readUnsigned(input);
+        byte[] key = Arrays.copyOf(precedingKey.getArray(), sharedLength + suffixLength);
+        input.readBytes(key, sharedLength, suffixLength);
+        return Bytes.wrap(key);
+    }
+}
