@@ -3,6 +3,8 @@ package io.tierstream.client.cluster;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.SegmentInfo;
+import java.util.Arrays;
+import java.util.Collection;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -22,16 +24,17 @@ public final class SegmentMap {
     private final Bytes[] starts;
     private final SegmentInfo[] segments;
 
-    private SegmentMap(NavigableMap<Bytes, SegmentInfo> intervals) {
-        this.starts = intervals.keySet().toArray(Bytes[]::new);
-        this.segments = intervals.values().toArray(SegmentInfo[]::new);
+    private SegmentMap(Bytes[] starts, SegmentInfo[] segments) {
+        this.starts = starts;
+        this.segments = segments;
     }
 
     /** Creates the map of {@code layout}, whose segments cover the key space without overlap. */
     public static SegmentMap of(List<SegmentInfo> layout) {
         NavigableMap<Bytes, SegmentInfo> intervals = new TreeMap<>();
         layout.forEach(segment -> intervals.put(segment.range().start(), segment));
-        return new SegmentMap(intervals);
+        return new SegmentMap(
+                intervals.keySet().toArray(Bytes[]::new), intervals.values().toArray(SegmentInfo[]::new));
     }
 
     /** Returns the segment for the first {@code length} bytes of {@code routingBytes}. */
@@ -66,8 +69,16 @@ public final class SegmentMap {
         if (newer.isEmpty()) {
             return this;
         }
+        // Only the affected intervals are rebuilt, with the one after them, at whose start a learned segment can end.
+        int fromIndex = starts.length;
+        int toIndex = 0;
+        for (SegmentInfo segment : newer) {
+            Bytes end = segment.range().end();
+            fromIndex = Math.min(fromIndex, findIndex(segment.range().start()));
+            toIndex = Math.max(toIndex, end == null ? starts.length : findIndex(end) + 1);
+        }
         NavigableMap<Bytes, SegmentInfo> intervals = new TreeMap<>();
-        for (int index = 0; index < starts.length; index++) {
+        for (int index = fromIndex; index < toIndex; index++) {
             intervals.put(starts[index], segments[index]);
         }
         newer.forEach(segment -> overlaySegment(intervals, segment));
@@ -79,7 +90,20 @@ public final class SegmentMap {
             }
             previousSegmentId = segmentId;
         }
-        return new SegmentMap(intervals);
+        return new SegmentMap(
+                replaceElements(starts, fromIndex, toIndex, intervals.keySet()),
+                replaceElements(segments, fromIndex, toIndex, intervals.values()));
+    }
+
+    /** Returns a copy of {@code array} with {@code elements} instead of [{@code fromIndex}, {@code toIndex}). */
+    private static <T> T[] replaceElements(T[] array, int fromIndex, int toIndex, Collection<T> elements) {
+        T[] result = Arrays.copyOf(array, array.length - (toIndex - fromIndex) + elements.size());
+        int index = fromIndex;
+        for (T element : elements) {
+            result[index++] = element;
+        }
+        System.arraycopy(array, toIndex, result, index, array.length - toIndex);
+        return result;
     }
 
     private boolean isNewer(SegmentInfo segment) {

@@ -57,6 +57,9 @@ final class SegmentQueue {
     /** Whether the queue is in its channel's send order. Owned by the channel. */
     boolean scheduled;
 
+    /** How many ancestors in succession refused as sealed, with no acknowledgement since. Set by the writer. */
+    int sealedAncestorCount;
+
     SegmentQueue(EventLoop loop, StreamWriter writer, SegmentInfo segment, AppendChannel channel) {
         this.loop = loop;
         this.writer = writer;
@@ -183,6 +186,7 @@ final class SegmentQueue {
         }
         backoff = null;
         lastRefusal = null;
+        sealedAncestorCount = 0;
         if (state == State.PROBE_SENT) {
             resume();
         }

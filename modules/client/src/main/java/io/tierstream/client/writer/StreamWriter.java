@@ -63,6 +63,7 @@ public final class StreamWriter {
     private volatile long duplicateCount;
     private @Nullable Timer deliveryTimer;
     private boolean lookupRunning;
+    private boolean layoutRequested;
     private @Nullable TierstreamException failure;
 
     /** Waits for the {@code remainingEventCount} pending events that have a sequence up to {@code lastSequence}. */
@@ -218,10 +219,38 @@ public final class StreamWriter {
     /** Moves the events of a segment that refused them as sealed, and those of its fellow parents, to the successors. */
     void handleSealedSegment(SegmentQueue queue, List<SegmentInfo> successors) {
         learnSegments(successors);
+        for (SegmentInfo successor : successors) {
+            SegmentQueue successorQueue = queues.get(successor.segmentId());
+            if (successorQueue != null) {
+                successorQueue.sealedAncestorCount = queue.sealedAncestorCount + 1;
+            }
+        }
+        if (queue.sealedAncestorCount > 0) {
+            skipToLatestLayout();
+        }
         if (!queue.isSuperseded()) {
             queue.onRefused(new Failure(ErrorCode.SEGMENT_SEALED, "the container did not name the successors"));
             startLookup(() -> cluster.fetchLayout(stream.name(), false).thenApply(this::getOwnSegments));
         }
+    }
+
+    /**
+     * Spares a writer that is several epochs behind one round trip for each. It continues along the lineage meanwhile, so
+     * it does not depend on the controller's answer.
+     */
+    private void skipToLatestLayout() {
+        if (layoutRequested) {
+            return;
+        }
+        layoutRequested = true;
+        Futures.handleOutcome(
+                loop,
+                cluster.fetchLayout(stream.name(), false).thenApply(this::getOwnSegments),
+                latestSegments -> {
+                    learnSegments(latestSegments);
+                    loop.schedule(LOOKUP_RETRY_DELAY_NANOS, () -> layoutRequested = false);
+                },
+                error -> layoutRequested = false);
     }
 
     private void completeFlushRequests() {

@@ -99,6 +99,34 @@ class ExactlyOnceTest {
     }
 
     @Test
+    void skipsToTheLatestLayoutAfterManyEpochs() {
+        List<FakeSegment> segments = cluster.createStream();
+        RecordingWriter writer = fixture.openWriter(WriterOptions.DEFAULT);
+        for (int epoch = 0; epoch < 200; epoch++) {
+            segments = cluster.scaleSegments(cluster.scaleSegments(segments, "m"));
+        }
+
+        writer.appendKeys("a", "z");
+
+        awaitExactlyOnce(writer);
+        assertThat(cluster.appendRequestSizes).hasSizeLessThan(20);
+    }
+
+    @Test
+    void followsManyEpochsWithoutTheController() {
+        List<FakeSegment> segments = cluster.createStream();
+        RecordingWriter writer = fixture.openWriter(WriterOptions.DEFAULT);
+        for (int epoch = 0; epoch < 20; epoch++) {
+            segments = cluster.scaleSegments(cluster.scaleSegments(segments, "m"));
+        }
+        cluster.hasQuorum = false;
+
+        writer.appendKeys("a", "z");
+
+        awaitExactlyOnce(writer);
+    }
+
+    @Test
     void fetchesTheLayoutWhenARefusalNamesNoSuccessor() {
         List<FakeSegment> parents = cluster.createStream();
         RecordingWriter writer = fixture.openWriter(WriterOptions.DEFAULT);
