@@ -1,5 +1,8 @@
 package io.tierstream.bench.scenario;
 
+import io.tierstream.bench.check.MergedReader;
+import io.tierstream.client.EventReader;
+import io.tierstream.client.GroupOptions;
 import io.tierstream.bench.BenchCluster;
 import io.tierstream.bench.BenchOptions;
 import io.tierstream.bench.Report;
@@ -142,6 +145,28 @@ final class LoadRun implements AutoCloseable {
     public void close() {
         writerClient.close();
         readerClient.close();
+    }
+
+    /** Starts checking the events of a new reader group, which begins at the start of the stream. */
+    CheckedReader startGroup(String groupName, int memberCount, boolean follow) {
+        GroupOptions groupOptions = GroupOptions.DEFAULT.withFollow(follow);
+        var members = new MergedReader(Stream.<EventReader>generate(() -> readerClient.joinReaderGroup(streamName, groupName, groupOptions))
+                .limit(memberCount)
+                .toList());
+        return new CheckedReader(
+                groupName, members, new HistoryChecker(options.payloadFormat(), options.seed(), keySpace), _ -> {});
+    }
+
+    /** Waits until {@code reader} has every event of the finished load, and returns the number that it verified. */
+    long finishReader(CheckedReader reader) throws InterruptedException {
+        reader.awaitEvents(countAcknowledgedEvents());
+        return reader.finishCheck(generator::getAcknowledgedCount, generator::getSentCount, report);
+    }
+
+    private long countAcknowledgedEvents() {
+        return IntStream.range(0, keySpace.getKeyCount())
+                .mapToLong(generator::getAcknowledgedCount)
+                .sum();
     }
 
     private CheckedReader startReader(String name, ReaderOptions readerOptions, Consumer<EventStamp> observer) {

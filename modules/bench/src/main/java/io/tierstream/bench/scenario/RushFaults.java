@@ -1,5 +1,6 @@
 package io.tierstream.bench.scenario;
 
+import io.tierstream.bench.check.CheckedReader;
 import io.tierstream.bench.BenchCluster;
 import io.tierstream.bench.BenchOptions;
 import io.tierstream.bench.FaultControl;
@@ -14,10 +15,12 @@ import java.util.List;
 
 /**
  * Kills the controller's leader a quarter into the growth of a rush, and another store two thirds into it, on a thread of
- * its own. Each is restarted after a second. A kill is postponed until the cluster has all its copies again.
+ * its own. Each is restarted after a second. A kill is postponed until the cluster has all its copies again. One reader
+ * group follows the tail throughout, and another reads the stream from its start afterwards.
  */
 final class RushFaults {
     private static final Duration RESTART_DELAY = Duration.ofSeconds(1);
+    private static final int MEMBER_COUNT = 4;
 
     private final FaultControl control;
     private final LoadRun run;
@@ -25,6 +28,7 @@ final class RushFaults {
     private final RunLog log;
     private final ClusterHealth health;
     private final List<Double> killSeconds = new ArrayList<>();
+    private final CheckedReader tailGroup;
     private final Thread thread;
 
     RushFaults(BenchCluster cluster, LoadRun run, BenchOptions options) {
@@ -33,6 +37,7 @@ final class RushFaults {
         this.options = options;
         this.log = new RunLog(run.getReport());
         this.health = new ClusterHealth(control, log);
+        this.tailGroup = run.startGroup("tail-group", MEMBER_COUNT, true);
         this.thread = Thread.ofPlatform().name("faults").daemon().unstarted(this::injectFaults);
     }
 
@@ -40,10 +45,15 @@ final class RushFaults {
         thread.start();
     }
 
-    /** Adds the results to the run's report. The load has ended. */
+    /** Checks both groups, and adds the results to the run's report. The load has ended. */
     void finish() throws InterruptedException {
         thread.join();
         run.getReport().put("kill_seconds", killSeconds);
+        run.getReport().put("tail_group_event_count", run.finishReader(tailGroup));
+        System.err.println("Verifying the stream with a group that starts from the beginning.");
+        CheckedReader replayGroup = run.startGroup("replay-group", MEMBER_COUNT, false);
+        replayGroup.awaitEvents(Long.MAX_VALUE);
+        run.getReport().put("replay_group_event_count", run.finishReader(replayGroup));
     }
 
     private void injectFaults() {
