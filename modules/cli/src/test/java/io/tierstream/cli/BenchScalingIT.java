@@ -19,8 +19,8 @@ class BenchScalingIT {
 
         assertThat(report.get("split_count").asInt()).isPositive();
         assertThat(report.get("kill_seconds")).hasSize(2);
- assertThat(report.get("tail_group_event_count")).isEqualTo(report.get("verified_event_count"));
- assertThat(report.get("replay_group_event_count")).isEqualTo(report.get("verified_event_count"));
+        assertThat(report.get("tail_group_event_count")).isEqualTo(report.get("verified_event_count"));
+        assertThat(report.get("replay_group_event_count")).isEqualTo(report.get("verified_event_count"));
         assertThat(workingDirectory.resolve("rush.svg")).content().contains("Active segments", "<polyline");
     }
 

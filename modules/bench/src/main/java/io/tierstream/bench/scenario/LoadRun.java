@@ -1,13 +1,11 @@
 package io.tierstream.bench.scenario;
 
-import io.tierstream.bench.check.MergedReader;
-import io.tierstream.client.EventReader;
-import io.tierstream.client.GroupOptions;
 import io.tierstream.bench.BenchCluster;
 import io.tierstream.bench.BenchOptions;
 import io.tierstream.bench.Report;
 import io.tierstream.bench.check.CheckedReader;
 import io.tierstream.bench.check.HistoryChecker;
+import io.tierstream.bench.check.MergedReader;
 import io.tierstream.bench.load.Flow;
 import io.tierstream.bench.load.KeySpace;
 import io.tierstream.bench.load.LatencyRecorder;
@@ -16,7 +14,9 @@ import io.tierstream.bench.load.RunClock;
 import io.tierstream.bench.payload.EventStamp;
 import io.tierstream.client.Admin;
 import io.tierstream.client.ClientOptions;
+import io.tierstream.client.EventReader;
 import io.tierstream.client.EventWriter;
+import io.tierstream.client.GroupOptions;
 import io.tierstream.client.ReaderOptions;
 import io.tierstream.client.StreamDescription;
 import io.tierstream.client.TierstreamClient;
@@ -150,9 +150,10 @@ final class LoadRun implements AutoCloseable {
     /** Starts checking the events of a new reader group, which begins at the start of the stream. */
     CheckedReader startGroup(String groupName, int memberCount, boolean follow) {
         GroupOptions groupOptions = GroupOptions.DEFAULT.withFollow(follow);
-        var members = new MergedReader(Stream.<EventReader>generate(() -> readerClient.joinReaderGroup(streamName, groupName, groupOptions))
-                .limit(memberCount)
-                .toList());
+        var members = new MergedReader(
+                Stream.<EventReader>generate(() -> readerClient.joinReaderGroup(streamName, groupName, groupOptions))
+                        .limit(memberCount)
+                        .toList());
         return new CheckedReader(
                 groupName, members, new HistoryChecker(options.payloadFormat(), options.seed(), keySpace), _ -> {});
     }

@@ -1,6 +1,5 @@
 package io.tierstream.bench.scenario;
 
-import io.tierstream.bench.check.CheckedReader;
 import io.tierstream.bench.BenchCluster;
 import io.tierstream.bench.BenchOptions;
 import io.tierstream.bench.FaultControl;
@@ -8,6 +7,7 @@ import io.tierstream.bench.Report;
 import io.tierstream.bench.chaos.ClusterHealth;
 import io.tierstream.bench.chaos.NoProgressException;
 import io.tierstream.bench.chaos.RunLog;
+import io.tierstream.bench.check.CheckedReader;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
