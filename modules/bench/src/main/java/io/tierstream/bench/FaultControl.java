@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.random.RandomGenerator;
 
 /** Injects faults into a cluster that a benchmark started. Its methods block. Thread-safe for distinct nodes. */
 public interface FaultControl {
@@ -43,6 +44,18 @@ public interface FaultControl {
 
     /** Replaces the data directory of a node that is not running with its copy, which this consumes. */
     void restoreDiskCopy(int nodeId) throws IOException;
+
+    /** Flips random bits in the journal files of a node that is not running. */
+    void corruptJournal(int nodeId, RandomGenerator random) throws IOException;
+
+    /** Sends SIGSTOP to the object store. */
+    void pauseObjectStore() throws IOException;
+
+    /** Sends SIGCONT to the object store. */
+    void resumeObjectStore() throws IOException;
+
+    /** Kills the object store, starts it again, and waits until it listens. */
+    void restartObjectStore() throws IOException;
 
     /** Replaces all faults of the object store. */
     void setObjectStoreFaults(ObjectStoreFaults faults) throws IOException;

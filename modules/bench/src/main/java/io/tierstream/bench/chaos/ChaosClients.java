@@ -4,6 +4,7 @@ import io.tierstream.bench.BenchOptions;
 import io.tierstream.bench.Report;
 import io.tierstream.bench.chaos.RandomReads.Kind;
 import io.tierstream.bench.check.EventLedger;
+import io.tierstream.bench.check.GroupChecker;
 import io.tierstream.bench.load.Flow;
 import io.tierstream.bench.load.KeySpace;
 import io.tierstream.bench.load.LatencyRecorder;
@@ -33,13 +34,15 @@ import java.util.stream.Stream;
 
 /**
  * The clients of a chaos run. One stream gets open-loop load whose hot region moves, so that it splits and merges by itself;
- * a second has the {@link RestartingWriter}. Each has a tail reader, random reads and random administration.
+ * a second has the {@link RestartingWriter}. Each has a tail reader, random reads and random administration,
+ * and the first also a reader group whose members come and go.
  */
 final class ChaosClients implements AutoCloseable {
     private static final int EXPECTED_SEGMENT_COUNT = 12;
     private static final double HOT_REGION_SHARE = 0.4;
     private static final int HOT_REGION_SECONDS = 10;
     private static final int RESTART_KEY_COUNT = 200;
+    private static final int GROUP_MEMBER_COUNT = 2;
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
     private static final WriterOptions WRITER_OPTIONS =
             WriterOptions.DEFAULT.withBufferBytes(2 << 20).withDeliveryTimeout(Duration.ofMinutes(10));
@@ -49,6 +52,8 @@ final class ChaosClients implements AutoCloseable {
     private final TierstreamClient writerClient;
     private final TierstreamClient readerClient;
     private final LoadGenerator generator;
+    private final CheckedStream mainStream;
+    private final GroupChecker group;
     private final RestartingWriter restartingWriter;
     private final Map<CheckedStream, CheckedRead> tailReads = new LinkedHashMap<>();
     private final List<Activity> tailActivities = new ArrayList<>();
@@ -77,7 +82,7 @@ final class ChaosClients implements AutoCloseable {
         // A thread that is blocked on one writer's buffer leaves the writers of the other threads running.
         int threadCount = Math.min(4, writers.size());
         generator = new LoadGenerator(options, keySpace, clock, writers, createFlows(options, keySpace), threadCount);
-        var mainStream = new CheckedStream(
+        mainStream = new CheckedStream(
                 name,
                 keySpace,
                 options.payloadFormat(),
@@ -91,6 +96,13 @@ final class ChaosClients implements AutoCloseable {
         startReaders(mainStream, random);
         startReaders(restartingWriter.getStream(), random);
         activities.add(new Activity("restarting-writer", log, restartingWriter));
+        group = new GroupChecker(keySpace.getKeyCount());
+        for (int index = 0; index < GROUP_MEMBER_COUNT; index++) {
+            tailActivities.add(new Activity(
+                    "group-member-" + index,
+                    log,
+                    new GroupMember(readerClient, mainStream, group, random.split(), log)));
+        }
         generator.start();
     }
 
@@ -100,8 +112,7 @@ final class ChaosClients implements AutoCloseable {
 
     /** Returns the number of acknowledged events of the open-loop load. */
     long getAcknowledgedCount() {
-        CheckedStream stream = tailReads.keySet().iterator().next();
-        return stream.sumCounts(stream.acknowledgedCounts());
+        return mainStream.sumCounts(mainStream.acknowledgedCounts());
     }
 
     /** Waits until every event sent so far is acknowledged, and has reached the tail reader. */
@@ -117,8 +128,12 @@ final class ChaosClients implements AutoCloseable {
         }
     }
 
-    /** Waits until every other client has received something or completed an operation. */
+    /** Waits until the group has caught up, and every other client has received something or completed an operation. */
     void awaitActivities() throws IOException, InterruptedException, NoProgressException {
+        int[] sentCounts = mainStream.copyCounts(mainStream.sentCounts());
+        Progress.waitUntil(() -> mainStream
+                .findLaggingKey(group::getDeliveredCount, sentCounts)
+                .map(key -> "the reader group lacks events: " + key));
         long[] counts =
                 activities.stream().mapToLong(Activity::getProgressCount).toArray();
         for (int index = 0; index < counts.length; index++) {
@@ -139,6 +154,7 @@ final class ChaosClients implements AutoCloseable {
         }
         awaitSuccess("last-restart", _ -> restartingWriter.completeInput());
         awaitDelivery();
+        awaitActivities();
         log.printLine("flushing the streams, and verifying them from object storage");
         var replayedCount = new AtomicLong();
         long epochCount = 0;

@@ -23,6 +23,10 @@ enum Fault {
     OLD_DISK(2),
     /** Kills all nodes, one of which returns with a wiped or old disk. */
     KILL_ALL_WITH_LOST_DISK(1),
+    /** Flips bits in the journal files of a killed node. */
+    CORRUPT_JOURNAL(2),
+    /** Pauses the object store, so that requests hang, and then resumes or kills it. */
+    OBJECT_STORE_CRASH(1),
     /** Latency, a bandwidth limit or errors, and in half of the cases also a kill. */
     DEGRADED_OBJECT_STORE(2),
     /** Lasts until the journal is full, and then in most cases kills one node or all. */

@@ -21,6 +21,7 @@ final class FaultInjector {
     private static final int MAX_FAULT_MILLIS = 3_000;
     private static final int MAX_FAILOVER_MILLIS = 800;
     private static final int MAX_START_MILLIS = 4_000;
+    private static final int MAX_BACKLOG_MILLIS = 50;
     private static final Duration MAX_OUTAGE = Duration.ofSeconds(90);
     private static final Duration FULL_JOURNAL_SILENCE = Duration.ofSeconds(2);
 
@@ -101,6 +102,11 @@ final class FaultInjector {
             case WIPED_DISK -> loseDisk(nodeId, List.of(nodeId), false);
             case OLD_DISK -> loseDisk(nodeId, List.of(nodeId), true);
             case KILL_ALL_WITH_LOST_DISK -> loseDisk(nodeId, shuffleNodeIds(), random.nextBoolean());
+            case CORRUPT_JOURNAL -> {
+                killNodes(List.of(nodeId));
+                control.corruptJournal(nodeId, random.split());
+            }
+            case OBJECT_STORE_CRASH -> crashObjectStore();
             case DEGRADED_OBJECT_STORE -> degradeObjectStore(nodeId);
             case OBJECT_STORE_OUTAGE -> fillJournal(nodeId);
         }
@@ -170,6 +176,18 @@ final class FaultInjector {
             killNodes(List.of(nodeId));
         }
         sleepUpTo(MAX_FAULT_MILLIS);
+    }
+
+    private void crashObjectStore() throws IOException, InterruptedException {
+        control.pauseObjectStore();
+        sleepUpTo(5 * MAX_FAULT_MILLIS);
+        control.resumeObjectStore();
+        if (random.nextBoolean()) {
+            // It is now working through the requests that were waiting, so some lose only their reply.
+            sleepUpTo(MAX_BACKLOG_MILLIS);
+            log.printLine("  kill the object store");
+            control.restartObjectStore();
+        }
     }
 
     private void fillJournal(int nodeId) throws IOException, InterruptedException {

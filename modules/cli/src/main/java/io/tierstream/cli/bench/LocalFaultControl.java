@@ -8,14 +8,19 @@ import io.tierstream.protocol.message.ControllerMessage.ClusterStatus;
 import io.tierstream.s3emulator.FaultSettings;
 import io.tierstream.server.config.Settings;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /** Injects faults into a local cluster, with signals and file operations. */
 final class LocalFaultControl implements FaultControl, AutoCloseable {
+    private static final int MAX_FLIP_COUNT_EXPONENT = 10;
+
     private final LocalCluster cluster;
     private final ClusterProbe probe;
 
@@ -84,6 +89,41 @@ final class LocalFaultControl implements FaultControl, AutoCloseable {
     public void restoreDiskCopy(int nodeId) throws IOException {
         wipeDisk(nodeId);
         Files.move(getCopyDirectory(nodeId), cluster.getNodeDataDirectory(nodeId));
+    }
+
+    @Override
+    public void corruptJournal(int nodeId, RandomGenerator random) throws IOException {
+        List<Path> files;
+        try (Stream<Path> paths =
+                Files.list(cluster.getNodeDataDirectory(nodeId).resolve("journal"))) {
+            files = paths.filter(path -> path.toFile().length() > 0).sorted().toList();
+        }
+        for (int count = 1 << random.nextInt(MAX_FLIP_COUNT_EXPONENT); count > 0; count--) {
+            try (var file =
+                    new RandomAccessFile(files.get(random.nextInt(files.size())).toFile(), "rw")) {
+                long position = random.nextLong(file.length());
+                file.seek(position);
+                int flippedByte = file.read() ^ (1 << random.nextInt(Byte.SIZE));
+                file.seek(position);
+                file.write(flippedByte);
+            }
+        }
+    }
+
+    @Override
+    public void pauseObjectStore() throws IOException {
+        cluster.getObjectStore().pause();
+    }
+
+    @Override
+    public void resumeObjectStore() throws IOException {
+        cluster.getObjectStore().resume();
+    }
+
+    @Override
+    public void restartObjectStore() throws IOException {
+        cluster.getObjectStore().kill();
+        cluster.start();
     }
 
     @Override
