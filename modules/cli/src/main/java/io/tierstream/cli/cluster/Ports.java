@@ -10,10 +10,10 @@ import java.util.stream.IntStream;
 
 /** Tests of loopback TCP ports. */
 final class Ports {
-    /** Below the ephemeral range, so that no outgoing connection takes the port of a node that is down. */
-    private static final int MIN_SEARCH_PORT = 24_000;
+    /** Below every usual ephemeral range, so that no outgoing connection takes the port of a node that is down. */
+    private static final int MIN_SEARCH_PORT = 12_000;
 
-    private static final int END_SEARCH_PORT = 26_000;
+    private static final int END_SEARCH_PORT = 14_000;
     private static final int MAX_SEARCH_ATTEMPTS = 200;
     private static final int CONNECT_TIMEOUT_MILLIS = 1000;
 
