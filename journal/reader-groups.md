@@ -64,3 +64,25 @@ of the mean.
 Both readers wait for one object store read in each epoch; reading ahead into waiting successors would help both. The first group
 run in each series also read the objects first. Group times are quantized: the end is checked on the report timer, every 250 ms.
 
+## Simulation
+
+Half of the simulated streams have two or three group members that close, abort, crash and stall under all faults. In 8,000 seeds
+there were 3.5 million deliveries, 15,298 revoked segments and 13,867 redeliveries, and no violation of order, loss or redelivery.
+
+Five of those seeds made no progress. In three, appends stayed throttled on a 256 KiB journal; one of them fails in the same way
+without groups. Two were a defect of the workload: its members left for good once every acknowledged event was processed, and
+another append was acknowledged after that. They now join again, and the requirement is unchanged.
+
+Defects that were injected on purpose, with 600 seeds each:
+
+| Defect | Failing seeds |
+| --- | --- |
+| A segment is released when its events are polled, not processed | 232 |
+| A successor starts after its first parent | 253 |
+| Answers are sent before their commit (they then also overtake the answer to an attachment) | 291 |
+| The polled offset is committed instead of the processed one | 28 |
+| Queued events of an earlier assignment are returned | 6 |
+| A revoked segment is finished although queued events were dropped | 1 |
+| A restarted segment reuses its connection | 0 |
+
+The simulator is weak on the last two, which need narrow races. `MemberAssignmentTest` fails for each of them.
