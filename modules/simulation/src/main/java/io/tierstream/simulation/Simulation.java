@@ -6,12 +6,15 @@ import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Request;
 import io.tierstream.protocol.message.Message.Response;
 import io.tierstream.protocol.model.Address;
+import io.tierstream.protocol.runtime.Service;
 import io.tierstream.simulation.cluster.ClusterConfig;
 import io.tierstream.simulation.cluster.SimulatedCluster;
 import io.tierstream.simulation.cluster.SimulatedNode;
 import io.tierstream.simulation.fault.FaultScheduler;
+import io.tierstream.simulation.history.Violation;
 import io.tierstream.simulation.swarm.Choices;
 import io.tierstream.simulation.swarm.Coverage;
+import io.tierstream.simulation.workload.TailProbe;
 import io.tierstream.simulation.workload.Verifier;
 import io.tierstream.simulation.workload.Workload;
 import io.tierstream.testkit.SimulatedWorld;
@@ -35,6 +38,7 @@ final class Simulation {
     private final Choices choices;
     private final SimulatedCluster cluster;
     private final Verifier verifier;
+    private final TailProbe tailProbe;
     private @Nullable FaultScheduler faults;
 
     private Simulation(SimulatedWorld world, Coverage coverage) {
@@ -48,6 +52,7 @@ final class Simulation {
         coverage.incrementCounter("cluster.replicationFactor" + config.journal().replicationFactor());
         this.cluster = new SimulatedCluster(world, config);
         this.verifier = new Verifier(world, cluster.getAddresses());
+        this.tailProbe = new TailProbe(world, cluster.getAddresses(), coverage);
     }
 
     /** Runs one seed. With a {@code traceOutput}, the run is the same but slower. */
@@ -72,14 +77,17 @@ final class Simulation {
 
         var workload = new Workload(world, cluster.getAddresses(), coverage);
         faults = new FaultScheduler(world, cluster, workload.getMachines(), coverage);
+        if (choices.chooseBoolean(0.5)) {
+            tailProbe.start();
+        }
         world.runFor(choices.chooseDuration(2000, 8000));
 
+        tailProbe.stop();
         faults.healFaults();
         cluster.getNodes().stream().filter(SimulatedNode::isLost).forEach(this::declareNodeLost);
         workload.finishWrites();
         waitForProgress(world, "the last appends", workload::describeUnfinishedActors);
-        workload.finishReads();
-        waitForProgress(world, "the open readers", workload::describeUnfinishedActors);
+        finishReads(workload);
         workload.close();
         world.runFor(QUIESCENCE_DELAY);
 
@@ -91,6 +99,21 @@ final class Simulation {
     private void declareNodeLost(SimulatedNode node) {
         world.runFor(QUIESCENCE_DELAY);
         verifier.declareNodeLost(node.getNodeId());
+    }
+
+    /** A reader that waits for a lost event never finishes, so the history is checked before a timeout is reported. */
+    private void finishReads(Workload workload) {
+        workload.finishReads();
+        try {
+            waitForProgress(world, "the open readers", workload::describeUnfinishedActors);
+        } catch (Violation violation) {
+            if (violation.getKind() == Violation.Kind.NO_PROGRESS) {
+                workload.close();
+                verifier.readStreams(workload);
+                workload.checkReads();
+            }
+            throw violation;
+        }
     }
 
     private void verifyStreams(Workload workload) {
@@ -123,7 +146,7 @@ final class Simulation {
         waitForProgress(world, "a ready cluster", () -> cluster.describeUnreadiness(verifier.getClusterStatus()));
     }
 
-    private void observeMessage(Address source, Address destination, Message message) {
+    private void observeMessage(Address source, Address destination, Service service, Message message) {
         Message body = switch (message) {
             case Request request -> request.body();
             case Response response -> response.body();
@@ -131,8 +154,9 @@ final class Simulation {
         };
         coverage.countMessage(body);
         cluster.observeMessage(source, body);
+        tailProbe.observeMessage(service, body);
         if (faults != null) {
-            faults.observeMessage(source, destination, body);
+            faults.observeMessage(source, destination, service, body);
         }
     }
 }

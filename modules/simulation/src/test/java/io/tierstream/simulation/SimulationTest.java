@@ -22,6 +22,11 @@ class SimulationTest {
             "admin.SPLIT",
             "cluster.replicationFactor5",
             "failure.FENCED",
+            "fault.BARE_MAJORITY_LOSS",
+            "fault.CONTROLLER_STALL",
+            "fault.DUPLICATE_REQUESTS",
+            "fault.MINORITY_TAIL_LOSS",
+            "fault.atCrashPoint",
             "fault.duringRecovery",
             "failure.MEMBER_EXPIRED",
             "group.ABORT",
@@ -52,6 +57,7 @@ class SimulationTest {
             "scaling.merges",
             "scaling.splits",
             "stream.HASHED",
+            "tailProbe.answers",
             "writer.acknowledged.RUNNING",
             "writer.duplicatesSuppressed");
 

@@ -41,7 +41,8 @@ final class SimulatedConnection implements Connection {
         this.loop = loop;
         this.remoteAddress = remoteAddress;
         this.service = service;
-        this.output = new SimulatedPipe(world, loop.getProcess().getAddress(), remoteAddress, this::deliverFrame);
+        this.output =
+                new SimulatedPipe(world, loop.getProcess().getAddress(), remoteAddress, service, this::deliverFrame);
         network.addConnection(this);
     }
 
@@ -215,7 +216,7 @@ final class SimulatedConnection implements Connection {
         world.addToTraceHash(checksum.getValue());
         Message message = frame.localMessage() != null ? frame.localMessage() : decodeMessage(frame.bytes());
         world.trace(() -> "<- %s %s %s".formatted(remoteAddress.host(), formatService(), message));
-        network.notifyObservers(remoteAddress, getProcess().getAddress(), message);
+        network.notifyObservers(remoteAddress, getProcess().getAddress(), service, message);
         return message;
     }
 

@@ -2,6 +2,7 @@ package io.tierstream.testkit;
 
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.model.Address;
+import io.tierstream.protocol.runtime.Service;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -28,15 +29,18 @@ public final class SimulatedNetwork {
 
     /** Sees each message just before its handler does. It borrows the message. */
     public interface Observer {
-        void onDelivery(Address source, Address destination, Message message);
+        void onDelivery(Address source, Address destination, Service service, Message message);
     }
 
     private record Link(Address source, Address destination) {}
+
+    private record MachineService(Address address, Service service) {}
 
     private final SimulatedWorld world;
     private final RandomGenerator random;
     private final Map<Address, SimulatedProcess> latestProcesses = new HashMap<>();
     private final Set<Link> blockedLinks = new HashSet<>();
+    private final Set<MachineService> blockedServices = new HashSet<>();
     private final Set<SimulatedConnection> openConnections = new LinkedHashSet<>();
     private final List<Runnable> heldTransmissions = new ArrayList<>();
     private final List<Observer> observers = new ArrayList<>();
@@ -76,6 +80,18 @@ public final class SimulatedNetwork {
         }
     }
 
+    /** Holds the messages that reach the machine at {@code address} on connections of {@code service}, local ones included. */
+    public void blockService(Address address, Service service) {
+        world.trace(() -> "block %s at %s".formatted(service, address));
+        blockedServices.add(new MachineService(address, service));
+    }
+
+    public void unblockService(Address address, Service service) {
+        world.trace(() -> "unblock %s at %s".formatted(service, address));
+        blockedServices.remove(new MachineService(address, service));
+        retryHeldTransmissions();
+    }
+
     /** Blocks both directions between the two groups, in addition to the links that are already blocked. */
     public void partition(Collection<Address> firstGroup, Collection<Address> secondGroup) {
         for (Address first : firstGroup) {
@@ -86,10 +102,11 @@ public final class SimulatedNetwork {
         }
     }
 
-    /** Unblocks every link. */
+    /** Unblocks every link and service. */
     public void heal() {
         world.trace(() -> "heal all links");
         blockedLinks.clear();
+        blockedServices.clear();
         retryHeldTransmissions();
     }
 
@@ -133,10 +150,14 @@ public final class SimulatedNetwork {
         return latency.sampleNanos(random);
     }
 
-    void notifyObservers(Address source, Address destination, Message message) {
+    void notifyObservers(Address source, Address destination, Service service, Message message) {
         for (Observer observer : observers) {
-            observer.onDelivery(source, destination, message);
+            observer.onDelivery(source, destination, service, message);
         }
+    }
+
+    boolean isServiceBlocked(Address address, Service service) {
+        return !blockedServices.isEmpty() && blockedServices.contains(new MachineService(address, service));
     }
 
     RandomGenerator getRandom() {

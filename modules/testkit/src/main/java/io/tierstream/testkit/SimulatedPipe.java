@@ -2,6 +2,7 @@ package io.tierstream.testkit;
 
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.model.Address;
+import io.tierstream.protocol.runtime.Service;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;
@@ -41,6 +42,7 @@ final class SimulatedPipe {
     private final SimulatedNetwork network;
     private final Address source;
     private final Address destination;
+    private final Service service;
     private final Consumer<Frame> receiver;
     private final Deque<Transmission> frames = new ArrayDeque<>();
     private long unreadBytes;
@@ -48,11 +50,13 @@ final class SimulatedPipe {
     private boolean transmissionPending;
     private boolean shutDown;
 
-    SimulatedPipe(SimulatedWorld world, Address source, Address destination, Consumer<Frame> receiver) {
+    SimulatedPipe(
+            SimulatedWorld world, Address source, Address destination, Service service, Consumer<Frame> receiver) {
         this.world = world;
         this.network = world.getNetwork();
         this.source = source;
         this.destination = destination;
+        this.service = service;
         this.receiver = receiver;
     }
 
@@ -123,7 +127,7 @@ final class SimulatedPipe {
                 world.schedule(delayNanos, this::transmit);
                 return;
             }
-            if (!network.isReachable(source, destination)) {
+            if (!network.isReachable(source, destination) || network.isServiceBlocked(destination, service)) {
                 network.holdTransmission(this::transmit);
                 return;
             }

@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
  */
 public record ClusterConfig(
         int nodeCount,
+        int zoneCount,
         int containerLoopCount,
         ControllerConfig controller,
         JournalConfig journal,
@@ -33,6 +34,7 @@ public record ClusterConfig(
         int replicationFactor = nodeCount == 5 ? choices.chooseOne(List.of(3, 5, 5)) : 3;
         return new ClusterConfig(
                 nodeCount,
+                choices.chooseBoolean(0.7) ? nodeCount : choices.chooseInt(1, nodeCount),
                 choices.chooseOne(List.of(1, 1, 2)),
                 chooseControllerConfig(choices, voterCount),
                 chooseJournalConfig(choices, replicationFactor),
@@ -42,6 +44,19 @@ public record ClusterConfig(
 
     public static Address getAddress(int nodeId) {
         return new Address("node" + nodeId, 7400);
+    }
+
+    /** Returns the store settings of one process. Its slice size is its own, so two owners encode a window differently. */
+    StoreConfig chooseProcessStoreConfig(Choices choices) {
+        return new StoreConfig(
+                store.memoryBytes(),
+                store.entryBytes(),
+                store.maxUncommittedBytes(),
+                store.checkpointIntervalBytes(),
+                store.windowBytes(),
+                store.windowAgeNanos(),
+                choices.chooseInt(store.sliceBytes() / 2, 2 * store.sliceBytes()),
+                store.journalReadBytesPerSecond());
     }
 
     private static ControllerConfig chooseControllerConfig(Choices choices, int voterCount) {

@@ -7,6 +7,7 @@ import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.server.NodeAssembly;
 import io.tierstream.server.NodeResources;
 import io.tierstream.server.NodeSpec;
+import io.tierstream.simulation.swarm.Choices;
 import io.tierstream.testkit.SimulatedConsensus;
 import io.tierstream.testkit.SimulatedDisk;
 import io.tierstream.testkit.SimulatedObjectStore;
@@ -78,7 +79,7 @@ public final class SimulatedNode {
                 nodeId,
                 world.getRandom().nextLong(),
                 getAddress(),
-                "zone" + nodeId,
+                "zone" + nodeId % config.zoneCount(),
                 isVoter() ? List.of(Role.values()) : List.of(Role.JOURNAL, Role.STORE),
                 config.containerLoopCount());
         var spec = new NodeSpec(
@@ -86,7 +87,7 @@ public final class SimulatedNode {
                 savedClusterId,
                 config.controller(),
                 config.journal(),
-                config.store(),
+                config.chooseProcessStoreConfig(new Choices(world.getRandom())),
                 config.historyMemoryBytes());
         var resources = new NodeResources(
                 _ -> process.createEventLoop(),

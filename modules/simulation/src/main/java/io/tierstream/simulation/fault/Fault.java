@@ -17,16 +17,24 @@ enum Fault {
     STALE_OWNER,
     /** Blocks a few single directions of links. */
     BLOCKED_LINKS,
+    /** One node and some clients receive no controller message, so they miss that the node has been replaced. */
+    CONTROLLER_STALL,
     CONNECTION_RESETS,
+    /** Delivers copies of earlier scaling, fence and extent requests. */
+    DUPLICATE_REQUESTS,
     NETWORK_DELAY,
     CLOCK_JUMP,
     SLOW_DISK,
     /** The node runs without its journal until it is restarted. */
     FAILED_SYNC,
-    /** This and the next three destroy data, and so affect only one fixed minority of the nodes. */
+    /** This and the next five destroy data, and so affect only one fixed minority of the nodes. */
     WIPED_DISK,
     OLD_DISK,
     BIT_FLIPS,
+    /** Entries commit on a bare majority, of which all but one node are then damaged while that one is down. */
+    BARE_MAJORITY_LOSS,
+    /** Entries reach only a minority, which is wiped shortly after a recovery may have found them. */
+    MINORITY_TAIL_LOSS,
     /** One machine never returns, and an operator declares it lost. */
     MACHINE_LOSS,
     OBJECT_STORE_OUTAGE,

@@ -1,6 +1,7 @@
 package io.tierstream.simulation.fault;
 
 import io.tierstream.protocol.model.Address;
+import io.tierstream.protocol.runtime.Service;
 import io.tierstream.simulation.cluster.SimulatedCluster;
 import io.tierstream.simulation.cluster.SimulatedNode;
 import io.tierstream.simulation.swarm.Choices;
@@ -34,18 +35,26 @@ final class FaultInjector {
     private final SimulatedCluster cluster;
     private final List<ClientMachine> clients;
     private final Choices choices;
+    private final RequestReplayer replayer;
     private final List<Address> addresses = new ArrayList<>();
     private final List<SimulatedNode> damageableNodes;
     private final Map<Long, Runnable> undoActions = new LinkedHashMap<>();
     private List<Address> tailQueryAddresses = List.of();
     private long undoCount;
+    private boolean healed;
 
-    FaultInjector(SimulatedWorld world, SimulatedCluster cluster, List<ClientMachine> clients, Choices choices) {
+    FaultInjector(
+            SimulatedWorld world,
+            SimulatedCluster cluster,
+            List<ClientMachine> clients,
+            RequestReplayer replayer,
+            Choices choices) {
         this.world = world;
         this.network = world.getNetwork();
         this.cluster = cluster;
         this.clients = clients;
         this.choices = choices;
+        this.replayer = replayer;
         this.damageableNodes =
                 chooseNodes(cluster.getNodes(), cluster.getConfig().journal().replicationFactor() / 2);
         addresses.addAll(cluster.getAddresses());
@@ -79,7 +88,9 @@ final class FaultInjector {
             case BLOCKED_LINKS ->
                 scheduleUndo(
                         blockLinks(choices.chooseSubset(addresses, 0.4), choices.chooseSubset(addresses, 0.4), false));
+            case CONTROLLER_STALL -> stallController(node);
             case CONNECTION_RESETS -> resetConnections(node);
+            case DUPLICATE_REQUESTS -> replayer.replayRequests(choices.chooseMagnitude(1, 30));
             case NETWORK_DELAY -> {
                 network.setLatency(NETWORK_LATENCY.withSpikes(0.05, choices.chooseDuration(20, 800)));
                 scheduleUndo(() -> network.setLatency(NETWORK_LATENCY));
@@ -101,6 +112,8 @@ final class FaultInjector {
             }
             case WIPED_DISK, OLD_DISK, BIT_FLIPS ->
                 damageDisk(fault, damageableNodes.contains(node) ? node : choices.chooseOne(damageableNodes));
+            case BARE_MAJORITY_LOSS -> loseBareMajority();
+            case MINORITY_TAIL_LOSS -> loseMinorityTail(node);
             case MACHINE_LOSS -> damageableNodes.getFirst().loseMachine();
             case OBJECT_STORE_OUTAGE, OBJECT_STORE_ERRORS, SLOW_OBJECT_STORE -> degradeObjectStore(fault);
             case CLIENT_KILL -> {
@@ -117,6 +130,7 @@ final class FaultInjector {
     }
 
     void undoAllFaults() {
+        healed = true;
         List<Runnable> actions = List.copyOf(undoActions.values());
         undoActions.clear();
         actions.forEach(Runnable::run);
@@ -164,6 +178,20 @@ final class FaultInjector {
         return () -> unblockActions.forEach(Runnable::run);
     }
 
+    /** Returns the action that unblocks it. */
+    private Runnable blockService(List<Address> machines, Service service) {
+        machines.forEach(address -> network.blockService(address, service));
+        return () -> machines.forEach(address -> network.unblockService(address, service));
+    }
+
+    /** A client that is stalled as well keeps appending to the replaced owner, which only the journal's fence then stops. */
+    private void stallController(SimulatedNode node) {
+        List<Address> stalled = new ArrayList<>(List.of(node.getAddress()));
+        choices.chooseSubset(clients, 0.6)
+                .forEach(client -> stalled.add(client.getProcess().getAddress()));
+        scheduleUndo(choices.chooseNanos(500, MAX_FAULT_MILLIS), blockService(stalled, Service.CONTROLLER));
+    }
+
     private void resetConnections(SimulatedNode node) {
         switch (choices.chooseInt(0, 2)) {
             case 0 -> network.resetConnections(node.getAddress());
@@ -195,6 +223,49 @@ final class FaultInjector {
         }
     }
 
+    /** Recovery then hears only from replicas that never had the last entries, or that have lost them. */
+    private void loseBareMajority() {
+        SimulatedNode intactNode = choices.chooseOne(getReliableNodes());
+        List<SimulatedNode> laggingNodes = getReliableNodes().stream()
+                .filter(node -> !node.equals(intactNode))
+                .toList();
+        List<Runnable> restoreActions =
+                damageableNodes.stream().map(SimulatedNode::backUpStorage).toList();
+        long delayNanos = choices.chooseNanos(20, 400);
+        scheduleUndo(delayNanos + 1, blockService(getAddresses(laggingNodes), Service.JOURNAL));
+        scheduleStep(delayNanos, () -> {
+            terminateNode(intactNode, SimulatedProcess::kill);
+            damageableNodes.forEach(node -> node.getProcess().kill());
+            if (choices.chooseBoolean(0.5)) {
+                restoreActions.forEach(Runnable::run);
+            } else {
+                damageableNodes.forEach(SimulatedNode::wipeStorage);
+            }
+            damageableNodes.forEach(SimulatedNode::start);
+        });
+    }
+
+    /** The second restart is of all nodes, so that no owner still has the recovered entries in its cache. */
+    private void loseMinorityTail(SimulatedNode owner) {
+        long delayNanos = choices.chooseNanos(20, 400);
+        scheduleUndo(delayNanos + 1, blockService(getAddresses(getReliableNodes()), Service.JOURNAL));
+        scheduleStep(delayNanos, owner::restart);
+        scheduleStep(delayNanos + choices.chooseNanos(10, 1000), () -> {
+            cluster.getNodes().forEach(node -> terminateNode(node, SimulatedProcess::kill));
+            damageableNodes.forEach(SimulatedNode::wipeStorage);
+        });
+    }
+
+    private List<SimulatedNode> getReliableNodes() {
+        return cluster.getNodes().stream()
+                .filter(node -> !damageableNodes.contains(node))
+                .toList();
+    }
+
+    private static List<Address> getAddresses(List<SimulatedNode> nodes) {
+        return nodes.stream().map(SimulatedNode::getAddress).toList();
+    }
+
     private void degradeObjectStore(Fault fault) {
         SimulatedObjectStore objectStore = cluster.getObjectStore();
         if (fault == Fault.OBJECT_STORE_OUTAGE) {
@@ -224,6 +295,15 @@ final class FaultInjector {
         List<SimulatedNode> nodes = new ArrayList<>(candidates);
         Collections.shuffle(nodes, choices.getRandom());
         return nodes.subList(0, count);
+    }
+
+    /** Schedules a later step of a fault, which is skipped once faults have healed. */
+    private void scheduleStep(long delayNanos, Runnable step) {
+        world.schedule(delayNanos, () -> {
+            if (!healed) {
+                step.run();
+            }
+        });
     }
 
     private void scheduleUndo(Runnable action) {

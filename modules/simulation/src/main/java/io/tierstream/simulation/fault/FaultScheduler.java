@@ -5,20 +5,25 @@ import io.tierstream.protocol.message.JournalMessage;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.SegmentMessage;
 import io.tierstream.protocol.model.Address;
+import io.tierstream.protocol.runtime.Service;
 import io.tierstream.simulation.cluster.SimulatedCluster;
 import io.tierstream.simulation.cluster.SimulatedNode;
 import io.tierstream.simulation.swarm.Choices;
 import io.tierstream.simulation.swarm.Coverage;
 import io.tierstream.simulation.workload.ClientMachine;
 import io.tierstream.testkit.SimulatedWorld;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when and where faults happen. Half of them come at a random time. The others wait for a message of a short
  * protocol step, such as a fence or a seal, and hit its sender or receiver, which random timing would rarely do.
+ * Some runs also have a crash point: one message type whose sender is killed on delivery, again and again.
  */
 public final class FaultScheduler {
+    private static final long CRASH_POINT_INTERVAL_NANOS =
+            Duration.ofMillis(400).toNanos();
     private static final List<Class<? extends Message>> RECOVERY_TRIGGERS = List.of(
             ControllerMessage.Extents.class,
             ControllerMessage.UpdateExtents.class,
@@ -44,7 +49,10 @@ public final class FaultScheduler {
     private final FaultInjector injector;
     private final List<Fault> enabledFaults;
     private final int maxIntervalMillis;
+    private final RequestReplayer replayer;
+    private final @Nullable Class<? extends Message> crashPoint;
     private @Nullable Class<? extends Message> trigger;
+    private long nextCrashNanos;
     private boolean stopped;
 
     /** Starts injecting faults. */
@@ -54,7 +62,9 @@ public final class FaultScheduler {
         this.cluster = cluster;
         this.coverage = coverage;
         this.choices = new Choices(world.createRandom());
-        this.injector = new FaultInjector(world, cluster, clients, choices);
+        this.replayer = new RequestReplayer(world, cluster.getAddresses(), choices);
+        this.injector = new FaultInjector(world, cluster, clients, replayer, choices);
+        this.crashPoint = choices.chooseBoolean(0.25) ? chooseTrigger() : null;
         this.enabledFaults = choices.chooseSubset(List.of(Fault.values()), choices.chooseOne(List.of(0.1, 0.25, 0.6)));
         this.maxIntervalMillis = choices.chooseMagnitude(400, 3000);
         world.trace(() -> "enabled faults: " + enabledFaults);
@@ -64,7 +74,11 @@ public final class FaultScheduler {
     }
 
     /** Injects a fault if {@code body} is of the awaited type. */
-    public void observeMessage(Address source, Address destination, Message body) {
+    public void observeMessage(Address source, Address destination, Service service, Message body) {
+        replayer.recordRequest(destination, service, body);
+        if (body.getClass() == crashPoint) {
+            crashSender(source);
+        }
         if (body instanceof SegmentMessage.GetSegmentTails) {
             injector.recordTailQuery(source, destination);
         }
@@ -87,13 +101,27 @@ public final class FaultScheduler {
         injector.undoAllFaults();
     }
 
+    private Class<? extends Message> chooseTrigger() {
+        return choices.chooseOne(choices.chooseBoolean(0.5) ? RECOVERY_TRIGGERS : OTHER_TRIGGERS);
+    }
+
+    /** Without a delay, so that what the sender has sent after the message may still be lost. */
+    private void crashSender(Address sender) {
+        SimulatedNode node = cluster.findNode(sender);
+        if (node != null && !stopped && world.getNanos() >= nextCrashNanos) {
+            nextCrashNanos = world.getNanos() + CRASH_POINT_INTERVAL_NANOS;
+            coverage.incrementCounter("fault.atCrashPoint");
+            world.schedule(0, () -> injectFault(Fault.KILL, node));
+        }
+    }
+
     private void scheduleNextFault() {
         world.schedule(choices.chooseNanos(20, maxIntervalMillis), () -> {
             if (stopped) {
                 return;
             }
             if (choices.chooseBoolean(0.5)) {
-                trigger = choices.chooseOne(choices.chooseBoolean(0.5) ? RECOVERY_TRIGGERS : OTHER_TRIGGERS);
+                trigger = chooseTrigger();
             } else {
                 injectFault(choices.chooseOne(cluster.getNodes()));
             }
@@ -102,8 +130,11 @@ public final class FaultScheduler {
     }
 
     private void injectFault(SimulatedNode node) {
+        injectFault(choices.chooseOne(enabledFaults), node);
+    }
+
+    private void injectFault(Fault fault, SimulatedNode node) {
         if (!stopped) {
-            Fault fault = choices.chooseOne(enabledFaults);
             world.trace(() -> "FAULT %s at %s".formatted(fault, node.getAddress()));
             coverage.incrementCounter("fault." + fault);
             injector.injectFault(fault, node);

@@ -19,6 +19,18 @@ public final class HistoryChecker {
 
     /** Throws the first {@link Violation} in {@code history}. */
     public static void checkHistory(History history) {
+        StoredStream stream = checkStoredStream(history);
+        if (history.hasGroup()) {
+            GroupChecker.checkGroup(history.getGroup(), stream);
+        }
+    }
+
+    /** Like {@link #checkHistory}, but ignores the reader group. */
+    public static void checkReads(History history) {
+        checkStoredStream(history);
+    }
+
+    private static StoredStream checkStoredStream(History history) {
         ReadOperation finalRead = history.getReads().getLast();
         if (!finalRead.ended || !finalRead.options.equals(ReaderOptions.DEFAULT)) {
             throw new IllegalArgumentException("the last read must be complete and unfiltered, but is " + finalRead);
@@ -33,9 +45,7 @@ public final class HistoryChecker {
             checkSegmentOrder(read, stream);
             stream.getEventsByKey().values().forEach(events -> checkNothingSkipped(read, events));
         }
-        if (history.hasGroup()) {
-            GroupChecker.checkGroup(history.getGroup(), stream);
-        }
+        return stream;
     }
 
     private static void checkEventsAreKnownAndUnique(ReadOperation read, List<AppendOperation> appends) {

@@ -30,6 +30,8 @@ public final class Violation extends AssertionError {
         SKIPPED_EVENT,
         /** A reader returned an event that its options exclude. */
         EXCLUDED_EVENT,
+        /** An owner reported a segment's end below one that had been reported before the request was sent. */
+        STALE_TAIL,
         /** A client received an error that the injected faults do not explain. */
         UNEXPECTED_ERROR,
         /** An operation did not complete after all faults had healed. */

@@ -78,6 +78,11 @@ public final class Workload {
         streams.forEach(stream -> HistoryChecker.checkHistory(stream.history));
     }
 
+    /** Like {@link #checkHistories}, but without the reader groups, which need not have finished. */
+    public void checkReads() {
+        streams.forEach(stream -> HistoryChecker.checkReads(stream.history));
+    }
+
     List<TestStream> getStreams() {
         return streams;
     }

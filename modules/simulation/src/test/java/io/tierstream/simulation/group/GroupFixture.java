@@ -190,6 +190,7 @@ abstract class GroupFixture {
         var manualScaling = new Scaling(false, Scaling.DEFAULT.pollInterval(), Scaling.DEFAULT.mergeDelay());
         return new ClusterConfig(
                 3,
+                3,
                 1,
                 ControllerConfig.createDefault(voters).withScaling(manualScaling),
                 JournalConfig.createSmall(3, 32 << 20),
