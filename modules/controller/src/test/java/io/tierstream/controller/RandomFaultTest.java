@@ -3,6 +3,8 @@ package io.tierstream.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.controller.FakeContainers.Status;
+import io.tierstream.protocol.message.ControllerMessage.GetLayout;
+import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.model.Bytes;
@@ -64,6 +66,7 @@ class RandomFaultTest {
                 .containsExactlyInAnyOrderElementsOf(cluster.getLayout("fleet").segments());
         assertThat(cluster.nodes.values()).allMatch(node -> node.refusal == null);
         assertEachEpochHasOneOwner(cluster);
+        assertLayoutWithoutBarrierCatchesUp(cluster);
         return cluster.world.getTraceHash();
     }
 
@@ -91,6 +94,18 @@ class RandomFaultTest {
                 cluster.startNode(node.info.nodeId());
             }
         }
+    }
+
+    /** Writers and readers use {@link GetLayout}, which may be stale only while a voter has no leader. */
+    private static void assertLayoutWithoutBarrierCatchesUp(TestCluster cluster) {
+        long currentEpoch = cluster.getLayout("fleet").epoch();
+        cluster.world.runFor(Duration.ofSeconds(1));
+        for (TestNode node : cluster.nodes.values()) {
+            if (cluster.callNode(node, new GetLayout("fleet", false)) instanceof Layout layout) {
+                assertThat(layout.epoch()).isGreaterThanOrEqualTo(currentEpoch);
+            }
+        }
+        assertThat(cluster.callController(new GetLayout("fleet", false))).isInstanceOf(Layout.class);
     }
 
     private static void assertEachEpochHasOneOwner(TestCluster cluster) {

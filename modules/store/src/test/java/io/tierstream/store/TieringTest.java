@@ -68,6 +68,22 @@ class TieringTest extends StoreFixture {
         assertThat(getTotals().untieredBytes()).isZero();
     }
 
+    /** Each window draws its own age limit, so one window alone says little about the bounds. */
+    @Test
+    void tiersLaterIdleWindowsBetweenThreeQuartersOfTheAgeAndTheAge() {
+        TestConnection writer = connect().openWriter(SESSION);
+        writer.append(ROOT, "a:0");
+        flushStream();
+        for (int index = 1; index <= 30; index++) {
+            writer.append(ROOT, "a:" + index);
+            world.runFor(WINDOW_AGE.multipliedBy(3).dividedBy(4).minusSeconds(1));
+            assertThat(bucket.getKeys()).hasSize(index);
+
+            world.runFor(WINDOW_AGE.dividedBy(4).plusSeconds(2));
+            assertThat(bucket.getKeys()).hasSize(index + 1);
+        }
+    }
+
     @Test
     void manySmallStreamsShareOneChunk() {
         TestConnection writer = connect().openWriter(SESSION);

@@ -79,6 +79,13 @@ class ReplicaProtocolTest {
     }
 
     @Test
+    void refusesANegativeIndexInASession() {
+        Session fresh = fixture.openSession(0, 2);
+        fresh.sendEntry(-5, 10);
+        assertRefused(fresh, ErrorCode.OUT_OF_ORDER);
+    }
+
+    @Test
     void refusesAnEntryThatChangedInTransit() {
         session.connection.send(new AppendEntry(0, 0, 12_345, createContent(0, 10)));
         assertRefused(session, ErrorCode.DATA_CORRUPT);

@@ -27,6 +27,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -221,8 +223,36 @@ class S3ObjectStoreTest {
                 // The client has stopped sending, but keeps the connection.
             }
             reuse.get();
+            assertThat(received.readableBytes()).isPositive();
             assertThat(ByteBufUtil.equals(received, Unpooled.wrappedBuffer(original, 1, received.readableBytes())))
                     .isTrue();
+        }
+    }
+
+    /** A timeout closes the connection by itself, so the test above does not depend on this delay of the release. */
+    @Test
+    void delaysAnActionUntilAStalledWriteHasEnded() throws Exception {
+        var settings = createSettings(scriptedServer.getLocalPort(), LONG_TIMEOUT, LONG_TIMEOUT);
+        try (var transport = new S3Transport(settings, allocator, 1, Runnable::run)) {
+            var body = new UploadBody(Unpooled.wrappedBuffer(createBytes(32 << 20)));
+            transport.getClient().putObject(request -> request.bucket(BUCKET).key("key"), body);
+            CountDownLatch actionRan;
+            try (Socket socket = scriptedServer.accept()) {
+                readRequestHead(socket);
+                sendText(socket, "HTTP/1.1 100 Continue\r\n\r\n");
+                // Writes complete until the socket buffers are full.
+                int attemptCount = 0;
+                do {
+                    assertThat(attemptCount++)
+                            .as("actions that ran during the upload")
+                            .isLessThan(200);
+                    Thread.sleep(50);
+                    actionRan = new CountDownLatch(1);
+                    transport.runAfterPendingWrites(actionRan::countDown);
+                } while (actionRan.await(500, TimeUnit.MILLISECONDS));
+            }
+
+            assertThat(actionRan.await(30, TimeUnit.SECONDS)).isTrue();
         }
     }
 
@@ -305,10 +335,13 @@ class S3ObjectStoreTest {
     }
 
     private S3ObjectStore createStore(int port, Duration idleTimeout, Duration requestTimeout) {
-        var settings = new S3Settings(
-                getEndpoint(port), "us-east-1", BUCKET, "access", "secret", 64, idleTimeout, requestTimeout);
-        stores.add(new S3ObjectStore(settings, allocator));
+        stores.add(new S3ObjectStore(createSettings(port, idleTimeout, requestTimeout), allocator));
         return stores.getLast();
+    }
+
+    private static S3Settings createSettings(int port, Duration idleTimeout, Duration requestTimeout) {
+        return new S3Settings(
+                getEndpoint(port), "us-east-1", BUCKET, "access", "secret", 64, idleTimeout, requestTimeout);
     }
 
     private static URI getEndpoint(int port) {
