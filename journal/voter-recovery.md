@@ -34,7 +34,7 @@ log reaches the entry, it has recovered.
 | First start | Needs all voters |
 | One of three is down, and another restarts | No quorum until the first returns, or `tierstream cluster declare-lost` names it |
 | A majority is wiped | No quorum until the operator declares them lost; recent metadata can be lost |
-| A disk from another cluster, or with other voters | Refused |
+| A disk from another cluster | Refused |
 
 The bounding entry is the **lowest** over all sufficient sets of answers. A bound that followed the latest answers would
 move away from a voter behind a busy leader. One that stayed fixed could name an uncommitted entry that its only holder
@@ -65,5 +65,5 @@ wiped voter, a voter with an old log, a kill of all three, and `declare-lost` al
   and restart would have to fit in 500 ms, or in a pause of the candidate just as it counts. An entry that such an omitted
   leader is about to commit has a similar window. With three voters all others are always asked, and no timing is involved.
   Closing the window needs incarnation vectors in the replies.
-- The set of voters is fixed. A voter is replaced by starting a node with the same id and an empty disk.
+- [membership.md](membership.md) extends the rule to changing voters, and lists the limits of that.
 - The simulator's model of consensus does not include this rule; only the tests on real Ratis cover it.

@@ -1,18 +1,25 @@
 package io.tierstream.cli;
 
 import io.tierstream.cli.cluster.LocalCluster;
+import io.tierstream.client.Admin;
 import io.tierstream.client.TierstreamClient;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.TierstreamException;
 import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code tierstream cluster}, and those of its subcommands that need no class of their own. */
 @Command(
         name = "cluster",
-        description = "Start, inspect and stop a cluster.",
+        description = "Start, inspect, change and stop a cluster.",
         synopsisSubcommandLabel = "COMMAND",
-        subcommands = {ClusterStartCommand.class, ClusterStatusCommand.class})
+        subcommands = {ClusterStartCommand.class, ClusterStatusCommand.class, ClusterDrainCommand.class})
 final class ClusterCommand {
     @Command(name = "stop", description = "Stop the processes of a local cluster, and keep its data.")
     void stopCluster(@Mixin DirectoryOption directory) throws IOException {
@@ -35,11 +42,69 @@ final class ClusterCommand {
             @Mixin DirectoryOption directory,
             @Mixin ConnectionOptions connection)
             throws IOException {
-        connection.endpoints =
-                ClusterTarget.resolveOptions(directory, connection).endpoints();
-        try (TierstreamClient client = connection.connectClient()) {
+        try (TierstreamClient client = ClusterTarget.connectClient(directory, connection)) {
             client.getAdmin().declareNodeLost(nodeId);
         }
         System.out.printf("Declared node %d lost.%n", nodeId);
+    }
+
+    @Command(
+            name = "remove",
+            description = "Forget a node that is drained and stopped, or declared lost.",
+            footer = {
+                "%nA removed node that is started again joins as a new one.",
+                "%nExample:",
+                "  tierstream cluster remove 4"
+            })
+    void removeNode(
+            @Parameters(paramLabel = "NODE_ID", description = "The id that `cluster status` shows.") int nodeId,
+            @Mixin DirectoryOption directory,
+            @Mixin ConnectionOptions connection)
+            throws IOException {
+        try (TierstreamClient client = ClusterTarget.connectClient(directory, connection)) {
+            // The controller cannot tell an unknown node from a repeated request.
+            if (client.getAdmin().getClusterStatus().view().findMember(nodeId) == null) {
+                throw new TierstreamException(
+                        ErrorCode.INVALID_ARGUMENT, "nodeId=%d is not a member of the cluster".formatted(nodeId));
+            }
+            client.getAdmin().removeNode(nodeId);
+        }
+        System.out.printf("Removed node %d.%n", nodeId);
+    }
+
+    @Command(
+            name = "change-voters",
+            description = "Add, remove or replace controller voters.",
+            footer = {
+                "%nAn added node must be up, with its own entry in its controller.voters setting.",
+                "%nExamples:",
+                "  tierstream cluster change-voters --add 4,5",
+                "  tierstream cluster change-voters --remove 3 --add 4"
+            })
+    void changeVoters(
+            @Option(names = "--add", split = ",", paramLabel = "NODE_ID", description = "Nodes that become voters.")
+                    @Nullable
+                    List<Integer> addedIds,
+            @Option(
+                            names = "--remove",
+                            split = ",",
+                            paramLabel = "NODE_ID",
+                            description = "Voters that become plain nodes.")
+                    @Nullable
+                    List<Integer> removedIds,
+            @Mixin DirectoryOption directory,
+            @Mixin ConnectionOptions connection)
+            throws IOException {
+        if (addedIds == null && removedIds == null) {
+            throw Converters.createUsageError("--add or --remove is required");
+        }
+        try (TierstreamClient client = ClusterTarget.connectClient(directory, connection)) {
+            Admin admin = client.getAdmin();
+            admin.changeVoters(
+                    Objects.requireNonNullElse(addedIds, List.of()), Objects.requireNonNullElse(removedIds, List.of()));
+            System.out.printf(
+                    "The controller voters are %s.%n",
+                    admin.getClusterStatus().view().voterIds());
+        }
     }
 }

@@ -4,6 +4,7 @@ import io.tierstream.cli.cluster.ClusterProbe;
 import io.tierstream.cli.cluster.LocalCluster;
 import io.tierstream.cli.cluster.ManagedProcess;
 import io.tierstream.protocol.message.ControllerMessage.ClusterStatus;
+import io.tierstream.protocol.message.ControllerMessage.Drain;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ClusterView.Member;
@@ -29,6 +30,7 @@ final class ClusterReport {
     private final @Nullable ClusterStatus status;
 
     private final List<String> awaited;
+    private final List<Integer> voterIds;
     private final SortedMap<Integer, Node> nodes = new TreeMap<>();
 
     private record Node(
@@ -53,6 +55,7 @@ final class ClusterReport {
         this.target = target;
         this.status = status != null && ClusterProbe.hasLeader(status) ? status : null;
         awaited = status == null ? List.of() : listAwaited(status);
+        voterIds = view == null ? List.of() : view.voterIds();
         for (Member member : view == null ? List.<Member>of() : view.members()) {
             int id = member.node().nodeId();
             nodes.put(id, new Node(id, member.node().address(), member.node().roles(), getState(member), null, null));
@@ -88,9 +91,11 @@ final class ClusterReport {
         List<List<@Nullable Object>> rows = new ArrayList<>();
         rows.add(Arrays.asList("NODE", "ADDRESS", "STATE", "PID", "SEGMENTS", "UNTIERED", "ROLES"));
         for (Node node : nodes.values()) {
-            String roles = String.join(",", node.getRoleNames()) + (isLeader(node) ? " (leader)" : "");
+            String roles = String.join(",", node.getRoleNames()) + describeVoterRole(node);
             String untiered = status == null ? null : Output.formatSize(ClusterProbe.sumUntieredBytes(status, node.id));
-            rows.add(Arrays.asList(node.id, node.address, node.state, node.pid, countSegments(node), untiered, roles));
+            Drain drain = findDrain(node);
+            String state = drain == null || !drain.awaited().isEmpty() ? node.state : node.state + " (drained)";
+            rows.add(Arrays.asList(node.id, node.address, state, node.pid, countSegments(node), untiered, roles));
         }
         Output.printTable(rows);
         System.out.printf("%nEndpoints: %s%n", target.endpoints());
@@ -145,7 +150,31 @@ final class ClusterReport {
         fields.put("segment_count", countSegments(node));
         fields.put("untiered_bytes", status == null ? null : ClusterProbe.sumUntieredBytes(status, node.id));
         fields.put("controller_leader", isLeader(node));
+        fields.put("controller_voter", voterIds.contains(node.id));
+        Drain drain = findDrain(node);
+        fields.put("drain", drain == null ? null : describeDrain(drain));
         return fields;
+    }
+
+    private static Map<String, Object> describeDrain(Drain drain) {
+        Map<String, Object> fields = new LinkedHashMap<>();
+        fields.put("complete", drain.awaited().isEmpty());
+        fields.put("container_count", drain.containerCount());
+        fields.put("extent_count", drain.extentCount());
+        return fields;
+    }
+
+    private String describeVoterRole(Node node) {
+        if (isLeader(node)) {
+            return " (leader)";
+        } else if (voterIds.contains(node.id)) {
+            return node.roles.contains(Role.CONTROLLER) ? "" : " (voter without the controller role)";
+        }
+        return node.roles.contains(Role.CONTROLLER) && !voterIds.isEmpty() ? " (standby)" : "";
+    }
+
+    private @Nullable Drain findDrain(Node node) {
+        return status == null ? null : ClusterProbe.findDrain(status, node.id).orElse(null);
     }
 
     private static Map<String, @Nullable Object> describeObjectStore(LocalCluster cluster) throws IOException {
@@ -164,6 +193,11 @@ final class ClusterReport {
         for (ContainerStatus container : status.containers()) {
             if (!container.awaited().isEmpty()) {
                 descriptions.add("container %d: %s".formatted(container.containerId(), container.awaited()));
+            }
+        }
+        for (Drain drain : status.drains()) {
+            if (!drain.awaited().isEmpty()) {
+                descriptions.add("the drain of node %d: %s".formatted(drain.nodeId(), drain.awaited()));
             }
         }
         return descriptions;

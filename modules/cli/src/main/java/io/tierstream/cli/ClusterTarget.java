@@ -1,6 +1,7 @@
 package io.tierstream.cli;
 
 import io.tierstream.cli.cluster.LocalCluster;
+import io.tierstream.client.TierstreamClient;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
@@ -24,5 +25,11 @@ record ClusterTarget(String endpoints, @Nullable LocalCluster localCluster) {
         }
         LocalCluster cluster = directory.openCluster();
         return new ClusterTarget(cluster.getEndpoints(), cluster);
+    }
+
+    /** Connects to the cluster that {@link #resolveOptions} selects. */
+    static TierstreamClient connectClient(DirectoryOption directory, ConnectionOptions connection) throws IOException {
+        connection.endpoints = resolveOptions(directory, connection).endpoints();
+        return connection.connectClient();
     }
 }

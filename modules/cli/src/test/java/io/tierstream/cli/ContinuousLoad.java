@@ -4,7 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.cli.cluster.Polling;
+import io.tierstream.client.Event;
+import io.tierstream.client.EventReader;
 import io.tierstream.client.EventWriter;
+import io.tierstream.client.ReaderOptions;
 import io.tierstream.client.TierstreamClient;
 import java.io.IOException;
 import java.time.Duration;
@@ -57,6 +60,22 @@ final class ContinuousLoad {
         sender.join();
         writers.forEach(EventWriter::close);
         assertThat(acknowledgedCount).hasValue(sentCount.get());
+        return valuesByKey;
+    }
+
+    /** Reads a stream to its tail, in the form of {@link #stopAndGetValuesByKey}. */
+    static Map<String, List<String>> readValuesByKey(String endpoints, String streamName) {
+        Map<String, List<String>> valuesByKey = new TreeMap<>();
+        try (TierstreamClient client = TierstreamClient.connect(endpoints);
+                EventReader reader = client.createReader(streamName, ReaderOptions.DEFAULT)) {
+            while (!reader.isEndOfStream()) {
+                for (Event event : reader.poll(Duration.ofSeconds(1))) {
+                    valuesByKey
+                            .computeIfAbsent(new String(event.key(), UTF_8), _ -> new ArrayList<>())
+                            .add(new String(event.value(), UTF_8));
+                }
+            }
+        }
         return valuesByKey;
     }
 

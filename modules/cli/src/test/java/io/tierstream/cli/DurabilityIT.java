@@ -1,7 +1,6 @@
 package io.tierstream.cli;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -11,10 +10,7 @@ import io.tierstream.cli.cluster.ManagedProcess;
 import io.tierstream.cli.cluster.Polling;
 import io.tierstream.cli.cluster.TemporaryCluster;
 import io.tierstream.client.Admin;
-import io.tierstream.client.Event;
-import io.tierstream.client.EventReader;
 import io.tierstream.client.EventWriter;
-import io.tierstream.client.ReaderOptions;
 import io.tierstream.client.TierstreamClient;
 import io.tierstream.protocol.message.ControllerMessage.ClusterStatus;
 import io.tierstream.protocol.model.Bytes;
@@ -185,18 +181,7 @@ class DurabilityIT {
     }
 
     private static Map<String, List<String>> readValuesByKey() {
-        Map<String, List<String>> valuesByKey = new TreeMap<>();
-        try (TierstreamClient client = TierstreamClient.connect(cluster.getEndpoints());
-                EventReader reader = client.createReader(STREAM_NAME, ReaderOptions.DEFAULT)) {
-            while (!reader.isEndOfStream()) {
-                for (Event event : reader.poll(Duration.ofSeconds(1))) {
-                    valuesByKey
-                            .computeIfAbsent(new String(event.key(), UTF_8), _ -> new ArrayList<>())
-                            .add(new String(event.value(), UTF_8));
-                }
-            }
-        }
-        return valuesByKey;
+        return ContinuousLoad.readValuesByKey(cluster.getEndpoints(), STREAM_NAME);
     }
 
     private static void assertAcknowledgedEventsEqual(Map<String, List<String>> valuesByKey) {

@@ -69,4 +69,19 @@ public interface Admin {
 
     /** Declares that the data of a node that is down will never return, so that recovery stops waiting for it. */
     void declareNodeLost(int nodeId);
+
+    /**
+     * Starts to move a node's containers and journal data to other nodes, and returns at once. The drain outlasts restarts,
+     * and {@link #getClusterStatus} shows its progress. Refused if too few nodes or zones would remain.
+     */
+    void drainNode(int nodeId);
+
+    /** Returns a draining or drained node to service. */
+    void cancelDrain(int nodeId);
+
+    /** Forgets a node that is drained and stopped, or declared lost, and is not a controller voter. */
+    void removeNode(int nodeId);
+
+    /** Adds and removes controller voters in one change. An added node must be up with the controller role. */
+    void changeVoters(List<Integer> addedIds, List<Integer> removedIds);
 }

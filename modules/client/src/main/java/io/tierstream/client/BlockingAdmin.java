@@ -95,4 +95,24 @@ final class BlockingAdmin implements Admin {
     public void declareNodeLost(int nodeId) {
         loop.runOperation(() -> operations.declareNodeLost(nodeId));
     }
+
+    @Override
+    public void drainNode(int nodeId) {
+        loop.runOperation(() -> operations.setNodeDraining(nodeId, true));
+    }
+
+    @Override
+    public void cancelDrain(int nodeId) {
+        loop.runOperation(() -> operations.setNodeDraining(nodeId, false));
+    }
+
+    @Override
+    public void removeNode(int nodeId) {
+        loop.runOperation(() -> operations.removeNode(nodeId));
+    }
+
+    @Override
+    public void changeVoters(List<Integer> addedIds, List<Integer> removedIds) {
+        loop.runOperation(() -> operations.changeVoters(addedIds, removedIds));
+    }
 }

@@ -19,6 +19,7 @@ import io.tierstream.protocol.message.ControllerMessage.View;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.Message.Success;
+import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ErrorCode;
@@ -41,7 +42,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One voter. It applies the consensus log, tracks heartbeats, and gives the answers that are safe from a stale state;
- * while it leads, a {@link Leader} does the rest. Confined to the event loop of its node's agent, construction included.
+ * while it leads, a {@link Leader} does the rest. On a node that is not among the committed voters it is a standby,
+ * which tracks heartbeats and redirects requests until it is added. Confined to the event loop of its node's agent, construction included.
  */
 public final class Controller {
     private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
@@ -84,6 +86,7 @@ public final class Controller {
         this.containers = new ContainerClient(loop, latestView);
         this.driver = new OperationDriver(loop, state, containers, this::submitFinishedPhase);
         this.log = logFactory.openLog(loop, new LogListener());
+        agent.setRaftAddress(log.getAddress());
         this.server = new RequestServer(loop, registry, new RequestHandler());
         loop.execute(this::runTick);
     }
@@ -127,11 +130,10 @@ public final class Controller {
         boolean wasAlive = leaderAlive;
         leaderAlive = detector.isAlive(state.getView(), leaderNodeId);
         if (wasAlive && !leaderAlive) {
-            List<Integer> liveVoterIds = config.getVoterIds().stream()
+            List<Integer> liveVoterIds = getVoterIds().stream()
                     .filter(voterId -> detector.isAlive(state.getView(), voterId))
                     .toList();
-            if (liveVoterIds.size() > config.voters().size() / 2
-                    && Collections.min(liveVoterIds) == agent.getNodeId()) {
+            if (liveVoterIds.size() > getVoterIds().size() / 2 && Collections.min(liveVoterIds) == agent.getNodeId()) {
                 log.suspectLeader(leaderNodeId);
             }
         }
@@ -142,7 +144,15 @@ public final class Controller {
         refreshLatestView();
         if (leaderNodeId != ConsensusLog.NO_LEADER) {
             detector.publishView(state.getView());
+        } else if (isStandby()) {
+            detector.publishView(latestView);
         }
+    }
+
+    /** Asks the agent, because the log of a removed voter stops before the view that records the removal. */
+    private boolean isStandby() {
+        ClusterView view = agent.getView();
+        return view != null && !view.voterIds().isEmpty() && !view.voterIds().contains(agent.getNodeId());
     }
 
     /** The leader pushes a view to this node's agent sooner than a follower applies it. */
@@ -186,6 +196,9 @@ public final class Controller {
             refreshLatestView();
             return latestView.version() > 0 ? new View(latestView) : createRedirect();
         }
+        if (leader == null && isStandby()) {
+            return null;
+        }
         if (request instanceof GetExtents(int containerId, long ownerEpoch)
                 && state.getCluster().isGranted(containerId, ownerEpoch)) {
             return state.getCluster().getExtents(containerId, ownerEpoch);
@@ -209,17 +222,15 @@ public final class Controller {
     private Message answerWithoutLeadership(Message request) {
         boolean quorumLost = leaderNodeId == ConsensusLog.NO_LEADER
                 && detector.getClockNanos() - leaderChangeNanos >= QUORUM_LOSS_NANOS;
-        if (quorumLost && request instanceof GetClusterStatus) {
+        if (quorumLost && request instanceof GetClusterStatus && !isStandby()) {
             String awaited = String.join("; ", detector.getAwaitedConditions());
             if (awaited.isEmpty()) {
                 awaited = "the controller has no leader; a majority of the voters %s must run and reach each other"
-                        .formatted(config.getVoterIds());
+                        .formatted(getVoterIds());
             }
             return Leader.createStatus(state, detector, ConsensusLog.NO_LEADER, awaited);
         }
-        if (quorumLost
-                && request instanceof DeclareNodeLost(int nodeId)
-                && config.getVoterIds().contains(nodeId)) {
+        if (quorumLost && request instanceof DeclareNodeLost(int nodeId) && !isStandby()) {
             // The redirect makes the client repeat the request on each voter, and then on the elected leader.
             votersDeclaredLost.add(nodeId);
             log.declareVoterLost(nodeId);
@@ -228,7 +239,14 @@ public final class Controller {
     }
 
     private Redirect createRedirect() {
-        return new Redirect(config.getVoterAddresses(), config.getVoterIds().indexOf(leaderNodeId));
+        refreshLatestView();
+
+        List<Address> voters = latestView.voterIds().isEmpty() ? config.getVoterAddresses() : latestView.voters();
+        return new Redirect(voters, getVoterIds().indexOf(leaderNodeId));
+    }
+
+    private List<Integer> getVoterIds() {
+        return latestView.voterIds().isEmpty() ? config.getVoterIds() : latestView.voterIds();
     }
 
     private final class RequestHandler implements RequestServer.Handler {

@@ -5,8 +5,9 @@ import java.time.Duration;
 import java.util.List;
 
 /**
- * The settings of the controller, which are the same on every node.
+ * The settings of the controller.
  *
+ * @param voters those that found the cluster; later only the nodes to ask first, and this one if it has the role
  * @param failureTimeout the silence after which any node is suspected; a third of it suffices for a punctual one
  * @param startupTimeout how long a restarted controller waits for the known nodes before it assigns containers,
  *     and for how long a node that has just started gets a longer failure timeout

@@ -2,6 +2,7 @@ package io.tierstream.controller;
 
 import io.tierstream.controller.membership.FailureDetector;
 import io.tierstream.controller.membership.MembershipManager;
+import io.tierstream.controller.membership.VoterManager;
 import io.tierstream.controller.scaling.AutoScaler;
 import io.tierstream.controller.scaling.Placement;
 import io.tierstream.controller.state.Command;
@@ -11,6 +12,7 @@ import io.tierstream.controller.state.Proposer;
 import io.tierstream.controller.state.StreamState;
 import io.tierstream.controller.state.Validation;
 import io.tierstream.protocol.message.ControllerMessage.AllocateSessionEpoch;
+import io.tierstream.protocol.message.ControllerMessage.ChangeVoters;
 import io.tierstream.protocol.message.ControllerMessage.ClusterStatus;
 import io.tierstream.protocol.message.ControllerMessage.ConfigureStream;
 import io.tierstream.protocol.message.ControllerMessage.CreateStream;
@@ -21,14 +23,16 @@ import io.tierstream.protocol.message.ControllerMessage.GetCurrentLayout;
 import io.tierstream.protocol.message.ControllerMessage.GetExtents;
 import io.tierstream.protocol.message.ControllerMessage.GetLayout;
 import io.tierstream.protocol.message.ControllerMessage.ListStreams;
+import io.tierstream.protocol.message.ControllerMessage.RemoveNode;
 import io.tierstream.protocol.message.ControllerMessage.ScaleStream;
+import io.tierstream.protocol.message.ControllerMessage.SetNodeDraining;
 import io.tierstream.protocol.message.ControllerMessage.Streams;
 import io.tierstream.protocol.message.ControllerMessage.UpdateExtents;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ClusterView.Member;
-import io.tierstream.protocol.model.ClusterView.NodeState;
+import io.tierstream.protocol.model.ContainerStatus;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Priority;
 import io.tierstream.protocol.model.StreamInfo;
@@ -53,6 +57,7 @@ final class Leader {
     private final FailureDetector detector;
     private final Proposer proposer;
     private final MembershipManager membership;
+    private final VoterManager voters;
     private final StreamRequests streamRequests;
     private final AutoScaler autoScaler;
 
@@ -69,6 +74,7 @@ final class Leader {
         this.detector = detector;
         this.proposer = new Proposer(loop, log);
         this.membership = new MembershipManager(config, state.getCluster(), detector, proposer, loop.getRandom());
+        this.voters = new VoterManager(state.getCluster(), detector, proposer, log);
         var placement = new Placement(state);
         this.streamRequests = new StreamRequests(state.getStreams(), placement, proposer);
         this.autoScaler =
@@ -96,7 +102,13 @@ final class Leader {
             case AllocateSessionEpoch _ -> proposer.submitCommand(new Command.IncrementSessionEpoch(), reply);
             case UpdateExtents(int containerId, long ownerEpoch, Extents extents) ->
                 proposer.submitCommand(new Command.ReplaceExtents(containerId, ownerEpoch, extents), reply);
-            case DeclareNodeLost(int lostNodeId) -> declareNodeLost(lostNodeId, reply);
+            case DeclareNodeLost(int lostNodeId) ->
+                submitIfStateIsCurrent(lostNodeId, new Command.MarkNodeLost(lostNodeId), reply);
+            case SetNodeDraining(int drainedId, boolean draining) ->
+                proposer.submitCommand(new Command.SetDraining(drainedId, draining), reply);
+            case RemoveNode(int removedId) ->
+                submitIfStateIsCurrent(removedId, new Command.RemoveMember(removedId), reply);
+            case ChangeVoters change -> answerAfterBarrier(reply, () -> voters.changeVoters(change));
             default ->
                 throw Validation.createError("type=%s is not a controller request"
                         .formatted(request.getClass().getSimpleName()));
@@ -105,16 +117,19 @@ final class Leader {
 
     static ClusterStatus createStatus(MetadataState state, FailureDetector detector, int leaderNodeId, String awaited) {
         ClusterView view = state.getView();
+        List<ContainerStatus> statuses = detector.getContainerStatuses(view);
         return new ClusterStatus(
                 view,
                 leaderNodeId,
-                detector.getContainerStatuses(view),
+                statuses,
                 state.getCluster().countUnderReplicatedExtents(),
-                awaited);
+                awaited,
+                state.getCluster().describeDrains(statuses));
     }
 
     void reconcileView() {
         membership.reconcileView();
+        voters.reconcileView();
     }
 
     void onEntryApplied(long entryId, List<Message> results) {
@@ -145,14 +160,14 @@ final class Leader {
         }
     }
 
-    private void declareNodeLost(int lostNodeId, Consumer<Message> reply) {
+    /** Submits a command that needs a node to be down, or fails retryably while the view lags behind its failure. */
+    private void submitIfStateIsCurrent(int memberId, Command command, Consumer<Message> reply) {
         ClusterView view = state.getView();
-        Member member = view.findMember(lostNodeId);
-        boolean running = member != null && (member.state() == NodeState.UP || member.state() == NodeState.DRAINING);
-        if (running && !detector.isAlive(view, lostNodeId)) {
-            reply.accept(new Failure(ErrorCode.UNAVAILABLE, "nodeId=%d is not yet DOWN".formatted(lostNodeId)));
+        Member member = view.findMember(memberId);
+        if (member != null && member.isRunning() && !detector.isAlive(view, memberId)) {
+            reply.accept(new Failure(ErrorCode.UNAVAILABLE, "nodeId=%d is not yet DOWN".formatted(memberId)));
         } else {
-            proposer.submitCommand(new Command.MarkNodeLost(lostNodeId), reply);
+            proposer.submitCommand(command, reply);
         }
     }
 

@@ -20,12 +20,15 @@ import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.Service;
 import io.tierstream.protocol.runtime.ServiceRegistry;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Represents a node to the controller: sends heartbeats to every voter and receives cluster views. On a node that is not
- * a voter, it also serves {@link Service#CONTROLLER}. Confined to its event loop, construction included.
+ * Represents a node to the controller: sends heartbeats to every voter and receives cluster views. The configured
+ * voters are only the first nodes that it asks; each view replaces them. Without the controller role, it also serves {@link Service#CONTROLLER}. Confined to its event loop, construction included.
  */
 public final class NodeAgent {
     /** After this many, the connection may be dead without having been reset, or in a long retransmission backoff. */
@@ -40,6 +43,7 @@ public final class NodeAgent {
     private String clusterId;
     private @Nullable ClusterView view;
     private String awaited;
+    private @Nullable Address raftAddress;
     private boolean draining;
     private @Nullable Runnable drainCallback;
     private boolean closed;
@@ -79,9 +83,7 @@ public final class NodeAgent {
         config.getVoterAddresses().forEach(address -> links.add(new VoterLink(address)));
         boolean voter = config.getVoterIds().contains(self.nodeId());
         this.awaited = voter ? "controller voter %d is starting".formatted(self.nodeId()) : "";
-        this.server = voter
-                ? null
-                : new RequestServer(loop, registry, (request, reply) -> reply.accept(answerRequest(request)));
+        this.server = voter ? null : new RequestServer(loop, registry, new RequestHandler());
         loop.execute(this::runHeartbeatTimer);
     }
 
@@ -114,6 +116,7 @@ public final class NodeAgent {
         draining = true;
         drainCallback = callback;
         loop.execute(this::sendHeartbeats);
+        loop.execute(this::completeDrain); // An operator may have drained the node already.
     }
 
     /** Closes the connections, which makes the controller fail this node over at once. */
@@ -133,10 +136,8 @@ public final class NodeAgent {
         }
     }
 
-    private Message answerRequest(Message request) {
-        return request instanceof GetView && view != null
-                ? new View(view)
-                : new Redirect(config.getVoterAddresses(), -1);
+    void setRaftAddress(Address address) {
+        raftAddress = address;
     }
 
     private void runHeartbeatTimer() {
@@ -153,16 +154,40 @@ public final class NodeAgent {
         }
     }
 
-    private void acceptView(ClusterView newView) {
+    private void acceptView(ClusterView newView, Address source) {
         boolean foreign = !clusterId.isEmpty() && !clusterId.equals(newView.clusterId());
         if (foreign || (view != null && newView.version() <= view.version())) {
             return;
         }
         clusterId = newView.clusterId();
         view = newView;
+        updateLinks(newView, source);
         listener.onViewChanged(newView);
+        completeDrain();
+    }
+
+    /**
+     * Standbys get heartbeats too, so that one that is added and elected at once already knows which nodes are alive.
+     * {@code source} stays linked, since a voter that is replaying its log can send a view whose voters are all gone.
+     */
+    private void updateLinks(ClusterView newView, Address source) {
+        Set<Address> addresses = new LinkedHashSet<>(newView.voters());
+        addresses.add(source);
+        newView.members().stream()
+                .filter(member -> member.isRunning() && member.node().roles().contains(NodeInfo.Role.CONTROLLER))
+                .forEach(member -> addresses.add(member.node().address()));
+        for (VoterLink link : List.copyOf(links)) {
+            if (!addresses.remove(link.address)) {
+                link.disconnect();
+                links.remove(link);
+            }
+        }
+        addresses.forEach(address -> links.add(new VoterLink(address)));
+    }
+
+    private void completeDrain() {
         Runnable callback = drainCallback;
-        if (callback != null && isDrained(newView)) {
+        if (callback != null && view != null && isDrained(view)) {
             drainCallback = null;
             callback.run();
         }
@@ -174,6 +199,25 @@ public final class NodeAgent {
         return member != null
                 && member.node().incarnation() == self.incarnation()
                 && member.state() == NodeState.DRAINING;
+    }
+
+    /** Stands in for a controller. A node that takes this one for a voter learns the actual ones from its view. */
+    private final class RequestHandler implements RequestServer.Handler {
+        @Override
+        public void handleRequest(Message request, Consumer<Message> reply) {
+            if (view == null) {
+                reply.accept(new Redirect(config.getVoterAddresses(), -1));
+            } else {
+                reply.accept(request instanceof GetView ? new View(view) : new Redirect(view.voters(), -1));
+            }
+        }
+
+        @Override
+        public void onMessage(Connection connection, Message message) {
+            if (message instanceof Heartbeat heartbeat && view != null && heartbeat.viewVersion() < view.version()) {
+                connection.send(new View(view));
+            }
+        }
     }
 
     /**
@@ -207,7 +251,13 @@ public final class NodeAgent {
             }
             long viewVersion = view == null ? 0 : view.version();
             connection.send(new Heartbeat(
-                    self, clusterId, viewVersion, draining, awaited, statuses.equals(sentStatuses) ? null : statuses));
+                    self,
+                    clusterId,
+                    viewVersion,
+                    draining,
+                    awaited,
+                    raftAddress,
+                    statuses.equals(sentStatuses) ? null : statuses));
             sentStatuses = statuses;
         }
 
@@ -227,7 +277,7 @@ public final class NodeAgent {
                 closeSilentConnection();
             }
             if (message instanceof View(ClusterView newView)) {
-                acceptView(newView);
+                acceptView(newView, address);
             } else if (message instanceof Failure failure) {
                 close();
                 listener.onRefused(failure.toException());

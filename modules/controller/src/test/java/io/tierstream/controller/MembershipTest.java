@@ -39,7 +39,10 @@ class MembershipTest {
         fresh.startNode(3);
         fresh.awaitBalancedOwnership();
 
-        assertThat(fresh.getView().version()).isEqualTo(1);
+        assertThat(fresh.getView().version())
+                .as("the first view, and the record of its voters")
+                .isEqualTo(2);
+        assertThat(fresh.getView().voterIds()).isEqualTo(TestCluster.VOTER_IDS);
         assertThat(fresh.getView().containers()).hasSize(6);
     }
 
@@ -278,6 +281,6 @@ class MembershipTest {
                 info.containerCapacity());
         cluster.clientLoop
                 .connect(cluster.getLeader().info.address(), Service.CONTROLLER, new RecordingHandler())
-                .send(new Heartbeat(ended, "", 0, false, "", List.of()));
+                .send(new Heartbeat(ended, "", 0, false, "", null, List.of()));
     }
 }

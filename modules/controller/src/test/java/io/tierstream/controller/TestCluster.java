@@ -8,6 +8,7 @@ import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ClusterView;
+import io.tierstream.protocol.model.ClusterView.Member;
 import io.tierstream.protocol.model.ClusterView.NodeState;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.rpc.ControllerClient;
@@ -75,6 +76,20 @@ final class TestCluster {
     TestNode startNode(int nodeId) {
         nodes.put(nodeId, new TestNode(this, nodeId, getAddress(nodeId), ""));
         return nodes.get(nodeId);
+    }
+
+    /** Starts a node whose settings list {@code configuredIds} as the voters. It is a standby if they include it. */
+    TestNode startNodeWithVoters(int nodeId, Integer... configuredIds) {
+        ControllerConfig nodeConfig = ControllerConfig.createDefault(Arrays.stream(configuredIds)
+                .map(id -> new ControllerConfig.Voter(id, getAddress(id)))
+                .toList());
+        nodes.put(nodeId, new TestNode(this, nodeConfig, nodeId, getAddress(nodeId), ""));
+        return nodes.get(nodeId);
+    }
+
+    void waitForState(TestNode node, NodeState state) {
+        runUntil(() -> getView() != null
+                && new Member(node.info, state).equals(getView().findMember(node.info.nodeId())));
     }
 
     TestNode getLeader() {

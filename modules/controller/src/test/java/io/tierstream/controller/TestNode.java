@@ -36,6 +36,11 @@ final class TestNode implements NodeAgent.Listener {
     private final Map<Integer, ContainerStatus> statuses = new TreeMap<>();
 
     TestNode(TestCluster cluster, int nodeId, Address address, String clusterId) {
+        this(cluster, cluster.config, nodeId, address, clusterId);
+    }
+
+    TestNode(TestCluster cluster, ControllerConfig config, int nodeId, Address address, String clusterId) {
+        boolean hasController = config.getVoterAddresses().contains(address);
         process = cluster.world.startProcess(address);
         loop = process.createEventLoop();
         containers = cluster.containers;
@@ -44,13 +49,13 @@ final class TestNode implements NodeAgent.Listener {
                 cluster.world.getRandom().nextLong(),
                 address,
                 "zone",
-                List.of(Role.JOURNAL, Role.STORE),
+                hasController ? List.of(Role.values()) : List.of(Role.JOURNAL, Role.STORE),
                 CONTAINER_CAPACITY);
-        agent = new NodeAgent(loop, info, clusterId, cluster.config, process.getServiceRegistry(), this);
-        if (cluster.config.getVoterAddresses().contains(address)) {
+        agent = new NodeAgent(loop, info, clusterId, config, process.getServiceRegistry(), this);
+        if (hasController) {
             new Controller(
                     loop,
-                    cluster.config,
+                    config,
                     process.getServiceRegistry(),
                     agent,
                     cluster.consensus.createFactory(nodeId, process));

@@ -1,5 +1,7 @@
 package io.tierstream.server;
 
+import io.tierstream.controller.ControllerConfig.Voter;
+import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
 import java.io.IOException;
@@ -10,25 +12,30 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Properties;
+import java.util.stream.Collectors;
 
 /**
  * A node's data directory, locked against other processes until it is closed. Thread-safe.
  *
  * <pre>
  * lock      empty; locked while a node runs
- * identity  format.version, node.id and, once the node has joined, cluster.id; replaced atomically
+ * identity  format.version, node.id and, once the node has joined, cluster.id and the voters; replaced atomically
  * journal/  the journal replica
  * raft/     a voter's log and snapshots
  * </pre>
  */
 final class DataDirectory implements AutoCloseable {
     private static final int FORMAT_VERSION = 1;
+    private static final String VOTER_PREFIX = "voter.";
 
     private final Path path;
     private final int nodeId;
     private final FileChannel lockFile;
     private String clusterId = "";
+    private List<Voter> voters = List.of();
 
     private DataDirectory(Path path, int nodeId, FileChannel lockFile) {
         this.path = path;
@@ -76,6 +83,18 @@ final class DataDirectory implements AutoCloseable {
         writeIdentity();
     }
 
+    /** Returns the controller voters that the node last learned. They are only a hint where to ask. */
+    synchronized List<Voter> getVoters() {
+        return voters;
+    }
+
+    synchronized void saveVoters(List<Voter> newVoters) throws IOException {
+        if (!newVoters.equals(voters)) {
+            voters = newVoters;
+            writeIdentity();
+        }
+    }
+
     @Override
     public void close() throws IOException {
         lockFile.close();
@@ -110,6 +129,17 @@ final class DataDirectory implements AutoCloseable {
         checkProperty(identity, "format.version", FORMAT_VERSION);
         checkProperty(identity, "node.id", nodeId);
         clusterId = identity.getProperty("cluster.id", "");
+        try {
+            voters = identity.stringPropertyNames().stream()
+                    .filter(name -> name.startsWith(VOTER_PREFIX))
+                    .map(name -> new Voter(
+                            Integer.parseInt(name.substring(VOTER_PREFIX.length())),
+                            Address.parse(identity.getProperty(name))))
+                    .sorted(Comparator.comparingInt(Voter::nodeId))
+                    .toList();
+        } catch (IllegalArgumentException exception) {
+            throw createRefusal("has an invalid voter in its identity file: " + exception.getMessage());
+        }
     }
 
     private void checkProperty(Properties identity, String name, int expectedValue) {
@@ -121,9 +151,13 @@ final class DataDirectory implements AutoCloseable {
 
     private void writeIdentity() throws IOException {
         Path temporaryPath = path.resolve("identity.tmp");
+        String voterLines = voters.stream()
+                .map(voter -> VOTER_PREFIX + voter.nodeId() + "=" + voter.address() + "\n")
+                .collect(Collectors.joining());
         Files.writeString(
                 temporaryPath,
-                "format.version=" + FORMAT_VERSION + "\nnode.id=" + nodeId + "\ncluster.id=" + clusterId + "\n",
+                "format.version=" + FORMAT_VERSION + "\nnode.id=" + nodeId + "\ncluster.id=" + clusterId + "\n"
+                        + voterLines,
                 StandardOpenOption.CREATE,
                 StandardOpenOption.TRUNCATE_EXISTING,
                 StandardOpenOption.SYNC);

@@ -23,9 +23,9 @@ final class HandoverMonitor {
     private final Runnable onCompleted;
 
     /** Starts polling. {@code onCompleted} never runs while a container cannot recover. */
-    HandoverMonitor(EventLoop loop, List<Address> voters, Runnable onCompleted) {
+    HandoverMonitor(EventLoop loop, List<Address> endpoints, Runnable onCompleted) {
         this.loop = loop;
-        this.controller = new ControllerClient(loop, voters);
+        this.controller = new ControllerClient(loop, endpoints);
         this.onCompleted = onCompleted;
         loop.execute(this::pollStatus);
     }

@@ -3,6 +3,7 @@ package io.tierstream.server;
 import static java.util.Objects.requireNonNull;
 
 import io.tierstream.controller.Controller;
+import io.tierstream.controller.ControllerConfig.Voter;
 import io.tierstream.controller.NodeAgent;
 import io.tierstream.journal.log.ReplicatedLogFactory;
 import io.tierstream.journal.replica.JournalReplica;
@@ -46,6 +47,9 @@ public final class NodeAssembly {
         /** The node has learned its cluster, which the next start must pass as {@link NodeSpec#clusterId}. */
         void onClusterJoined(String clusterId);
 
+        /** The committed voters, which a later start should ask too, since its settings may name only removed ones. */
+        default void onVotersChanged(List<Voter> voters) {}
+
         /** The journal replica is out of service until the next start. The node continues in its other roles. */
         void onJournalFailed(String cause);
 
@@ -69,7 +73,7 @@ public final class NodeAssembly {
     public void startDrain(Runnable callback) {
         controlLoop.execute(() -> requireNonNull(agent)
                 .startDrain(() -> handover =
-                        new HandoverMonitor(controlLoop, spec.controller().getVoterAddresses(), callback)));
+                        new HandoverMonitor(controlLoop, List.of(spec.self().address()), callback)));
     }
 
     /** Closes the components. {@code callback} runs once every loop has the task that closes its own. */
@@ -159,12 +163,21 @@ public final class NodeAssembly {
 
     private final class AgentListener implements NodeAgent.Listener {
         private boolean joined = !spec.clusterId().isEmpty();
+        private List<Voter> reportedVoters = List.of();
 
         @Override
         public void onViewChanged(ClusterView view) {
             if (!joined) {
                 joined = true;
                 listener.onClusterJoined(view.clusterId());
+            }
+            List<Voter> voters = IntStream.range(0, view.voterIds().size())
+                    .mapToObj(index ->
+                            new Voter(view.voterIds().get(index), view.voters().get(index)))
+                    .toList();
+            if (!voters.equals(reportedVoters)) {
+                reportedVoters = voters;
+                listener.onVotersChanged(voters);
             }
             if (replica != null) {
                 replica.execute(journalReplica -> journalReplica.onViewChanged(view));

@@ -3,6 +3,7 @@ package io.tierstream.server;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.util.internal.PlatformDependent;
+import io.tierstream.controller.ControllerConfig;
 import io.tierstream.controller.ratis.RatisConfig;
 import io.tierstream.controller.ratis.RatisConsensus;
 import io.tierstream.journal.disk.FileDisk;
@@ -60,8 +61,11 @@ public final class NodeProcess implements AutoCloseable {
         this.dataDirectory = resources.addResource(
                 DataDirectory.open(config.getValue(Settings.DATA_DIRECTORY), config.getValue(Settings.NODE_ID)));
         this.workers = resources.addResource(createWorkers());
-        NodeSpec spec =
-                NodeSpec.of(config, new SecureRandom().nextLong(1, Long.MAX_VALUE), dataDirectory.getClusterId());
+        NodeSpec spec = NodeSpec.of(
+                config,
+                new SecureRandom().nextLong(1, Long.MAX_VALUE),
+                dataDirectory.getClusterId(),
+                dataDirectory.getVoters());
         this.assembly = new NodeAssembly(spec, openResources(), new AssemblyListener());
         resources.addResource((AutoCloseable) () -> waitForCallback(assembly::close, CLOSE_TIMEOUT));
         LOGGER.info("Started {}", spec.self());
@@ -243,6 +247,9 @@ public final class NodeProcess implements AutoCloseable {
     }
 
     private final class AssemblyListener implements NodeAssembly.Listener {
+        /** Read by the workers, which run in no fixed order. */
+        private volatile List<ControllerConfig.Voter> latestVoters = List.of();
+
         @Override
         public void onClusterJoined(String clusterId) {
             LOGGER.info("Joined clusterId={}", clusterId);
@@ -251,6 +258,18 @@ public final class NodeProcess implements AutoCloseable {
                     dataDirectory.saveClusterId(clusterId);
                 } catch (IOException exception) {
                     fatalErrorHandler.accept(exception);
+                }
+            });
+        }
+
+        @Override
+        public void onVotersChanged(List<ControllerConfig.Voter> voters) {
+            latestVoters = voters;
+            workers.execute(() -> {
+                try {
+                    dataDirectory.saveVoters(latestVoters);
+                } catch (IOException exception) {
+                    LOGGER.warn("Cannot save the controller voters: {}", describeError(exception));
                 }
             });
         }

@@ -8,6 +8,8 @@ import io.tierstream.server.config.NodeConfig;
 import io.tierstream.server.config.Settings;
 import io.tierstream.store.StoreConfig;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * What a {@link NodeAssembly} builds: the identity of one process start, and the configuration of each component.
@@ -25,7 +27,8 @@ public record NodeSpec(
      * Derives the components' configurations from a node's settings. Half of the memory budget goes to the containers and
      * an eighth to history reads. The rest is left for the journal, connections and the allocator's overhead.
      */
-    static NodeSpec of(NodeConfig config, long incarnation, String clusterId) {
+    static NodeSpec of(
+            NodeConfig config, long incarnation, String clusterId, List<ControllerConfig.Voter> savedVoters) {
         var self = new NodeInfo(
                 config.getValue(Settings.NODE_ID),
                 incarnation,
@@ -33,9 +36,15 @@ public record NodeSpec(
                 config.getValue(Settings.ZONE),
                 config.getValue(Settings.ROLES),
                 config.hasRole(Role.STORE) ? config.getValue(Settings.CONTAINER_LOOP_COUNT) : 0);
-        List<ControllerConfig.Voter> voters = config.getValue(Settings.VOTERS).stream()
-                .map(voter -> new ControllerConfig.Voter(voter.nodeId(), voter.address()))
-                .toList();
+        Map<Integer, ControllerConfig.Voter> votersById = new TreeMap<>();
+        // Only the settings decide whether this node has the controller role.
+        savedVoters.stream()
+                .filter(voter -> voter.nodeId() != self.nodeId())
+                .forEach(voter -> votersById.put(voter.nodeId(), voter));
+        config.getValue(Settings.VOTERS)
+                .forEach(voter ->
+                        votersById.put(voter.nodeId(), new ControllerConfig.Voter(voter.nodeId(), voter.address())));
+        List<ControllerConfig.Voter> voters = List.copyOf(votersById.values());
         long memoryBytes = config.getValue(Settings.MEMORY_BUDGET);
         return new NodeSpec(
                 self,

@@ -3,9 +3,12 @@ package io.tierstream.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tierstream.controller.ControllerConfig.Voter;
+import io.tierstream.protocol.model.Address;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -23,6 +26,19 @@ class DataDirectoryTest {
 
         try (var directory = DataDirectory.open(absentPath, 1)) {
             assertThat(directory.getClusterId()).isEqualTo("a1b2");
+        }
+    }
+
+    @Test
+    void keepsTheLatestVotersAcrossRestarts() throws IOException {
+        List<Voter> voters = List.of(new Voter(4, Address.parse("[::1]:7400")), new Voter(10, Address.parse("b:7400")));
+        try (var directory = DataDirectory.open(path, 1)) {
+            directory.saveVoters(List.of(new Voter(2, Address.parse("a:7400"))));
+            directory.saveVoters(voters);
+        }
+
+        try (var directory = DataDirectory.open(path, 1)) {
+            assertThat(directory.getVoters()).isEqualTo(voters);
         }
     }
 

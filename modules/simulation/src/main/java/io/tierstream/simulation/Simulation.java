@@ -2,6 +2,8 @@ package io.tierstream.simulation;
 
 import static io.tierstream.simulation.swarm.ProgressWaiter.waitForProgress;
 
+import io.tierstream.protocol.message.ControllerMessage.ClusterStatus;
+import io.tierstream.protocol.message.ControllerMessage.Drain;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Request;
 import io.tierstream.protocol.message.Message.Response;
@@ -21,6 +23,7 @@ import io.tierstream.testkit.SimulatedWorld;
 import java.io.PrintStream;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,6 +94,7 @@ final class Simulation {
         workload.close();
         world.runFor(QUIESCENCE_DELAY);
 
+        switchOffDrainedNodes();
         verifyStreams(workload);
         checkBufferRelease(workload);
     }
@@ -113,6 +117,27 @@ final class Simulation {
                 workload.checkReads();
             }
             throw violation;
+        }
+    }
+
+    /** With a lost machine, too few nodes may remain to complete a drain. A drained voter is needed as a voter. */
+    private void switchOffDrainedNodes() {
+        if (cluster.getNodes().stream().anyMatch(SimulatedNode::isLost)
+                || verifier.getClusterStatus().drains().isEmpty()) {
+            return;
+        }
+        waitForProgress(
+                world,
+                "the end of the drains",
+                () -> verifier.getClusterStatus().drains().stream()
+                        .map(Drain::awaited)
+                        .collect(Collectors.joining()));
+        ClusterStatus status = verifier.getClusterStatus();
+        for (Drain drain : status.drains()) {
+            coverage.incrementCounter("cluster.completedDrains");
+            if (!status.view().voterIds().contains(drain.nodeId())) {
+                cluster.getNodes().get(drain.nodeId() - 1).loseMachine();
+            }
         }
     }
 

@@ -1,6 +1,7 @@
 package io.tierstream.testkit;
 
 import io.tierstream.protocol.model.Address;
+import io.tierstream.protocol.model.RaftVoter;
 import io.tierstream.protocol.runtime.ConsensusLog;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.testkit.SimulatedProcess.Listener;
@@ -9,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -32,13 +34,15 @@ public final class SimulatedConsensus {
 
     private final SimulatedWorld world;
     private final RandomGenerator random;
-    private final List<Integer> voterIds;
+
     private final int snapshotIntervalEntries;
     private final List<byte[]> committedEntries = new ArrayList<>();
     private final Queue<byte[]> uncommittedEntries = new ArrayDeque<>();
     private final Map<Integer, Voter> voters = new TreeMap<>();
     private final Map<Integer, Snapshot> snapshots = new TreeMap<>();
     private final Map<Integer, String> awaitedConditions = new TreeMap<>();
+    private List<Integer> voterIds;
+    private boolean changingVoters;
     private @Nullable Voter leader;
     private long electionDeadlineNanos;
     private boolean quorumBlocked;
@@ -53,11 +57,9 @@ public final class SimulatedConsensus {
         world.schedule(TICK_NANOS, this::runTick);
     }
 
-    /** Returns the factory for one incarnation of a voter. */
+    /** Returns the factory for one incarnation of a voter, or of a node that may become one. */
     public ConsensusLog.Factory createFactory(int nodeId, SimulatedProcess process) {
-        if (!voterIds.contains(nodeId)) {
-            throw new IllegalArgumentException("nodeId=%d is not in voterIds=%s".formatted(nodeId, voterIds));
-        }
+
         return (loop, listener) -> {
             var voter = new Voter(nodeId, process, loop, listener);
             voters.put(nodeId, voter);
@@ -119,7 +121,7 @@ public final class SimulatedConsensus {
     }
 
     private void updateVoter(Voter voter) {
-        if (leader == null || !isConnected(voter, leader)) {
+        if (leader == null || !isConnected(voter, leader) || !voterIds.contains(voter.nodeId)) {
             if (world.getNanos() >= voter.leaderDeadlineNanos && !voter.equals(leader)) {
                 voter.setPresumedLeader(ConsensusLog.NO_LEADER);
             }
@@ -140,12 +142,32 @@ public final class SimulatedConsensus {
         }
     }
 
+    /** Commits a change of the voters, if {@code proposer} still leads and reaches the added ones and both majorities. */
+    private void completeVoterChange(Voter proposer, List<Integer> newIds) {
+        changingVoters = false;
+        boolean addedReachable = newIds.stream()
+                .allMatch(id -> voterIds.contains(id)
+                        || (voters.containsKey(id) && isConnected(proposer, Objects.requireNonNull(voters.get(id)))));
+        if (proposer.equals(leader) && hasQuorum(proposer) && reachesMajority(proposer, newIds) && addedReachable) {
+            world.trace(() -> "consensus changes to voterIds=" + newIds);
+            voterIds = newIds;
+        }
+    }
+
     private boolean hasQuorum(Voter voter) {
+        return !quorumBlocked && voterIds.contains(voter.nodeId) && reachesMajority(voter, voterIds);
+    }
+
+    private boolean reachesMajority(Voter voter, List<Integer> nodeIds) {
         int connectedCount = 0;
         for (Voter peer : voters.values()) {
-            connectedCount += isConnected(voter, peer) ? 1 : 0;
+            connectedCount += nodeIds.contains(peer.nodeId) && isConnected(voter, peer) ? 1 : 0;
         }
-        return !quorumBlocked && connectedCount > voterIds.size() / 2;
+        return connectedCount > nodeIds.size() / 2;
+    }
+
+    private static RaftVoter createRaftVoter(int nodeId) {
+        return new RaftVoter(nodeId, new Address("raft" + nodeId, 1));
     }
 
     private boolean isConnected(Voter first, Voter second) {
@@ -206,6 +228,27 @@ public final class SimulatedConsensus {
                     electLeader();
                 }
             });
+        }
+
+        @Override
+        public Address getAddress() {
+            return createRaftVoter(nodeId).address();
+        }
+
+        @Override
+        public @Nullable List<RaftVoter> getVoters() {
+            return changingVoters
+                    ? null
+                    : voterIds.stream().map(SimulatedConsensus::createRaftVoter).toList();
+        }
+
+        @Override
+        public void changeVoters(List<RaftVoter> expectedVoters, List<RaftVoter> newVoters) {
+            if (equals(leader) && expectedVoters.equals(getVoters())) {
+                changingVoters = true;
+                List<Integer> newIds = newVoters.stream().map(RaftVoter::nodeId).toList();
+                world.schedule(random.nextLong(MAX_ELECTION_NANOS), () -> completeVoterChange(this, newIds));
+            }
         }
 
         @Override

@@ -1,6 +1,7 @@
 package io.tierstream.cli.cluster;
 
 import io.tierstream.protocol.message.ControllerMessage.ClusterStatus;
+import io.tierstream.protocol.message.ControllerMessage.Drain;
 import io.tierstream.protocol.message.ControllerMessage.GetClusterStatus;
 import io.tierstream.protocol.message.ControllerMessage.GetView;
 import io.tierstream.protocol.message.ControllerMessage.View;
@@ -64,6 +65,13 @@ public final class ClusterProbe implements AutoCloseable {
     public static boolean areAllContainersReady(ClusterStatus status) {
         int containerCount = status.view().containers().size();
         return containerCount > 0 && getReadyContainers(status).size() == containerCount;
+    }
+
+    /** Returns the progress of a node's drain, if an operator has requested one. */
+    public static Optional<Drain> findDrain(ClusterStatus status, int nodeId) {
+        return status.drains().stream()
+                .filter(drain -> drain.nodeId() == nodeId)
+                .findFirst();
     }
 
     /** Returns the number of active segments in the ready containers of a node. */

@@ -2,6 +2,7 @@ package io.tierstream.cli.cluster;
 
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.NodeInfo.Role;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.server.config.NodeConfig;
 import io.tierstream.server.config.Setting;
@@ -12,6 +13,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -114,7 +116,7 @@ public record ClusterSpec(
     /** Returns the ports that a node binds. */
     List<Integer> getNodePorts(int nodeId) {
         int port = getNodeAddress(nodeId).port();
-        return nodeId <= getVoterCount() ? List.of(port, port + RAFT_PORT_OFFSET) : List.of(port);
+        return hasControllerRole(nodeId) ? List.of(port, port + RAFT_PORT_OFFSET) : List.of(port);
     }
 
     /** Returns the number of voters, which is also the default replication factor. */
@@ -128,8 +130,9 @@ public record ClusterSpec(
         settings.put(Settings.NODE_ID.name(), String.valueOf(nodeId));
         settings.put(
                 Settings.VOTERS.name(),
-                IntStream.rangeClosed(1, getVoterCount())
-                        .mapToObj(id -> getVoter(id).toString())
+                getNodeIds().stream()
+                        .filter(id -> id <= getVoterCount() || (id == nodeId && hasControllerRole(id)))
+                        .map(id -> getVoter(id).toString())
                         .collect(Collectors.joining(",")));
         settings.put(Settings.LISTEN_HOST.name(), HOST);
         settings.put(
@@ -174,6 +177,12 @@ public record ClusterSpec(
         }
         overrides.forEach((name, value) -> fields.put(OVERRIDE_PREFIX + name, value));
         Directories.writeProperties(file, fields, "The options of `tierstream cluster start`.");
+    }
+
+    /** The first nodes found the cluster. Overriding the roles makes the others standbys, which can become voters. */
+    private boolean hasControllerRole(int nodeId) {
+        String roles = overrides.getOrDefault(Settings.ROLES.name(), "");
+        return nodeId <= getVoterCount() || roles.toUpperCase(Locale.ROOT).contains(Role.CONTROLLER.name());
     }
 
     private Voter getVoter(int nodeId) {

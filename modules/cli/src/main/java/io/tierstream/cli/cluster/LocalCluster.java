@@ -2,7 +2,6 @@ package io.tierstream.cli.cluster;
 
 import io.tierstream.protocol.message.ControllerMessage.ClusterStatus;
 import io.tierstream.protocol.model.ClusterView.Member;
-import io.tierstream.protocol.model.ClusterView.NodeState;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.s3emulator.S3EmulatorClient;
@@ -283,7 +282,7 @@ public final class LocalCluster {
         }
         for (int nodeId : spec.getNodeIds()) {
             Member member = status.view().findMember(nodeId);
-            if (startedProcesses.contains(getNode(nodeId)) && (member == null || member.state() != NodeState.UP)) {
+            if (startedProcesses.contains(getNode(nodeId)) && (member == null || !member.isRunning())) {
                 return Optional.of("node-%d has not registered with the controller".formatted(nodeId));
             }
         }

@@ -6,6 +6,7 @@ import io.tierstream.client.StreamUpdate;
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.cluster.Futures;
 import io.tierstream.client.cluster.TimeBounds;
+import io.tierstream.protocol.message.ControllerMessage.ChangeVoters;
 import io.tierstream.protocol.message.ControllerMessage.ClusterStatus;
 import io.tierstream.protocol.message.ControllerMessage.ConfigureStream;
 import io.tierstream.protocol.message.ControllerMessage.CreateStream;
@@ -14,7 +15,9 @@ import io.tierstream.protocol.message.ControllerMessage.GetClusterStatus;
 import io.tierstream.protocol.message.ControllerMessage.GetCurrentLayout;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.message.ControllerMessage.ListStreams;
+import io.tierstream.protocol.message.ControllerMessage.RemoveNode;
 import io.tierstream.protocol.message.ControllerMessage.ScaleStream;
+import io.tierstream.protocol.message.ControllerMessage.SetNodeDraining;
 import io.tierstream.protocol.message.ControllerMessage.Streams;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Success;
@@ -125,8 +128,23 @@ public final class AdminOperations {
     }
 
     public CompletableFuture<Void> declareNodeLost(int nodeId) {
-        return cluster.callController(new DeclareNodeLost(nodeId), Success.class)
-                .thenRun(() -> {});
+        return sendCommand(new DeclareNodeLost(nodeId));
+    }
+
+    public CompletableFuture<Void> setNodeDraining(int nodeId, boolean draining) {
+        return sendCommand(new SetNodeDraining(nodeId, draining));
+    }
+
+    public CompletableFuture<Void> removeNode(int nodeId) {
+        return sendCommand(new RemoveNode(nodeId));
+    }
+
+    public CompletableFuture<Void> changeVoters(List<Integer> addedIds, List<Integer> removedIds) {
+        return sendCommand(new ChangeVoters(List.copyOf(addedIds), List.copyOf(removedIds)));
+    }
+
+    private CompletableFuture<Void> sendCommand(Message request) {
+        return cluster.callController(request, Success.class).thenRun(() -> {});
     }
 
     private CompletableFuture<List<StreamInfo>> collectStreams(List<StreamInfo> streams) {

@@ -148,7 +148,7 @@ public final class FailureDetector {
     /** Returns whether this voter has just started, and some voter or member that was up has not started yet. */
     boolean isAwaitingNodes(ClusterView view) {
         return clockNanos < config.startupTimeout().toNanos()
-                && !(startedNodeIds.containsAll(config.getVoterIds())
+                && !(startedNodeIds.containsAll(view.voterIds().isEmpty() ? config.getVoterIds() : view.voterIds())
                         && view.members().stream()
                                 .filter(member -> member.state() == NodeState.UP)
                                 .allMatch(member ->

@@ -85,18 +85,17 @@ public final class MembershipManager {
                 && !detector.getAwaitedConditions().isEmpty();
     }
 
-    private static List<Member> findChangedMembers(Map<Integer, Member> members, Map<Integer, NodeSession> sessions) {
+    private List<Member> findChangedMembers(Map<Integer, Member> members, Map<Integer, NodeSession> sessions) {
         List<Member> changedMembers = new ArrayList<>();
         sessions.forEach((nodeId, session) -> {
-            var member =
-                    new Member(session.getNode(), session.heartbeat.draining() ? NodeState.DRAINING : NodeState.UP);
+            boolean draining = session.heartbeat.draining() || cluster.isDraining(nodeId);
+            var member = new Member(session.getNode(), draining ? NodeState.DRAINING : NodeState.UP);
             if (!member.equals(members.get(nodeId))) {
                 changedMembers.add(member);
             }
         });
         members.forEach((nodeId, member) -> {
-            boolean running = member.state() == NodeState.UP || member.state() == NodeState.DRAINING;
-            if (running && !sessions.containsKey(nodeId)) {
+            if (member.isRunning() && !sessions.containsKey(nodeId)) {
                 changedMembers.add(new Member(member.node(), NodeState.DOWN));
             }
         });

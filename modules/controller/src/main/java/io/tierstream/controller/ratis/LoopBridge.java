@@ -30,6 +30,8 @@ final class LoopBridge {
     private volatile @Nullable DivisionInfo server;
     private Leadership announced = NO_LEADERSHIP;
     private boolean closed;
+    /** A server that is reopened replays its log, of which the listener already has everything up to this index. */
+    private volatile long deliveredIndex = -1;
 
     private record Leadership(int leaderNodeId, long term) {}
 
@@ -43,11 +45,22 @@ final class LoopBridge {
         server = startedServer;
     }
 
-    void applyEntry(byte[] entry) {
-        runOnLoop(() -> listener.applyEntry(entry));
+    long getDeliveredIndex() {
+        return deliveredIndex;
     }
 
-    void restoreSnapshot(byte[] snapshot) {
+    void applyEntry(long index, byte[] entry) {
+        if (index > deliveredIndex) {
+            deliveredIndex = index;
+            runOnLoop(() -> listener.applyEntry(entry));
+        }
+    }
+
+    void restoreSnapshot(long index, byte[] snapshot) {
+        if (index <= deliveredIndex) {
+            return;
+        }
+        deliveredIndex = index;
         runOnLoop(() -> {
             announce(NO_LEADERSHIP);
             listener.restoreSnapshot(snapshot);

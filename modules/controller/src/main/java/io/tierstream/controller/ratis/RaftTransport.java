@@ -50,13 +50,15 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
 
     private final VoterNetwork network;
     private final VoterRecovery recovery;
-    private final Address address;
+    private final RatisConfig config;
+    private final Map<Integer, Address> addresses;
     private final Map<RaftPeerId, LogAppender> appenders = new ConcurrentHashMap<>();
 
-    RaftTransport(VoterNetwork network, VoterRecovery recovery, Address address) {
+    RaftTransport(VoterNetwork network, VoterRecovery recovery, RatisConfig config) {
         this.network = network;
         this.recovery = recovery;
-        this.address = address;
+        this.config = config;
+        this.addresses = new ConcurrentHashMap<>(config.raftAddresses());
     }
 
     /** Passes an incoming call to {@code server}, unless this voter may have promised otherwise before its restart. */
@@ -64,14 +66,19 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
         MessageLite reply = switch (method) {
             case REQUEST_VOTE -> {
                 RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(body);
+                checkRecipient(request.getServerRequest());
                 checkCandidate(request);
-                // Ratis discards the vote of an empty log, unless the reply omits it. The recovery rule replaces that
-                // test.
-                yield server.requestVote(request).toBuilder().clearLastEntry().build();
+                // Ratis discards the vote of an empty log, unless the reply omits it; the recovery rule replaces that
+                // test. It also tells a candidate that is not a voter to shut down, but a standby must stay open.
+                yield server.requestVote(request).toBuilder()
+                        .clearLastEntry()
+                        .clearShouldShutdown()
+                        .build();
             }
             case APPEND_ENTRIES -> handleAppend(server, AppendEntriesRequestProto.parseFrom(body));
             case INSTALL_SNAPSHOT -> {
                 InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(body);
+                checkRecipient(request.getServerRequest());
                 if (request.getLeaderTerm() < recovery.getMinLeaderTerm()) {
                     throw new IOException("leaderTerm=%d may be superseded".formatted(request.getLeaderTerm()));
                 }
@@ -149,14 +156,17 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
 
     @Override
     public InetSocketAddress getInetSocketAddress() {
-        return InetSocketAddress.createUnresolved(address.host(), address.port());
+        return InetSocketAddress.createUnresolved(
+                config.getOwnAddress().host(), config.getOwnAddress().port());
     }
 
     @Override
     public void start() {}
 
     @Override
-    public void addRaftPeers(Collection<RaftPeer> peers) {}
+    public void addRaftPeers(Collection<RaftPeer> peers) {
+        RaftPeers.toVoters(peers).forEach(voter -> addresses.put(voter.nodeId(), voter.address()));
+    }
 
     @Override
     public void handleException(RaftPeerId peerId, Exception exception, boolean reconnect) {}
@@ -166,6 +176,7 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
 
     private AppendEntriesReplyProto handleAppend(RaftServer server, AppendEntriesRequestProto request)
             throws IOException {
+        checkRecipient(request.getServerRequest());
         long minLeaderTerm = recovery.getMinLeaderTerm();
         if (minLeaderTerm == Long.MAX_VALUE) {
             throw new IOException(recovery.getAwaitedCondition());
@@ -176,6 +187,14 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
                         .setResult(AppendResult.NOT_LEADER)
                         .setTerm(minLeaderTerm)
                         .build();
+    }
+
+    /** A replacement can have the address of a dead voter, and must not be counted as both. Ratis does not check this. */
+    private void checkRecipient(RaftRpcRequestProto header) throws IOException {
+        String recipientId = header.getReplyId().toStringUtf8();
+        if (!recipientId.equals(Integer.toString(config.nodeId()))) {
+            throw new IOException("a call for nodeId=%s reached nodeId=%d".formatted(recipientId, config.nodeId()));
+        }
     }
 
     private void checkCandidate(RequestVoteRequestProto request) throws IOException {
@@ -190,7 +209,8 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
 
     private byte[] callPeer(RaftRpcRequestProto header, RaftMethod method, MessageLite request) throws IOException {
         int nodeId = Integer.parseInt(header.getReplyId().toStringUtf8());
-        Message result = awaitResult(network.sendCall(nodeId, method, request.toByteArray()));
+        Message result = awaitResult(
+                network.sendCall(Objects.requireNonNull(addresses.get(nodeId)), method, request.toByteArray()));
         if (result instanceof RaftReply(Bytes body)) {
             return body.getArray();
         }

@@ -1,14 +1,18 @@
 package io.tierstream.controller.ratis;
 
 import io.tierstream.protocol.model.Address;
+import io.tierstream.protocol.model.RaftVoter;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 
 /**
  * The settings of one voter's Raft server.
  *
- * @param raftAddresses the Raft address of every voter by node id, this one included; not the nodes' main addresses
+ * @param raftAddresses the Raft address by node id of this node and of the voters that found the cluster, or that
+ *     it asks first for the current ones; not the nodes' main addresses
  * @param listenHost the only interface on which the Raft port is opened
  * @param directory holds the log and snapshots; created if absent
  * @param snapshotIntervalEntries the number of log entries between snapshots
@@ -28,6 +32,13 @@ public record RatisConfig(
 
     public RatisConfig(int nodeId, Map<Integer, Address> raftAddresses, String listenHost, Path directory) {
         this(nodeId, raftAddresses, listenHost, directory, 10_000);
+    }
+
+    List<RaftVoter> getVoters() {
+        return new TreeMap<>(raftAddresses)
+                .entrySet().stream()
+                        .map(entry -> new RaftVoter(entry.getKey(), entry.getValue()))
+                        .toList();
     }
 
     Address getOwnAddress() {

@@ -2,13 +2,15 @@ package io.tierstream.controller.ratis;
 
 import io.tierstream.protocol.message.ControllerMessage.RaftMethod;
 import io.tierstream.protocol.message.ControllerMessage.VoterState;
+import io.tierstream.protocol.model.Address;
+import io.tierstream.protocol.model.RaftVoter;
 import io.tierstream.protocol.runtime.ConsensusLog;
 import io.tierstream.protocol.runtime.EventLoop;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
-import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
@@ -27,13 +29,15 @@ import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
-import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,7 +59,7 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
     private final VoterRecovery recovery;
     private final RaftTransport transport;
     private final ClientId clientId = ClientId.randomId();
-    private final Set<Integer> queriedVoterIds = ConcurrentHashMap.newKeySet();
+    private final Set<Address> queriedAddresses = ConcurrentHashMap.newKeySet();
 
     /** Starts the server, polls it and submits proposals, in order. */
     private final ScheduledExecutorService control;
@@ -64,6 +68,7 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
     private final ExecutorService workers;
 
     private volatile @Nullable RaftServer server;
+    private volatile RaftServer.@Nullable Division openDivision;
 
     /** Whether the listener has applied everything that this voter can have acknowledged before its start. */
     private volatile boolean caughtUp;
@@ -80,9 +85,8 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
         };
         Files.createDirectories(config.directory());
         this.network = new VoterNetwork(config, this.fatalErrorHandler);
-        this.recovery =
-                new VoterRecovery(config.nodeId(), config.raftAddresses().keySet());
-        this.transport = new RaftTransport(network, recovery, config.getOwnAddress());
+        this.recovery = new VoterRecovery(config.nodeId(), config.getVoters());
+        this.transport = new RaftTransport(network, recovery, config);
         ThreadFactory threads =
                 Thread.ofPlatform().daemon().name("raft-worker-", 0).factory();
         var discardAfterClose = new ThreadPoolExecutor.DiscardPolicy();
@@ -122,15 +126,33 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
     }
 
     private void startServer(LoopBridge bridge) throws IOException {
-        List<RaftPeer> peers = config.raftAddresses().keySet().stream()
-                .sorted()
-                .map(nodeId -> RaftPeer.newBuilder().setId(nodeId.toString()).build())
-                .toList();
-        RaftServer.Division division;
+        openServer(bridge);
+        List<RaftVoter> storedVoters =
+                RaftPeers.toVoters(getDivision().getRaftConf().getAllPeers());
+        if (config.raftAddresses().size() == 1 && storedVoters.size() > 1) {
+            // With an empty disk, the same settings would found a second cluster.
+            throw new IOException(
+                    "the controller's log in directory=%s has the voters %s, but the configured voters are %s"
+                            .formatted(
+                                    config.directory(),
+                                    storedVoters.stream().map(RaftVoter::nodeId).toList(),
+                                    config.raftAddresses().keySet()));
+        }
+        network.serveCalls(
+                workers,
+                (method, body) -> method == RaftMethod.GET_VOTER_STATE
+                        ? readOwnState(getDivision())
+                        : transport.handleCall(getDivision().getRaftServer(), method, body));
+        control.scheduleWithFixedDelay(
+                () -> runOrFail(() -> pollServer(bridge)), 0, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    /** The configured voters apply only until the log has a configuration. */
+    private void openServer(LoopBridge bridge) throws IOException {
         try {
             RaftServer built = RaftServer.newBuilder()
                     .setServerId(RaftPeerId.valueOf(Integer.toString(config.nodeId())))
-                    .setGroup(RaftGroup.valueOf(GROUP_ID, peers))
+                    .setGroup(RaftGroup.valueOf(GROUP_ID, RaftPeers.toPeers(config.getVoters())))
                     .setOption(RaftStorage.StartupOption.RECOVER)
                     .setProperties(RatisProperties.createProperties(config))
                     .setParameters(RaftTransportType.createParameters(transport))
@@ -138,7 +160,7 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
                     .build();
             server = built;
             built.start();
-            division = built.getDivision(GROUP_ID);
+            openDivision = built.getDivision(GROUP_ID);
         } catch (IOException | RuntimeException exception) {
             throw new IOException(
                     ("cannot open the controller's log in directory=%s: %s. If the other voters are intact, delete that"
@@ -146,20 +168,7 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
                             .formatted(config.directory(), exception),
                     exception);
         }
-        Collection<RaftPeer> storedPeers = division.getRaftConf().getAllPeers();
-        if (!Set.copyOf(storedPeers).equals(Set.copyOf(peers))) {
-            throw new IOException(
-                    "the controller's log in directory=%s has the voters %s, but the configured voters are %s"
-                            .formatted(config.directory(), getPeerIds(storedPeers), getPeerIds(peers)));
-        }
-        bridge.setServer(division.getInfo());
-        network.serveCalls(
-                workers,
-                (method, body) -> method == RaftMethod.GET_VOTER_STATE
-                        ? readOwnState(division)
-                        : transport.handleCall(division.getRaftServer(), method, body));
-        control.scheduleWithFixedDelay(
-                () -> runOrFail(() -> pollServer(division, bridge)), 0, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        bridge.setServer(getDivision().getInfo());
     }
 
     /** Makes the call by which a leader transfers its leadership, in that leader's name. It skips the pre-vote. */
@@ -185,30 +194,47 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
         }
     }
 
-    private static List<String> getPeerIds(Collection<RaftPeer> peers) {
-        return peers.stream().map(peer -> peer.getId().toString()).sorted().toList();
+    private RaftServer.Division getDivision() {
+        return Objects.requireNonNull(openDivision);
     }
 
-    private void pollServer(RaftServer.Division division, LoopBridge bridge) throws IOException {
-        if (!division.getInfo().isAlive()) {
-            throw new IOException("the Raft server of nodeId=%d has stopped itself".formatted(config.nodeId()));
-        }
+    private void pollServer(LoopBridge bridge) throws IOException {
+        RaftServer.Division division = getDivision();
         bridge.refreshLeader();
-        if (!recovery.isRecovered()) {
-            recovery.recordState(config.nodeId(), readOwnState(division));
-            config.raftAddresses().keySet().forEach(this::queryVoter);
+        if (!division.getInfo().isAlive()) {
+            reopenRemovedServer(division, bridge);
+            return;
         }
-        if (!caughtUp && recovery.isBoundReached(division.getStateMachine().getLastAppliedTermIndex())) {
+        if (!recovery.isRecovered()) {
+            recovery.recordState(readOwnState(division));
+            recovery.getAddressesToQuery().forEach(this::queryVoter);
+        }
+        if (!caughtUp
+                && (recovery.isStandby()
+                        || recovery.isBoundReached(division.getStateMachine().getLastAppliedTermIndex()))) {
             bridge.runOnLoop(() -> caughtUp = true);
         }
     }
 
-    private void queryVoter(int voterId) {
-        if (voterId != config.nodeId() && queriedVoterIds.add(voterId)) {
-            network.sendCall(voterId, RaftMethod.GET_VOTER_STATE, new byte[0]).thenAccept(result -> {
-                queriedVoterIds.remove(voterId);
-                if (result instanceof VoterState state) {
-                    recovery.recordState(voterId, state);
+    /** Ratis closes a server that its configuration omits. Opened again, it waits for a leader to add it. */
+    private void reopenRemovedServer(RaftServer.Division division, LoopBridge bridge) throws IOException {
+        if (division.getRaftConf().getCurrentPeers().stream()
+                .anyMatch(peer -> peer.getId().equals(division.getId()))) {
+            throw new IOException("the Raft server of nodeId=%d has stopped itself".formatted(config.nodeId()));
+        }
+        if (division.getInfo().getLifeCycleState() == LifeCycle.State.CLOSED) {
+            LOG.info("nodeId={} is not a voter, and continues as a standby", config.nodeId());
+            division.getRaftServer().close();
+            openServer(bridge);
+        }
+    }
+
+    private void queryVoter(Address address) {
+        if (queriedAddresses.add(address)) {
+            network.sendCall(address, RaftMethod.GET_VOTER_STATE, new byte[0]).thenAccept(result -> {
+                queriedAddresses.remove(address);
+                if (result instanceof VoterState state && state.nodeId() != config.nodeId()) {
+                    recovery.recordState(state);
                 }
             });
         }
@@ -223,7 +249,16 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
             lastEntry = snapshot == null ? VoterRecovery.NO_ENTRY : snapshot.getTermIndex();
         }
         long term = Math.max(division.getInfo().getCurrentTerm(), recovered ? recovery.getMinLeaderTerm() : 0);
-        return new VoterState(term, lastEntry.getTerm(), lastEntry.getIndex(), recovered);
+        // Read last, so that it is not older than the last entry.
+        RaftConfiguration configuration = division.getRaftConf();
+        return new VoterState(
+                config.nodeId(),
+                term,
+                lastEntry.getTerm(),
+                lastEntry.getIndex(),
+                recovered,
+                RaftPeers.toVoters(configuration.getCurrentPeers()),
+                RaftPeers.toVoters(configuration.getPreviousPeers()));
     }
 
     private void runOrFail(BlockingTask task) {
@@ -274,6 +309,46 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
         @Override
         public void suspectLeader(int leaderNodeId) {
             control.execute(() -> startElection(RaftPeerId.valueOf(Integer.toString(leaderNodeId))));
+        }
+
+        @Override
+        public Address getAddress() {
+            return config.getOwnAddress();
+        }
+
+        @Override
+        public @Nullable List<RaftVoter> getVoters() {
+            RaftServer.Division division = openDivision;
+            if (division == null) {
+                return null;
+            }
+            RaftConfiguration configuration = division.getRaftConf();
+            boolean committed =
+                    configuration.getLogEntryIndex() <= division.getInfo().getLastAppliedIndex();
+            return committed && configuration.getPreviousPeers().isEmpty()
+                    ? RaftPeers.toVoters(configuration.getCurrentPeers())
+                    : null;
+        }
+
+        @Override
+        public void changeVoters(List<RaftVoter> expectedVoters, List<RaftVoter> newVoters) {
+            long callId = nextCallId++;
+            SetConfigurationRequest.Arguments arguments = SetConfigurationRequest.Arguments.newBuilder()
+                    .setMode(SetConfigurationRequest.Mode.COMPARE_AND_SET)
+                    .setServersInCurrentConf(RaftPeers.toPeers(expectedVoters))
+                    .setServersInNewConf(RaftPeers.toPeers(newVoters))
+                    .build();
+            control.execute(() -> {
+                try {
+                    RaftServer started = getDivision().getRaftServer();
+                    started.setConfigurationAsync(
+                                    new SetConfigurationRequest(clientId, started.getId(), GROUP_ID, callId, arguments))
+                            .thenAccept(reply -> LOG.info(
+                                    "The change to voters={} has ended: success={}", newVoters, reply.isSuccess()));
+                } catch (IOException exception) {
+                    LOG.debug("The change to voters={} was not started", newVoters, exception);
+                }
+            });
         }
 
         @Override

@@ -78,7 +78,8 @@ final class RatisStateMachine extends BaseStateMachine {
     @Override
     public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
         LogEntryProto entry = transaction.getLogEntry();
-        bridge.applyEntry(entry.getStateMachineLogEntry().getLogData().toByteArray());
+        bridge.applyEntry(
+                entry.getIndex(), entry.getStateMachineLogEntry().getLogData().toByteArray());
         updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
         return CompletableFuture.completedFuture(Message.EMPTY);
     }
@@ -91,6 +92,9 @@ final class RatisStateMachine extends BaseStateMachine {
     public long takeSnapshot() throws IOException {
         if (snapshotWrite == null) {
             TermIndex position = getLastAppliedTermIndex();
+            if (position.getIndex() < bridge.getDeliveredIndex()) {
+                return RaftLog.INVALID_LOG_INDEX; // The listener is ahead of this reopened server.
+            }
             snapshotWrite = bridge.captureSnapshot()
                     .thenApplyAsync(encoder -> writeSnapshot(position, encoder.get()), executor);
         }
@@ -131,7 +135,7 @@ final class RatisStateMachine extends BaseStateMachine {
             MD5FileUtil.verifySavedMD5(file.toFile(), MD5FileUtil.computeMd5ForFile(file.toFile()));
         }
         syncFile(file); // Ratis does not sync a snapshot that it has received.
-        bridge.restoreSnapshot(Files.readAllBytes(file));
+        bridge.restoreSnapshot(snapshot.getIndex(), Files.readAllBytes(file));
         setLastAppliedTermIndex(snapshot.getTermIndex());
     }
 

@@ -18,9 +18,7 @@ import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -43,7 +41,7 @@ final class VoterNetwork implements AutoCloseable {
     private final EventLoop loop;
     private final ServiceRegistry registry;
     private final Path clusterIdFile;
-    private final Map<Integer, RequestChannel> channels = new HashMap<>();
+    private final Map<Address, RequestChannel> channels = new ConcurrentHashMap<>();
     private final Set<CompletableFuture<Message>> pendingCalls = ConcurrentHashMap.newKeySet();
     private volatile String clusterId;
     private volatile boolean closed;
@@ -65,8 +63,6 @@ final class VoterNetwork implements AutoCloseable {
             throw exception;
         }
         loop = runtime.createLoop("raft-network");
-        config.raftAddresses()
-                .forEach((nodeId, peer) -> channels.put(nodeId, new RequestChannel(loop, peer, Service.CONTROLLER)));
     }
 
     String getClusterId() {
@@ -93,13 +89,14 @@ final class VoterNetwork implements AutoCloseable {
     }
 
     /** Returns the result or a {@code Failure}, within the call timeout. */
-    CompletableFuture<Message> sendCall(int nodeId, RaftMethod method, byte[] body) {
+    CompletableFuture<Message> sendCall(Address address, RaftMethod method, byte[] body) {
         var future = new CompletableFuture<Message>();
         pendingCalls.add(future);
         if (closed) {
             failPendingCalls();
         }
-        RequestChannel channel = Objects.requireNonNull(channels.get(nodeId));
+        RequestChannel channel =
+                channels.computeIfAbsent(address, _ -> new RequestChannel(loop, address, Service.CONTROLLER));
         var call = new RaftCall(clusterId, method, Bytes.wrap(body));
         loop.execute(() -> channel.sendRequest(call, CALL_TIMEOUT_NANOS, result -> {
             result.release();

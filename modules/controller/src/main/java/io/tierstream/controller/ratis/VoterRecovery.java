@@ -1,13 +1,17 @@
 package io.tierstream.controller.ratis;
 
 import io.tierstream.protocol.message.ControllerMessage.VoterState;
-import java.util.Collection;
-import java.util.Collections;
+import io.tierstream.protocol.model.Address;
+import io.tierstream.protocol.model.RaftVoter;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.jspecify.annotations.Nullable;
@@ -19,27 +23,47 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The answers suffice when the recovered voters among them intersect every majority; or when every voter has answered
  * or been declared lost, and either no voter has an entry or only a minority has none.
+ *
+ * <p>It may also have forgotten changes of the voters, so the rule applies to the configuration of the most recent log
+ * among the answers, and to both sets of a joint one. A change commits on a majority of the voters that it replaces, so
+ * answers that suffice for an outdated configuration reveal the next one, whose voters are asked in turn.
  */
 final class VoterRecovery {
     static final TermIndex NO_ENTRY = TermIndex.valueOf(0, RaftLog.INVALID_LOG_INDEX);
 
     private final int nodeId;
-    private final List<Integer> voterIds;
+    private final List<RaftVoter> configuredVoters;
     private final Map<Integer, VoterState> answers = new TreeMap<>();
     private final Set<Integer> lostIds = new HashSet<>();
     private @Nullable TermIndex boundingEntry;
     private long boundingTerm;
     private boolean recovered;
 
-    VoterRecovery(int nodeId, Collection<Integer> voterIds) {
+    VoterRecovery(int nodeId, List<RaftVoter> configuredVoters) {
         this.nodeId = nodeId;
-        this.voterIds = voterIds.stream().sorted().toList();
+        this.configuredVoters = configuredVoters;
     }
 
     /** Records the state of a voter, this one included, as read after this process started. */
-    synchronized void recordState(int voterId, VoterState state) {
-        answers.put(voterId, state);
+    synchronized void recordState(VoterState state) {
+        answers.put(state.nodeId(), state);
         evaluateAnswers();
+    }
+
+    /** Returns the Raft addresses of the nodes whose states are of use. */
+    synchronized List<Address> getAddressesToQuery() {
+        return isStandby()
+                ? List.of()
+                : Stream.concat(configuredVoters.stream(), getAllVoters().stream())
+                        .filter(voter -> voter.nodeId() != nodeId)
+                        .map(RaftVoter::address)
+                        .distinct()
+                        .toList();
+    }
+
+    /** Returns whether sufficient answers show that this node is not a voter. Its bound applies if it is added later. */
+    synchronized boolean isStandby() {
+        return boundingEntry != null && findOwnAddress(getAllVoters()).isEmpty();
     }
 
     synchronized void declareLost(int voterId) {
@@ -71,14 +95,21 @@ final class VoterRecovery {
 
     /** Describes what this voter waits for, until it has applied the bounding entry. */
     synchronized String getAwaitedCondition() {
+        List<RaftVoter> voters = getAllVoters();
+        Optional<Address> committedAddress = findOwnAddress(voters);
+        if (committedAddress.isPresent() && !committedAddress.equals(findOwnAddress(configuredVoters))) {
+            return "controller voter %d is expected at the Raft address %s; to move it, run 'tierstream cluster change-voters' with --remove %d, then with --add %d"
+                    .formatted(nodeId, committedAddress.get(), nodeId, nodeId);
+        }
         if (boundingEntry != null) {
             return "controller voter %d needs a leader, from which it catches up to log index %d"
                     .formatted(nodeId, boundingEntry.getIndex());
         }
-        List<Integer> silentIds = findSilentIds();
+        List<Integer> silentIds = findSilentIds(voters);
         String resolution = "run 'tierstream cluster declare-lost NODE_ID' for each, which can lose recent metadata";
         return silentIds.isEmpty()
-                ? "controller voters %s have empty disks; restore them, or %s".formatted(findEmptyIds(), resolution)
+                ? "controller voters %s have empty disks; restore them, or %s"
+                        .formatted(findEmptyIds(voters), resolution)
                 : "controller voter %d has started and cannot vote until voters %s answer; if they never will, %s"
                         .formatted(nodeId, silentIds, resolution);
     }
@@ -88,14 +119,17 @@ final class VoterRecovery {
         if (recovered || ownState == null) {
             return;
         }
-        if (areAnswersSufficient()) {
-            TermIndex lastEntry = Collections.max(
-                    answers.values().stream().map(VoterRecovery::getLastEntry).toList());
+        if (getVoterSets().stream().allMatch(this::areAnswersSufficient)) {
+            // An entry that only a removed voter holds would be a bound that no candidate reaches.
+            TermIndex lastEntry = findAnswers(getAllVoters())
+                    .map(VoterRecovery::getLastEntry)
+                    .max(Comparator.naturalOrder())
+                    .orElse(NO_ENTRY);
             if (boundingEntry == null) {
-                boundingTerm = answers.values().stream()
+                boundingTerm = findAnswers(getAllVoters())
                         .mapToLong(VoterState::term)
                         .max()
-                        .orElseThrow();
+                        .orElse(0);
             }
             // Each sufficient set gives a valid bound. An earlier one may name an uncommitted entry that has been lost.
             if (boundingEntry == null || lastEntry.compareTo(boundingEntry) < 0) {
@@ -105,26 +139,58 @@ final class VoterRecovery {
         recovered = boundingEntry != null && getLastEntry(ownState).compareTo(boundingEntry) >= 0;
     }
 
-    private boolean areAnswersSufficient() {
-        int majority = voterIds.size() / 2 + 1;
-        if (answers.values().stream().filter(VoterState::recovered).count() > voterIds.size() - majority) {
+    private boolean areAnswersSufficient(List<RaftVoter> voters) {
+        int majority = voters.size() / 2 + 1;
+        if (findAnswers(voters).filter(VoterState::recovered).count() > voters.size() - majority) {
             return true;
         }
         boolean firstStart = answers.values().stream().allMatch(state -> state.lastEntryIndex() < 0);
-        return findSilentIds().isEmpty() && (firstStart || findEmptyIds().size() < majority);
+        return findSilentIds(voters).isEmpty()
+                && (firstStart || findEmptyIds(voters).size() < majority);
     }
 
-    private List<Integer> findSilentIds() {
-        return voterIds.stream()
+    /** Returns the voters of the most recent log: one set, or the two sets of a joint configuration. */
+    private List<List<RaftVoter>> getVoterSets() {
+        VoterState newest = answers.get(nodeId);
+        if (newest == null) {
+            return List.of(configuredVoters);
+        }
+        for (VoterState state : answers.values()) {
+            if (getLastEntry(state).compareTo(getLastEntry(newest)) > 0) {
+                newest = state;
+            }
+        }
+        return newest.previousVoters().isEmpty()
+                ? List.of(newest.voters())
+                : List.of(newest.voters(), newest.previousVoters());
+    }
+
+    private List<RaftVoter> getAllVoters() {
+        return getVoterSets().stream().flatMap(List::stream).distinct().toList();
+    }
+
+    private Optional<Address> findOwnAddress(List<RaftVoter> voters) {
+        return voters.stream()
+                .filter(voter -> voter.nodeId() == nodeId)
+                .map(RaftVoter::address)
+                .findFirst();
+    }
+
+    private Stream<VoterState> findAnswers(List<RaftVoter> voters) {
+        return voters.stream().map(voter -> answers.get(voter.nodeId())).filter(Objects::nonNull);
+    }
+
+    private List<Integer> findSilentIds(List<RaftVoter> voters) {
+        return voters.stream()
+                .map(RaftVoter::nodeId)
                 .filter(id -> !answers.containsKey(id) && !lostIds.contains(id))
                 .toList();
     }
 
-    private List<Integer> findEmptyIds() {
-        return answers.entrySet().stream()
-                .filter(entry -> entry.getValue().lastEntryIndex() < 0
-                        && !entry.getValue().recovered())
-                .map(Map.Entry::getKey)
+    private List<Integer> findEmptyIds(List<RaftVoter> voters) {
+        return findAnswers(voters)
+                .filter(state -> state.lastEntryIndex() < 0 && !state.recovered())
+                .map(VoterState::nodeId)
                 .filter(id -> !lostIds.contains(id))
                 .toList();
     }

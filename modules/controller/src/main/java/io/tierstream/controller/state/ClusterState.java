@@ -3,12 +3,14 @@ package io.tierstream.controller.state;
 import io.tierstream.controller.state.Command.Assignment;
 import io.tierstream.controller.state.Command.ReplaceExtents;
 import io.tierstream.controller.state.Command.UpdateCluster;
+import io.tierstream.protocol.message.ControllerMessage.Drain;
 import io.tierstream.protocol.message.ControllerMessage.Extents;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ClusterView.Member;
 import io.tierstream.protocol.model.ClusterView.NodeState;
 import io.tierstream.protocol.model.ClusterView.Ownership;
+import io.tierstream.protocol.model.ContainerStatus;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Extent;
 import io.tierstream.protocol.model.NodeInfo.Role;
@@ -17,7 +19,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 
 /**
@@ -29,17 +33,28 @@ public final class ClusterState {
 
     private final List<Extents> extentsByContainer;
     private final MetadataState.Observer observer;
+    private final List<Address> initialVoters;
+    private final SortedSet<Integer> drainingIds;
     private ClusterView view;
 
-    /** An immutable copy. The voters are configuration, and not part of it. */
+    /** An immutable copy. */
     record Snapshot(
-            String clusterId, long version, List<Member> members, List<Ownership> containers, List<Extents> extents) {
-        static final Snapshot EMPTY = new Snapshot("", 0, List.of(), List.of(), List.of());
+            String clusterId,
+            long version,
+            List<Member> members,
+            List<Ownership> containers,
+            List<Extents> extents,
+            List<Integer> voterIds,
+            List<Integer> drainingIds) {
+        static final Snapshot EMPTY = new Snapshot("", 0, List.of(), List.of(), List.of(), List.of(), List.of());
     }
 
-    ClusterState(Snapshot snapshot, List<Address> voters, MetadataState.Observer observer) {
-        this.view =
-                new ClusterView(snapshot.clusterId, snapshot.version, voters, snapshot.members, snapshot.containers);
+    /** The view lists {@code initialVoters}, which come from the settings, until the voters have been recorded. */
+    ClusterState(Snapshot snapshot, List<Address> initialVoters, MetadataState.Observer observer) {
+        this.initialVoters = initialVoters;
+        this.drainingIds = new TreeSet<>(snapshot.drainingIds);
+        this.view = createView(
+                snapshot.clusterId, snapshot.version, snapshot.members, snapshot.containers, snapshot.voterIds);
         this.extentsByContainer = new ArrayList<>(snapshot.extents);
         this.observer = observer;
     }
@@ -74,7 +89,7 @@ public final class ClusterState {
     /** A restarted node may have an empty or old disk, so it counts only once the owner lists its new incarnation. */
     public int countUnderReplicatedExtents() {
         Set<Extent.Replica> liveReplicas = view.members().stream()
-                .filter(member -> member.state() == NodeState.UP || member.state() == NodeState.DRAINING)
+                .filter(Member::isRunning)
                 .filter(member -> member.node().roles().contains(Role.JOURNAL))
                 .map(member ->
                         new Extent.Replica(member.node().nodeId(), member.node().incarnation()))
@@ -89,6 +104,18 @@ public final class ClusterState {
             }
         }
         return extentCount;
+    }
+
+    /** Returns whether an operator has requested the drain of a node. */
+    public boolean isDraining(int nodeId) {
+        return drainingIds.contains(nodeId);
+    }
+
+    /** Returns the progress of each requested drain, given the reports of the containers' current owners. */
+    public List<Drain> describeDrains(List<ContainerStatus> statuses) {
+        return drainingIds.stream()
+                .map(nodeId -> createDrainRules().describeDrain(nodeId, statuses))
+                .toList();
     }
 
     void updateCluster(UpdateCluster command) {
@@ -121,16 +148,43 @@ public final class ClusterState {
             extentsByContainer.add(NO_EXTENTS);
         }
         String clusterId = view.version() == 0 ? command.clusterId() : view.clusterId();
-        view = new ClusterView(
-                clusterId, view.version() + 1, view.voters(), List.copyOf(members.values()), List.copyOf(containers));
-        observer.onViewChanged();
+        replaceView(clusterId, List.copyOf(members.values()), List.copyOf(containers), view.voterIds());
+    }
+
+    /** The version changes too, so that an update that was planned without knowing of the drain is refused. */
+    void setDraining(int nodeId, boolean draining) {
+        Member member = getMember(nodeId);
+        if (draining == isDraining(nodeId)) {
+            return;
+        }
+        if (draining) {
+            createDrainRules().checkDrain(member);
+            drainingIds.add(nodeId);
+        } else {
+            drainingIds.remove(nodeId);
+        }
+        replaceView(view.clusterId(), view.members(), view.containers(), view.voterIds());
+    }
+
+    void removeMember(int nodeId) {
+        Member member = view.findMember(nodeId);
+        if (member != null) {
+            createDrainRules().checkRemoval(member);
+            drainingIds.remove(nodeId);
+            List<Member> members = view.members().stream()
+                    .filter(other -> !other.equals(member))
+                    .toList();
+            replaceView(view.clusterId(), members, view.containers(), view.voterIds());
+        }
+    }
+
+    void recordVoters(List<Integer> voterIds) {
+        voterIds.forEach(this::getMember);
+        replaceView(view.clusterId(), view.members(), view.containers(), voterIds);
     }
 
     void markNodeLost(int nodeId) {
-        Member member = view.findMember(nodeId);
-        if (member == null) {
-            throw Validation.createError("nodeId=%d is not a member of the cluster".formatted(nodeId));
-        }
+        Member member = getMember(nodeId);
         if (member.state() == NodeState.DOWN) {
             List<Member> lost = List.of(new Member(member.node(), NodeState.LOST));
             updateCluster(new UpdateCluster(view.clusterId(), view.version(), lost, List.of()));
@@ -149,6 +203,40 @@ public final class ClusterState {
 
     Snapshot captureSnapshot() {
         return new Snapshot(
-                view.clusterId(), view.version(), view.members(), view.containers(), List.copyOf(extentsByContainer));
+                view.clusterId(),
+                view.version(),
+                view.members(),
+                view.containers(),
+                List.copyOf(extentsByContainer),
+                view.voterIds(),
+                List.copyOf(drainingIds));
+    }
+
+    private Member getMember(int nodeId) {
+        Member member = view.findMember(nodeId);
+        if (member == null) {
+            throw Validation.createError("nodeId=%d is not a member of the cluster".formatted(nodeId));
+        }
+        return member;
+    }
+
+    private DrainRules createDrainRules() {
+        return new DrainRules(view, extentsByContainer, drainingIds);
+    }
+
+    private void replaceView(
+            String clusterId, List<Member> members, List<Ownership> containers, List<Integer> voterIds) {
+        view = createView(clusterId, view.version() + 1, members, containers, voterIds);
+        observer.onViewChanged();
+    }
+
+    private ClusterView createView(
+            String clusterId, long version, List<Member> members, List<Ownership> containers, List<Integer> voterIds) {
+        List<Address> voters = members.stream()
+                .filter(member -> voterIds.contains(member.node().nodeId()))
+                .map(member -> member.node().address())
+                .toList();
+        return new ClusterView(
+                clusterId, version, voterIds.isEmpty() ? initialVoters : voters, members, containers, voterIds);
     }
 }

@@ -31,6 +31,16 @@ public sealed interface Command {
     @TypeId(3)
     record MarkNodeLost(int nodeId) implements Command {}
 
+    @TypeId(20)
+    record SetDraining(int nodeId, boolean draining) implements Command {}
+
+    @TypeId(21)
+    record RemoveMember(int nodeId) implements Command {}
+
+    /** Copies the committed voters of the consensus log into the view. All of them must be members. */
+    @TypeId(22)
+    record RecordVoters(List<Integer> voterIds) implements Command {}
+
     @TypeId(4)
     record ReplaceExtents(int containerId, long ownerEpoch, Extents extents) implements Command {}
 

@@ -63,6 +63,9 @@ public final class MetadataState {
                 case Command.Barrier _ -> {}
                 case Command.UpdateCluster update -> cluster.updateCluster(update);
                 case Command.MarkNodeLost(int nodeId) -> cluster.markNodeLost(nodeId);
+                case Command.SetDraining(int nodeId, boolean draining) -> cluster.setDraining(nodeId, draining);
+                case Command.RemoveMember(int nodeId) -> cluster.removeMember(nodeId);
+                case Command.RecordVoters(List<Integer> voterIds) -> cluster.recordVoters(voterIds);
                 case Command.ReplaceExtents replace -> cluster.replaceExtents(replace);
                 case Command.AddStream add -> streams.addStream(add, containerCount);
                 case Command.StartEpoch start -> streams.startEpoch(start, containerCount);

@@ -1,6 +1,7 @@
 package io.tierstream.controller.ratis;
 
 import io.tierstream.protocol.model.Address;
+import io.tierstream.protocol.model.RaftVoter;
 import io.tierstream.protocol.netty.NettyRuntime;
 import io.tierstream.protocol.runtime.ConsensusLog;
 import io.tierstream.protocol.runtime.EventLoop;
@@ -29,6 +30,7 @@ import java.util.function.Supplier;
 /** Real Ratis voters on loopback ports, each with a state machine that lists the applied entries. */
 final class RatisCluster implements AutoCloseable {
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration RETRY_DELAY = Duration.ofMillis(20);
     private static final int SNAPSHOT_INTERVAL_ENTRIES = 20;
 
     /** Below the ephemeral range, from which an outgoing connection could take the port of a stopped voter. */
@@ -38,6 +40,7 @@ final class RatisCluster implements AutoCloseable {
     final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
     private final Path directory;
     private final Map<Integer, Address> addresses = new TreeMap<>();
+    private final Map<Integer, Address> standbyAddresses = new TreeMap<>();
     private final Map<Integer, Voter> voters = new TreeMap<>();
     private final NettyRuntime runtime = new NettyRuntime(fatalErrors::add);
     private final EventLoop loop = runtime.createLoop("test-controller");
@@ -93,7 +96,7 @@ final class RatisCluster implements AutoCloseable {
     RatisCluster(Path directory, int voterCount) throws IOException {
         this.directory = directory;
         for (int nodeId = 1; nodeId <= voterCount; nodeId++) {
-            addresses.put(nodeId, new Address("127.0.0.1", findFreePort()));
+            addresses.put(nodeId, createAddress());
         }
     }
 
@@ -127,6 +130,46 @@ final class RatisCluster implements AutoCloseable {
 
     void startAsSingleVoter(int nodeId) throws IOException {
         voters.put(nodeId, new Voter(nodeId, Map.of(nodeId, addresses.get(nodeId))));
+    }
+
+    /** Starts a node that is configured with the founding voters and itself. It keeps {@code address} from now on. */
+    void startStandby(int nodeId, Address address) throws IOException {
+        standbyAddresses.put(nodeId, address);
+        Map<Integer, Address> configured = new TreeMap<>(addresses);
+        configured.put(nodeId, address);
+        voters.put(nodeId, new Voter(nodeId, configured));
+    }
+
+    /** Starts a standby at its previous address, or else at a new one. */
+    void startStandby(int nodeId) throws IOException {
+        startStandby(nodeId, standbyAddresses.containsKey(nodeId) ? getAddress(nodeId) : createAddress());
+    }
+
+    Address getAddress(int nodeId) {
+        return standbyAddresses.getOrDefault(nodeId, addresses.get(nodeId));
+    }
+
+    static Address createAddress() throws IOException {
+        return new Address("127.0.0.1", findFreePort());
+    }
+
+    /** Repeats the change until a leader among {@code nodeIds} reports them as the committed voters. */
+    void changeVoters(List<Integer> nodeIds) {
+        List<RaftVoter> expected = nodeIds.stream()
+                .sorted()
+                .map(id -> new RaftVoter(id, getAddress(id)))
+                .toList();
+        waitUntil("the voters are " + nodeIds, () -> {
+            Voter leader = awaitLeader();
+            var current = new AtomicReference<List<RaftVoter>>();
+            leader.runOnLoop(log -> {
+                if (current.updateAndGet(_ -> log.getVoters()) != null && !expected.equals(current.get())) {
+                    log.changeVoters(current.get(), expected);
+                }
+            });
+            LockSupport.parkNanos(RETRY_DELAY.toNanos());
+            return expected.equals(current.get()) && nodeIds.contains(leader.nodeId);
+        });
     }
 
     void stopVoters(int... nodeIds) {

@@ -3,31 +3,34 @@ package io.tierstream.controller.ratis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.protocol.message.ControllerMessage.VoterState;
+import io.tierstream.protocol.model.Address;
+import io.tierstream.protocol.model.RaftVoter;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
 
 class VoterRecoveryTest {
-    private static final VoterState EMPTY = new VoterState(0, 0, -1, false);
+    private static final List<RaftVoter> THREE = createVoters(1, 2, 3);
+    private static final List<RaftVoter> FIVE = createVoters(1, 2, 3, 4, 5);
 
-    private final VoterRecovery recovery = new VoterRecovery(1, List.of(1, 2, 3));
+    private final VoterRecovery recovery = new VoterRecovery(1, THREE);
 
     @Test
     void firstStartNeedsEveryVoter() {
-        recovery.recordState(1, EMPTY);
-        recovery.recordState(2, EMPTY);
+        recovery.recordState(createState(1, 0, 0, -1, false, THREE));
+        recovery.recordState(createState(2, 0, 0, -1, false, THREE));
         assertThat(recovery.maySupport(1, VoterRecovery.NO_ENTRY, false)).isFalse();
 
-        recovery.recordState(3, EMPTY);
+        recovery.recordState(createState(3, 0, 0, -1, false, THREE));
         assertThat(recovery.maySupport(1, VoterRecovery.NO_ENTRY, false)).isTrue();
     }
 
     @Test
     void neverVotesInTermOrForLogThatItMayHaveForgotten() {
-        recovery.recordState(1, new VoterState(2, 2, 5, false));
-        recovery.recordState(2, new VoterState(7, 4, 9, true));
-        recovery.recordState(3, new VoterState(4, 4, 20, true));
+        recovery.recordState(createState(1, 2, 2, 5, false, THREE));
+        recovery.recordState(createState(2, 7, 4, 9, true, THREE));
+        recovery.recordState(createState(3, 4, 4, 20, true, THREE));
 
         assertThat(recovery.getMinLeaderTerm()).isEqualTo(7);
         assertThat(recovery.maySupport(7, TermIndex.valueOf(4, 20), false)).isFalse();
@@ -38,34 +41,91 @@ class VoterRecoveryTest {
 
     @Test
     void boundDoesNotFollowBusyLeader() {
-        recovery.recordState(1, EMPTY);
-        recovery.recordState(2, new VoterState(1, 1, 10, true));
-        recovery.recordState(3, new VoterState(1, 1, 10, true));
-        recovery.recordState(2, new VoterState(1, 1, 99, true));
-        recovery.recordState(1, new VoterState(1, 1, 10, false));
+        recovery.recordState(createState(1, 0, 0, -1, false, THREE));
+        recovery.recordState(createState(2, 1, 1, 10, true, THREE));
+        recovery.recordState(createState(3, 1, 1, 10, true, THREE));
+        recovery.recordState(createState(2, 1, 1, 99, true, THREE));
+        recovery.recordState(createState(1, 1, 1, 10, false, THREE));
 
         assertThat(recovery.isRecovered()).isTrue();
     }
 
     @Test
     void boundDropsWhenItsUncommittedEntryIsLost() {
-        recovery.recordState(1, new VoterState(1, 1, 10, false));
-        recovery.recordState(2, new VoterState(1, 1, 11, true));
-        recovery.recordState(3, new VoterState(1, 1, 10, true));
+        recovery.recordState(createState(1, 1, 1, 10, false, THREE));
+        recovery.recordState(createState(2, 1, 1, 11, true, THREE));
+        recovery.recordState(createState(3, 1, 1, 10, true, THREE));
         assertThat(recovery.isRecovered()).isFalse();
 
-        recovery.recordState(2, new VoterState(1, 1, 10, false));
+        recovery.recordState(createState(2, 1, 1, 10, false, THREE));
         assertThat(recovery.isRecovered()).isTrue();
     }
 
     @Test
     void threeRecoveredVotersOfFiveSuffice() {
-        var five = new VoterRecovery(1, List.of(1, 2, 3, 4, 5));
-        IntStream.of(1, 2).forEach(id -> five.recordState(id, new VoterState(1, 1, 10, false)));
-        IntStream.of(3, 4).forEach(id -> five.recordState(id, new VoterState(1, 1, 10, true)));
+        var five = new VoterRecovery(1, FIVE);
+        IntStream.of(1, 2).forEach(id -> five.recordState(createState(id, 1, 1, 10, false, FIVE)));
+        IntStream.of(3, 4).forEach(id -> five.recordState(createState(id, 1, 1, 10, true, FIVE)));
         assertThat(five.getAwaitedCondition()).contains("until voters [5] answer");
 
-        five.recordState(2, new VoterState(1, 1, 10, true));
+        five.recordState(createState(2, 1, 1, 10, true, FIVE));
         assertThat(five.isRecovered()).isTrue();
+    }
+
+    @Test
+    void answersThatSufficeOnlyForOutdatedVotersLeadToTheCurrentOnes() {
+        recovery.recordState(createState(1, 1, 1, 5, false, THREE));
+        recovery.recordState(createState(2, 1, 1, 5, true, THREE));
+        recovery.recordState(createState(3, 1, 1, 9, true, FIVE));
+        assertThat(recovery.getMinLeaderTerm()).isEqualTo(Long.MAX_VALUE);
+        assertThat(recovery.getAddressesToQuery())
+                .contains(FIVE.get(3).address(), FIVE.get(4).address());
+
+        recovery.recordState(createState(4, 2, 2, 30, true, FIVE));
+        assertThat(recovery.maySupport(3, TermIndex.valueOf(1, 9), false)).isFalse();
+        assertThat(recovery.maySupport(3, TermIndex.valueOf(2, 30), false)).isTrue();
+    }
+
+    @Test
+    void jointConfigurationNeedsAnswersFromBothSets() {
+        recovery.recordState(createState(1, 1, 1, 5, false, THREE));
+        recovery.recordState(new VoterState(2, 1, 1, 9, true, createVoters(1, 2, 4), THREE));
+        recovery.recordState(new VoterState(4, 1, 1, 9, true, createVoters(1, 2, 4), THREE));
+        assertThat(recovery.getAwaitedCondition()).contains("until voters [3] answer");
+
+        recovery.recordState(createState(3, 1, 1, 5, true, THREE));
+        assertThat(recovery.getMinLeaderTerm()).isEqualTo(1);
+    }
+
+    @Test
+    void removedVoterBecomesStandbyAndDoesNotStandWithItsOldLog() {
+        List<RaftVoter> current = createVoters(2, 3, 4);
+        recovery.recordState(createState(1, 1, 1, 5, false, THREE));
+        recovery.recordState(createState(2, 1, 1, 9, true, current));
+        assertThat(recovery.isStandby()).isFalse();
+
+        recovery.recordState(createState(3, 1, 1, 9, true, current));
+        assertThat(recovery.isStandby()).isTrue();
+        assertThat(recovery.maySupport(2, TermIndex.valueOf(1, 5), true)).isFalse();
+    }
+
+    @Test
+    void voterAtAnotherAddressNamesTheCommandsThatMoveIt() {
+        var moved = new VoterRecovery(1, List.of(new RaftVoter(1, new Address("other", 1)), THREE.get(1)));
+        moved.recordState(createState(1, 0, 0, -1, false, THREE));
+        moved.recordState(createState(2, 1, 1, 9, true, THREE));
+
+        assertThat(moved.getAwaitedCondition()).contains("raft1:1", "change-voters");
+    }
+
+    private static List<RaftVoter> createVoters(int... nodeIds) {
+        return IntStream.of(nodeIds)
+                .mapToObj(nodeId -> new RaftVoter(nodeId, new Address("raft" + nodeId, 1)))
+                .toList();
+    }
+
+    private static VoterState createState(
+            int nodeId, long term, long lastEntryTerm, long lastEntryIndex, boolean recovered, List<RaftVoter> voters) {
+        return new VoterState(nodeId, term, lastEntryTerm, lastEntryIndex, recovered, voters, List.of());
     }
 }

@@ -38,9 +38,7 @@ final class Placement {
                                         seed * 65_599 + member.node().nodeId())
                                 .nextLong()))
                 .toList();
-        long zoneCount =
-                members.stream().map(member -> member.node().zone()).distinct().count();
-        long maxCountPerZone = Math.ceilDiv(replicationFactor, Math.max(1, zoneCount));
+        int maxCountPerZone = view.computeZoneReplicaLimit(replicationFactor);
         List<Member> chosen = new ArrayList<>();
         for (NodeState state : List.of(NodeState.UP, NodeState.DRAINING)) {
             int maxCount = state == NodeState.UP ? replicationFactor : LogContext.computeMajority(replicationFactor);

@@ -8,6 +8,7 @@ import io.tierstream.protocol.model.ContainerStatus;
 import io.tierstream.protocol.model.Extent;
 import io.tierstream.protocol.model.NodeInfo;
 import io.tierstream.protocol.model.Priority;
+import io.tierstream.protocol.model.RaftVoter;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.StreamInfo;
@@ -40,6 +41,7 @@ public sealed interface ControllerMessage extends Message {
      *
      * @param clusterId the cluster that the node's data belongs to, or empty when it has none
      * @param awaited what keeps a restarted voter from catching up; the node is not registered until this is empty
+     * @param raftAddress null unless the node has the controller role
      * @param containers null when unchanged since the previous heartbeat on this connection
      */
     @TypeId(101)
@@ -49,6 +51,7 @@ public sealed interface ControllerMessage extends Message {
             long viewVersion,
             boolean draining,
             String awaited,
+            @Nullable Address raftAddress,
             @Nullable List<ContainerStatus> containers)
             implements ControllerMessage {}
 
@@ -77,8 +80,18 @@ public sealed interface ControllerMessage extends Message {
             int leaderNodeId,
             List<ContainerStatus> containers,
             int underReplicatedExtentCount,
-            String awaited)
+            String awaited,
+            List<Drain> drains)
             implements ControllerMessage {}
+
+    /**
+     * The progress of a drain that an operator has requested.
+     *
+     * @param containerCount the containers that the node still owns
+     * @param extentCount the extents that still list the node as a replica
+     * @param awaited what must happen before the node can be stopped; empty once it can
+     */
+    record Drain(int nodeId, int containerCount, int extentCount, String awaited) {}
 
     /**
      * Creates a stream and waits until its segments accept appends. The result is {@link Layout}.
@@ -176,6 +189,21 @@ public sealed interface ControllerMessage extends Message {
     @TypeId(140)
     record DeclareNodeLost(int nodeId) implements ControllerMessage {}
 
+    /** Starts or cancels the drain of a node, which outlasts restarts. The result is {@code Success}, without waiting. */
+    @TypeId(141)
+    record SetNodeDraining(int nodeId, boolean draining) implements ControllerMessage {}
+
+    /** Forgets a drained or lost node that is not running. The result is {@code Success}, also for an unknown node. */
+    @TypeId(142)
+    record RemoveNode(int nodeId) implements ControllerMessage {}
+
+    /**
+     * Adds and removes controller voters in one change. The result is {@code Success} once the view lists the new voters,
+     * and a retryable failure while the change is in progress.
+     */
+    @TypeId(143)
+    record ChangeVoters(List<Integer> addedIds, List<Integer> removedIds) implements ControllerMessage {}
+
     /**
      * A call between voters, on their Raft ports only.
      *
@@ -202,8 +230,17 @@ public sealed interface ControllerMessage extends Message {
      *
      * @param lastEntryIndex -1 when the log is empty
      * @param recovered whether the voter has established, since its start, that its disk has lost nothing that matters
+     * @param voters the latest configuration in its log, committed or not; its settings while the log is empty
+     * @param previousVoters not empty while that configuration is a joint one, which also needs a majority of these
      */
     @TypeId(152)
-    record VoterState(long term, long lastEntryTerm, long lastEntryIndex, boolean recovered)
+    record VoterState(
+            int nodeId,
+            long term,
+            long lastEntryTerm,
+            long lastEntryIndex,
+            boolean recovered,
+            List<RaftVoter> voters,
+            List<RaftVoter> previousVoters)
             implements ControllerMessage {}
 }

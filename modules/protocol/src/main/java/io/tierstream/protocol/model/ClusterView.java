@@ -9,10 +9,22 @@ import org.jspecify.annotations.Nullable;
  * @param version increases with each change; a holder replaces its view only with a greater version
  * @param voters the addresses of the controller voters
  * @param containers indexed by container id
+ * @param voterIds the node ids of {@code voters}; empty in the first views, in which those come from the settings
  */
 public record ClusterView(
-        String clusterId, long version, List<Address> voters, List<Member> members, List<Ownership> containers) {
+        String clusterId,
+        long version,
+        List<Address> voters,
+        List<Member> members,
+        List<Ownership> containers,
+        List<Integer> voterIds) {
     public static final int NO_NODE = -1;
+
+    /** Creates a view of a cluster that has not recorded its voters yet. */
+    public ClusterView(
+            String clusterId, long version, List<Address> voters, List<Member> members, List<Ownership> containers) {
+        this(clusterId, version, voters, members, containers, List.of());
+    }
 
     /** Encoded by ordinal: add constants only at the end. */
     public enum NodeState {
@@ -26,7 +38,11 @@ public record ClusterView(
     }
 
     /** A node in its latest registered incarnation. */
-    public record Member(NodeInfo node, NodeState state) {}
+    public record Member(NodeInfo node, NodeState state) {
+        public boolean isRunning() {
+            return state == NodeState.UP || state == NodeState.DRAINING;
+        }
+    }
 
     /**
      * The owner of a container. Each {@code epoch} is granted to exactly one node incarnation.
@@ -50,5 +66,16 @@ public record ClusterView(
                 ? findMember(containers.get(containerId).nodeId())
                 : null;
         return owner == null ? null : owner.node().address();
+    }
+
+    /** Returns how many replicas of one extent may share a zone: 1, unless the journal has fewer zones than replicas. */
+    public int computeZoneReplicaLimit(int replicationFactor) {
+        int zoneCount = (int) members.stream()
+                .filter(member -> member.state() != NodeState.LOST
+                        && member.node().roles().contains(NodeInfo.Role.JOURNAL))
+                .map(member -> member.node().zone())
+                .distinct()
+                .count();
+        return (replicationFactor - 1) / Math.max(1, zoneCount) + 1;
     }
 }

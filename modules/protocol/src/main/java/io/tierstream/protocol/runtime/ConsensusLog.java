@@ -1,6 +1,10 @@
 package io.tierstream.protocol.runtime;
 
+import io.tierstream.protocol.model.Address;
+import io.tierstream.protocol.model.RaftVoter;
+import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One controller voter's handle on the replicated log of opaque entries. Confined to the controller's event loop.
@@ -34,6 +38,20 @@ public interface ConsensusLog {
      * wrong suspicion costs only a change of the leader.
      */
     void suspectLeader(int leaderNodeId);
+
+    /** Returns the address at which the other voters reach this one. */
+    Address getAddress();
+
+    /** Returns the committed voters in id order, or null while they are changing. Only a leader's result is current. */
+    @Nullable
+    List<RaftVoter> getVoters();
+
+    /**
+     * Starts to replace the voters, if this voter leads and they are still {@code expectedVoters}. New voters catch up
+     * before they count. The change can fail without a report, so the caller repeats it until {@link #getVoters} shows it.
+     * A log that is not among the voters stays open, receives nothing, and can be added later.
+     */
+    void changeVoters(List<RaftVoter> expectedVoters, List<RaftVoter> newVoters);
 
     void close();
 

@@ -24,14 +24,14 @@ public final class Settings {
     public static final Setting<List<Voter>> VOTERS = defineRequired(
             "controller.voters",
             SettingType.VOTERS,
-            "The nodes that form the controller quorum, normally 3 or 5. The same on every node.");
+            "The voters that found the cluster, normally 3 or 5. Later, the first nodes to ask for the current voters.");
 
     public static final Setting<List<Role>> ROLES = defineDerived(
             "node.roles",
             SettingType.ROLES,
             "`journal,store`, and `controller` on a voter",
             config -> config.findVoter().isPresent() ? List.of(Role.values()) : List.of(Role.JOURNAL, Role.STORE),
-            "What the node runs. Exactly the voters have the `controller` role.");
+            "What the node runs. A node has the `controller` role if it is in its own `controller.voters`.");
 
     public static final Setting<String> ZONE = defineDerived(
             "node.zone",

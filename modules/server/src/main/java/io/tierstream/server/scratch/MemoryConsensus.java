@@ -1,13 +1,18 @@
 package io.tierstream.server.scratch;
 
+import io.tierstream.protocol.model.Address;
+import io.tierstream.protocol.model.RaftVoter;
 import io.tierstream.protocol.runtime.ConsensusLog;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.server.NodeAssembly.Listener;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
 
 /** The log of a single voter, on the heap, which one node incarnation after another can open. */
 final class MemoryConsensus implements ConsensusLog.Factory {
+    private static final Address UNUSED_ADDRESS = new Address("memory", 1);
+
     private final int nodeId;
     private final List<byte[]> entries = new CopyOnWriteArrayList<>();
 
@@ -54,6 +59,19 @@ final class MemoryConsensus implements ConsensusLog.Factory {
 
         @Override
         public void suspectLeader(int leaderNodeId) {}
+
+        @Override
+        public Address getAddress() {
+            return UNUSED_ADDRESS;
+        }
+
+        @Override
+        public @Nullable List<RaftVoter> getVoters() {
+            return null;
+        }
+
+        @Override
+        public void changeVoters(List<RaftVoter> expectedVoters, List<RaftVoter> newVoters) {}
 
         @Override
         public void close() {

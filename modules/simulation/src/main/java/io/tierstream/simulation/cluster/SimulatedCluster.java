@@ -94,12 +94,13 @@ public final class SimulatedCluster {
         return "";
     }
 
-    /** Returns an empty string if every remaining node is up and every container is ready, and otherwise the status. */
+    /** Returns an empty string if every remaining node is up or drained and every container is ready, and otherwise the status. */
     public String describeUnreadiness(ClusterStatus status) {
         ClusterView view = status.view();
         boolean nodesUp = nodes.stream().filter(node -> !node.isLost()).allMatch(node -> {
             Member member = view.findMember(node.getNodeId());
-            return member != null && member.state() == NodeState.UP;
+            boolean drained = status.drains().stream().anyMatch(drain -> drain.nodeId() == node.getNodeId());
+            return member != null && member.state() == (drained ? NodeState.DRAINING : NodeState.UP);
         });
         long readyCount =
                 status.containers().stream().filter(ContainerStatus::ready).count();

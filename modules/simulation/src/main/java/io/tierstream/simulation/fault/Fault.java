@@ -37,6 +37,8 @@ enum Fault {
     MINORITY_TAIL_LOSS,
     /** One machine never returns, and an operator declares it lost. */
     MACHINE_LOSS,
+    /** An operator drains a node, and may cancel that. A node that stays drained is switched off for good. */
+    DRAIN,
     OBJECT_STORE_OUTAGE,
     /** Errors, lost replies and late uploads. */
     OBJECT_STORE_ERRORS,

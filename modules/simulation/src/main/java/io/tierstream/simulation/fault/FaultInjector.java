@@ -1,6 +1,8 @@
 package io.tierstream.simulation.fault;
 
+import io.tierstream.protocol.message.ControllerMessage.SetNodeDraining;
 import io.tierstream.protocol.model.Address;
+import io.tierstream.protocol.rpc.ControllerClient;
 import io.tierstream.protocol.runtime.Service;
 import io.tierstream.simulation.cluster.SimulatedCluster;
 import io.tierstream.simulation.cluster.SimulatedNode;
@@ -25,6 +27,7 @@ import java.util.function.Consumer;
  */
 final class FaultInjector {
     private static final int MAX_FAULT_MILLIS = 3000;
+    private static final long OPERATOR_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
     private static final int MAX_CLOCK_JUMP_MILLIS = (int) Duration.ofDays(20).toMillis();
     private static final Latency NETWORK_LATENCY = new Latency(50_000, 500_000, 0.002, 10_000_000);
     private static final Latency DISK_LATENCY = new Latency(100_000, 2_000_000, 0.002, 20_000_000);
@@ -36,6 +39,7 @@ final class FaultInjector {
     private final List<ClientMachine> clients;
     private final Choices choices;
     private final RequestReplayer replayer;
+    private final ControllerClient operator;
     private final List<Address> addresses = new ArrayList<>();
     private final List<SimulatedNode> damageableNodes;
     private final Map<Long, Runnable> undoActions = new LinkedHashMap<>();
@@ -55,6 +59,7 @@ final class FaultInjector {
         this.clients = clients;
         this.choices = choices;
         this.replayer = replayer;
+        this.operator = new ControllerClient(world.startProcess("operator").createEventLoop(), cluster.getAddresses());
         this.damageableNodes =
                 chooseNodes(cluster.getNodes(), cluster.getConfig().journal().replicationFactor() / 2);
         addresses.addAll(cluster.getAddresses());
@@ -115,6 +120,12 @@ final class FaultInjector {
             case BARE_MAJORITY_LOSS -> loseBareMajority();
             case MINORITY_TAIL_LOSS -> loseMinorityTail(node);
             case MACHINE_LOSS -> damageableNodes.getFirst().loseMachine();
+            case DRAIN -> {
+                requestDrain(node, true);
+                if (choices.chooseBoolean(0.5)) {
+                    scheduleUndo(() -> requestDrain(node, false));
+                }
+            }
             case OBJECT_STORE_OUTAGE, OBJECT_STORE_ERRORS, SLOW_OBJECT_STORE -> degradeObjectStore(fault);
             case CLIENT_KILL -> {
                 ClientMachine client = choices.chooseOne(clients);
@@ -139,6 +150,11 @@ final class FaultInjector {
     private void terminateNode(SimulatedNode node, Consumer<SimulatedProcess> termination) {
         termination.accept(node.getProcess());
         scheduleUndo(node::start);
+    }
+
+    /** The request can be refused, time out or overtake another one. Only the controller's status tells the outcome. */
+    private void requestDrain(SimulatedNode node, boolean draining) {
+        operator.sendRequest(new SetNodeDraining(node.getNodeId(), draining), OPERATOR_TIMEOUT_NANOS, _ -> {});
     }
 
     private void pauseProcess(SimulatedProcess process) {

@@ -1,0 +1,137 @@
+package io.tierstream.controller.membership;
+
+import io.tierstream.controller.state.ClusterState;
+import io.tierstream.controller.state.Command;
+import io.tierstream.controller.state.Proposer;
+import io.tierstream.controller.state.Validation;
+import io.tierstream.protocol.message.ControllerMessage.ChangeVoters;
+import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.message.Message.Failure;
+import io.tierstream.protocol.message.Message.Success;
+import io.tierstream.protocol.model.Address;
+import io.tierstream.protocol.model.ClusterView;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.RaftVoter;
+import io.tierstream.protocol.runtime.ConsensusLog;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+
+/**
+ * Changes the voters of the consensus log, and copies the committed ones into the view, for one leadership. It keeps no
+ * record of a request: the client repeats that until the view shows the result. Confined to its event loop.
+ */
+public final class VoterManager {
+    private static final int MIN_VOTER_COUNT = 3;
+
+    private final ClusterState cluster;
+    private final FailureDetector detector;
+    private final Proposer proposer;
+    private final ConsensusLog log;
+    private boolean recording;
+
+    public VoterManager(ClusterState cluster, FailureDetector detector, Proposer proposer, ConsensusLog log) {
+        this.cluster = cluster;
+        this.detector = detector;
+        this.proposer = proposer;
+        this.log = log;
+    }
+
+    /** Proposes to record the log's voters, if the view lists others. */
+    public void reconcileView() {
+        ClusterView view = cluster.getView();
+        List<RaftVoter> voters = log.getVoters();
+        if (!recording
+                && voters != null
+                && !getIds(voters).equals(view.voterIds())
+                && voters.stream().allMatch(voter -> view.findMember(voter.nodeId()) != null)) {
+            recording = true;
+            proposer.submitCommand(new Command.RecordVoters(getIds(voters)), _ -> recording = false);
+        }
+    }
+
+    /** Starts the change, unless it is complete or in progress. Throws when it is invalid or would lose the quorum. */
+    public Message changeVoters(ChangeVoters request) {
+        if (!Collections.disjoint(request.addedIds(), request.removedIds())) {
+            throw Validation.createError("addedIds=%s and removedIds=%s must have no node in common"
+                    .formatted(request.addedIds(), request.removedIds()));
+        }
+        List<RaftVoter> voters = log.getVoters();
+        if (voters != null) {
+            Map<Integer, NodeSession> sessions = detector.selectLiveSessions(cluster.getView());
+            List<RaftVoter> newVoters = planVoters(voters, request, sessions);
+            if (!newVoters.equals(voters)) {
+                checkChange(voters, newVoters, sessions);
+                log.changeVoters(voters, newVoters);
+            } else if (getIds(voters).equals(cluster.getView().voterIds())) {
+                return new Success();
+            }
+        }
+        return new Failure(
+                ErrorCode.UNAVAILABLE,
+                "the voters are changing; the leader must reach the Raft port of each added node");
+    }
+
+    private List<RaftVoter> planVoters(
+            List<RaftVoter> voters, ChangeVoters request, Map<Integer, NodeSession> sessions) {
+        List<RaftVoter> newVoters = new ArrayList<>(voters);
+        for (int nodeId : request.removedIds()) {
+            if (!getIds(voters).contains(nodeId) && cluster.getView().findMember(nodeId) == null) {
+                throw Validation.createError("nodeId=%d is not a member of the cluster".formatted(nodeId));
+            }
+            newVoters.removeIf(voter -> voter.nodeId() == nodeId);
+        }
+        for (int nodeId : new TreeSet<>(request.addedIds())) {
+            if (!getIds(voters).contains(nodeId)) {
+                NodeSession session = sessions.get(nodeId);
+                Address address = session == null ? null : session.heartbeat.raftAddress();
+                if (address == null || cluster.getView().findMember(nodeId) == null) {
+                    throw Validation.createError(
+                            ("nodeId=%d cannot become a voter: it must be up with the controller role; start it with its own"
+                                            + " entry added to controller.voters")
+                                    .formatted(nodeId));
+                }
+                newVoters.add(new RaftVoter(nodeId, address));
+            }
+        }
+        newVoters.sort(Comparator.comparingInt(RaftVoter::nodeId));
+        return newVoters;
+    }
+
+    private static void checkChange(
+            List<RaftVoter> voters, List<RaftVoter> newVoters, Map<Integer, NodeSession> sessions) {
+        String refusal = "the voters %s cannot change to %s: ".formatted(getIds(voters), getIds(newVoters));
+        List<Integer> runningIds = findRunningIds(newVoters, sessions);
+        long keptCount = newVoters.stream().filter(voters::contains).count();
+        if (voters.size() == 1) {
+            throw Validation.createError(
+                    refusal + "after the loss of its disk, the only configured voter would found a second cluster");
+        } else if (runningIds.size() <= newVoters.size() / 2) {
+            throw Validation.createError(
+                    refusal + "the quorum would be lost, since only %s of them are up".formatted(runningIds));
+        } else if (keptCount <= newVoters.size() / 2) {
+            throw Validation.createError(refusal + "the current voters must remain a majority; use several steps");
+        } else if (newVoters.size() < MIN_VOTER_COUNT
+                && runningIds.size() < findRunningIds(voters, sessions).size()) {
+            throw Validation.createError(refusal
+                    + "fewer than %d voters tolerate no failure; add a voter in the same change"
+                            .formatted(MIN_VOTER_COUNT));
+        }
+    }
+
+    private static List<Integer> findRunningIds(List<RaftVoter> voters, Map<Integer, NodeSession> sessions) {
+        return getIds(voters.stream()
+                .filter(voter -> {
+                    NodeSession session = sessions.get(voter.nodeId());
+                    return session != null && voter.address().equals(session.heartbeat.raftAddress());
+                })
+                .toList());
+    }
+
+    private static List<Integer> getIds(List<RaftVoter> voters) {
+        return voters.stream().map(RaftVoter::nodeId).toList();
+    }
+}

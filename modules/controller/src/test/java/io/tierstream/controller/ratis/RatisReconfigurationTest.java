@@ -1,0 +1,148 @@
+package io.tierstream.controller.ratis;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierstream.protocol.runtime.ConsensusLog;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
+import org.apache.ratis.util.FileUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** Changes the voters of real Ratis servers. Every restart uses the settings from before the change. */
+@Execution(ExecutionMode.CONCURRENT)
+class RatisReconfigurationTest {
+    private static final Duration ELECTION_WINDOW = Duration.ofSeconds(2);
+
+    @TempDir
+    Path directory;
+
+    private RatisCluster cluster;
+
+    @BeforeEach
+    void startCluster() throws IOException {
+        cluster = new RatisCluster(directory, 3);
+        cluster.startVoters(1, 2, 3);
+        cluster.commitEntries("a");
+        cluster.awaitEntries(List.of("a"));
+    }
+
+    @AfterEach
+    void closeCluster() {
+        cluster.close();
+        assertThat(cluster.fatalErrors).isEmpty();
+    }
+
+    @Test
+    void addedVotersReceiveSnapshotAndFormQuorumWithOneFoundingVoter() throws IOException {
+        List<String> expected = new ArrayList<>(List.of("a"));
+        IntStream.range(0, 50).forEach(index -> expected.add("entry-" + index));
+        expected.stream().skip(1).forEach(text -> cluster.commitEntry(text, 100_000));
+        cluster.startStandby(4);
+        cluster.startStandby(5);
+        waitUntilNothingIsAwaited(4);
+        assertThat(cluster.getVoter(4).entries).isEmpty();
+
+        cluster.changeVoters(List.of(1, 2, 3, 4, 5));
+        cluster.awaitEntries(expected);
+        assertThat(cluster.getVoter(4).restored).isTrue();
+        cluster.stopVoters(1, 2);
+        cluster.commitEntries("b");
+        expected.add("b");
+        cluster.awaitEntries(expected);
+    }
+
+    @Test
+    void deadVoterIsReplacedAtItsAddressAndAllRestartWithoutIt() throws IOException {
+        cluster.stopVoters(3);
+        cluster.startStandby(4, cluster.getAddress(3));
+        waitUntilNothingIsAwaited(4);
+        cluster.commitEntries("b");
+        assertThat(cluster.tryWaitUntil(() -> !cluster.getVoter(4).entries.isEmpty(), Duration.ofMillis(300)))
+                .as("entries for voter 3 reach node 4")
+                .isFalse();
+        cluster.changeVoters(List.of(1, 2, 4));
+        cluster.stopAllVoters();
+        FileUtils.deleteFully(cluster.getDirectory(1));
+
+        cluster.startVoters(1, 2);
+        cluster.startStandby(4);
+        cluster.commitEntries("c");
+        cluster.awaitEntries(List.of("a", "b", "c"));
+    }
+
+    @Test
+    void removedLeaderStaysOpenAndAppliesEachEntryOnceWhenAddedAgain() throws IOException {
+        int leaderId = cluster.awaitLeader().nodeId;
+        List<Integer> nodeIds = new ArrayList<>(cluster.getOtherIds(leaderId));
+        nodeIds.add(4);
+        cluster.startStandby(4);
+        cluster.changeVoters(nodeIds);
+        cluster.commitEntries("b");
+        assertThat(cluster.getVoter(leaderId).entries).containsExactly("a");
+
+        cluster.changeVoters(List.of(1, 2, 3));
+        cluster.commitEntries("c");
+        cluster.stopVoters(4);
+        cluster.awaitEntries(List.of("a", "b", "c"));
+    }
+
+    @Test
+    void removedVoterAndWipedVoterDoNotFormQuorumOfOutdatedVoters() throws IOException {
+        cluster.stopVoters(3);
+        cluster.startStandby(4);
+        cluster.changeVoters(List.of(1, 2, 4));
+        cluster.commitEntries("b");
+        cluster.awaitEntries(List.of("a", "b"));
+        cluster.stopAllVoters();
+        FileUtils.deleteFully(cluster.getDirectory(1));
+
+        cluster.startVoters(1, 2, 3);
+        assertThat(cluster.tryWaitUntil(() -> cluster.findLeader() != null, ELECTION_WINDOW))
+                .isFalse();
+        cluster.waitUntil(
+                "voter 1 learns of voter 4", () -> getAwaitedCondition(1).contains("voters [4] answer"));
+
+        cluster.startStandby(4);
+        cluster.commitEntries("c");
+        waitUntilNothingIsAwaited(3);
+        assertThat(cluster.getVoter(3).leaderNodeId).isEqualTo(ConsensusLog.NO_LEADER);
+        cluster.stopVoters(3);
+        cluster.awaitEntries(List.of("a", "b", "c"));
+    }
+
+    @Test
+    void voterMovesToAnotherAddressByRemovalAndAddition() throws IOException {
+        cluster.stopVoters(3);
+        FileUtils.deleteFully(cluster.getDirectory(3));
+        cluster.changeVoters(List.of(1, 2));
+        cluster.startStandby(3, RatisCluster.createAddress());
+        cluster.changeVoters(List.of(1, 2, 3));
+        cluster.awaitEntries(List.of("a"));
+
+        cluster.stopVoters(1);
+        cluster.commitEntries("b");
+        cluster.awaitEntries(List.of("a", "b"));
+    }
+
+    private void waitUntilNothingIsAwaited(int nodeId) {
+        cluster.waitUntil(
+                "node %d awaits nothing".formatted(nodeId),
+                () -> getAwaitedCondition(nodeId).isEmpty());
+    }
+
+    private String getAwaitedCondition(int nodeId) {
+        var condition = new AtomicReference<String>();
+        cluster.getVoter(nodeId).runOnLoop(log -> condition.set(log.getAwaitedCondition()));
+        return condition.get();
+    }
+}
