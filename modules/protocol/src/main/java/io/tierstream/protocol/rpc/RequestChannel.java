@@ -12,21 +12,26 @@ import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.Service;
 import io.tierstream.protocol.runtime.Timer;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Matches requests to responses for one service at one address. It connects on demand and does not retry. Confined to its
  * event loop.
+ *
+ * <p>A connection on which a request has timed out may be dead without having been reset, so it gets no further request.
+ * It may also be only slow, so it stays open until its other requests have ended.
  */
-public final class RequestChannel implements ConnectionHandler {
+public final class RequestChannel {
     private final EventLoop loop;
     private final Address address;
     private final Service service;
-    private final Map<Long, PendingRequest> pendingRequests = new LinkedHashMap<>();
-    private @Nullable Connection connection;
+    private final Set<Link> links = new LinkedHashSet<>();
+    private @Nullable Link currentLink;
     private long nextRequestId;
 
     private record PendingRequest(Consumer<Message> callback, Timer timer) {}
@@ -46,70 +51,93 @@ public final class RequestChannel implements ConnectionHandler {
      * connection gives an {@code UNAVAILABLE} failure, and no response within {@code timeoutNanos} a {@code TIMEOUT}.
      */
     public void sendRequest(Message body, long timeoutNanos, Consumer<Message> callback) {
-        if (connection == null) {
-            connection = loop.connect(address, service, this);
+        if (currentLink == null) {
+            currentLink = new Link();
+            links.add(currentLink);
         }
-        long requestId = nextRequestId++;
-        String requestName = body.getClass().getSimpleName();
-        Timer timer = loop.schedule(timeoutNanos, () -> {
-            pendingRequests.remove(requestId);
-            if (pendingRequests.isEmpty()) {
-                close(); // The connection may be dead without having been reset.
-            }
-            callback.accept(new Failure(
-                    ErrorCode.TIMEOUT,
-                    "%s to address=%s had no response within %d ms"
-                            .formatted(requestName, address, timeoutNanos / 1_000_000)));
-        });
-        pendingRequests.put(requestId, new PendingRequest(callback, timer));
-        connection.send(new Request(requestId, body));
+        currentLink.sendRequest(body, timeoutNanos, callback);
     }
 
-    @Override
-    public void onMessage(Connection source, Message message) {
-        if (message instanceof Failure refusal) {
-            failRequests("address=%s refused the connection: %s".formatted(address, refusal.message()));
-            return;
-        }
-        PendingRequest request =
-                message instanceof Response response ? pendingRequests.remove(response.requestId()) : null;
-        if (request == null) {
-            message.release();
-            return;
-        }
-        request.timer.cancel();
-        request.callback.accept(((Response) message).body());
-    }
-
-    @Override
-    public void onClosed(Connection source) {
-        failRequests();
-    }
-
-    /** Drops the connection and fails the pending requests with {@code UNAVAILABLE}, before returning. */
+    /** Drops the connections and fails the pending requests with {@code UNAVAILABLE}, before returning. */
     public void failRequests() {
-        failRequests("no connection to address=" + address);
+        currentLink = null;
+        List.copyOf(links).forEach(link -> link.onClosed(link.connection));
     }
 
-    private void failRequests(String cause) {
-        if (connection != null) {
-            connection.close();
-            connection = null;
+    /** Drops the connections and the pending requests, whose callbacks never run. A later request reconnects. */
+    public void close() {
+        for (Link link : links) {
+            link.pendingRequests.values().forEach(request -> request.timer.cancel());
+            link.pendingRequests.clear();
         }
-        var failure = new Failure(ErrorCode.UNAVAILABLE, cause);
-        for (long requestId : List.copyOf(pendingRequests.keySet())) {
-            PendingRequest request = pendingRequests.remove(requestId); // Absent if a callback closed the channel.
-            if (request != null) {
-                request.timer.cancel();
-                request.callback.accept(failure);
+        failRequests();
+    }
+
+    /** One connection and the requests that were sent on it. */
+    private final class Link implements ConnectionHandler {
+        final Map<Long, PendingRequest> pendingRequests = new LinkedHashMap<>();
+        final Connection connection = loop.connect(address, service, this);
+
+        void sendRequest(Message body, long timeoutNanos, Consumer<Message> callback) {
+            long requestId = nextRequestId++;
+            String requestName = body.getClass().getSimpleName();
+            Timer timer = loop.schedule(timeoutNanos, () -> {
+                retireLink();
+                completeRequest(
+                        requestId,
+                        new Failure(
+                                ErrorCode.TIMEOUT,
+                                "%s to address=%s had no response within %d ms"
+                                        .formatted(requestName, address, timeoutNanos / 1_000_000)));
+            });
+            pendingRequests.put(requestId, new PendingRequest(callback, timer));
+            connection.send(new Request(requestId, body));
+        }
+
+        @Override
+        public void onMessage(Connection source, Message message) {
+            if (message instanceof Response response) {
+                completeRequest(response.requestId(), response.body());
+            } else if (message instanceof Failure refusal) {
+                failPendingRequests("address=%s refused the connection: %s".formatted(address, refusal.message()));
+            } else {
+                message.release();
             }
         }
-    }
 
-    /** Drops the connection and the pending requests, whose callbacks never run. A later request reconnects. */
-    public void close() {
-        pendingRequests.values().forEach(request -> request.timer.cancel());
-        pendingRequests.clear();
-        failRequests();
+        @Override
+        public void onClosed(Connection source) {
+            failPendingRequests("no connection to address=" + address);
+        }
+
+        private void failPendingRequests(String cause) {
+            retireLink();
+            closeIfUnused();
+            var failure = new Failure(ErrorCode.UNAVAILABLE, cause);
+            List.copyOf(pendingRequests.keySet()).forEach(requestId -> completeRequest(requestId, failure));
+        }
+
+        private void completeRequest(long requestId, Message result) {
+            PendingRequest request = pendingRequests.remove(requestId); // Absent after a timeout or a close.
+            if (request == null) {
+                result.release();
+                return;
+            }
+            request.timer.cancel();
+            closeIfUnused();
+            request.callback.accept(result);
+        }
+
+        private void retireLink() {
+            if (equals(currentLink)) {
+                currentLink = null;
+            }
+        }
+
+        private void closeIfUnused() {
+            if (pendingRequests.isEmpty() && !equals(currentLink) && links.remove(this)) {
+                connection.close();
+            }
+        }
     }
 }

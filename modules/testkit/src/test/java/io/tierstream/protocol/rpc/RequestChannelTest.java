@@ -65,4 +65,28 @@ class RequestChannelTest extends RpcFixture {
 
         awaitOnlyFailure(TIMEOUT, ErrorCode.UNAVAILABLE, "no connection");
     }
+
+    @Test
+    void leavesASilentConnectionWhileAnotherRequestIsPendingOnIt() {
+        channel.sendRequest(REQUEST, TIMEOUT.toNanos(), results::add);
+        awaitOnlyResult(TIMEOUT);
+        world.getNetwork().blockLink(process.getAddress(), server.getAddress());
+        channel.sendRequest(REQUEST, Duration.ofSeconds(1).toNanos(), result -> {});
+        channel.sendRequest(REQUEST, TIMEOUT.toNanos(), result -> {});
+        world.runFor(Duration.ofSeconds(2));
+
+        channel.sendRequest(REQUEST, TIMEOUT.toNanos(), result -> {});
+
+        assertThat(world.getNetwork().getOpenConnectionCount(process)).isEqualTo(2);
+    }
+
+    @Test
+    void keepsAConnectionAfterATimeoutOnlyUntilItsOtherRequestsAreAnswered() {
+        server.setResponseDelay(Duration.ofSeconds(2));
+        channel.sendRequest(REQUEST, Duration.ofSeconds(1).toNanos(), result -> {});
+        channel.sendRequest(REQUEST, TIMEOUT.toNanos(), results::add);
+
+        assertThat(awaitOnlyResult(TIMEOUT)).isEqualTo(REQUEST);
+        assertThat(world.getNetwork().getOpenConnectionCount(process)).isZero();
+    }
 }
