@@ -39,6 +39,7 @@ final class ClientLoop {
         this.cluster = new ClusterClient(loop, endpoints, options.requestTimeout());
         this.writerFactory = new WriterFactory(cluster, options.maxBatchDelay());
         this.drainScheduler = new DrainScheduler(loop);
+        cluster.getViewTracker().getReplacement().thenAccept(this::abort);
     }
 
     EventLoop getLoop() {

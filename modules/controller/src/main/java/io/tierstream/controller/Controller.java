@@ -17,6 +17,7 @@ import io.tierstream.protocol.message.ControllerMessage.Heartbeat;
 import io.tierstream.protocol.message.ControllerMessage.Redirect;
 import io.tierstream.protocol.message.ControllerMessage.View;
 import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.message.Message.ExpectCluster;
 import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.Message.Success;
 import io.tierstream.protocol.model.Address;
@@ -250,18 +251,25 @@ public final class Controller {
     }
 
     private final class RequestHandler implements RequestServer.Handler {
+        /** A voter with an empty log has no cluster yet. Unless it leads, it changes nothing and must stay reachable. */
+        @Override
+        public void checkCluster(ExpectCluster expected) {
+            String clusterId = state.getView().clusterId();
+            if (!clusterId.equals(expected.clusterId()) && (leader != null || !clusterId.isEmpty())) {
+                throw expected.createMismatchException(clusterId);
+            }
+        }
+
         @Override
         public void handleRequest(Message request, Consumer<Message> reply) {
-            Replies.runOrFail(reply, () -> {
-                Message answer = findLocalAnswer(request);
-                if (answer != null) {
-                    reply.accept(answer);
-                } else if (leader != null) {
-                    leader.handleRequest(request, reply);
-                } else {
-                    reply.accept(answerWithoutLeadership(request));
-                }
-            });
+            Message answer = findLocalAnswer(request);
+            if (answer != null) {
+                reply.accept(answer);
+            } else if (leader != null) {
+                leader.handleRequest(request, reply);
+            } else {
+                reply.accept(answerWithoutLeadership(request));
+            }
         }
 
         @Override

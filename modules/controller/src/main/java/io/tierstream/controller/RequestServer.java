@@ -1,6 +1,7 @@
 package io.tierstream.controller;
 
 import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.message.Message.ExpectCluster;
 import io.tierstream.protocol.message.Message.Request;
 import io.tierstream.protocol.message.Message.Response;
 import io.tierstream.protocol.runtime.Connection;
@@ -11,6 +12,7 @@ import io.tierstream.protocol.runtime.ServiceRegistry;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Accepts the connections of {@link Service#CONTROLLER} and unwraps their requests. Confined to its event loop. */
 public final class RequestServer {
@@ -21,8 +23,11 @@ public final class RequestServer {
 
     /** Receives the input of all connections. Payloads have already been released, since no controller message has one. */
     public interface Handler {
-        /** Handles {@code request}, and calls {@code reply} at most once, on the loop. */
+        /** Handles {@code request}, and calls {@code reply} at most once, on the loop, or throws a {@link TierstreamException}. */
         void handleRequest(Message request, Consumer<Message> reply);
+
+        /** Throws a {@link TierstreamException} if a request for the {@code expected} cluster must not be handled. */
+        default void checkCluster(ExpectCluster expected) {}
 
         /** Handles a message outside a request. */
         default void onMessage(Connection connection, Message message) {}
@@ -49,11 +54,21 @@ public final class RequestServer {
             connections.add(accepted);
         }
         return new ConnectionHandler() {
+            private @Nullable ExpectCluster expectedCluster;
+
             @Override
             public void onMessage(Connection connection, Message message) {
                 message.release();
                 if (message instanceof Request(long requestId, Message body)) {
-                    handler.handleRequest(body, result -> connection.send(new Response(requestId, result)));
+                    Consumer<Message> reply = result -> connection.send(new Response(requestId, result));
+                    Replies.runOrFail(reply, () -> {
+                        if (expectedCluster != null) {
+                            handler.checkCluster(expectedCluster);
+                        }
+                        handler.handleRequest(body, reply);
+                    });
+                } else if (message instanceof ExpectCluster expected) {
+                    expectedCluster = expected;
                 } else {
                     handler.onMessage(connection, message);
                 }

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /**
  * One event loop's access to a cluster: its view, and retried requests to the controller and to containers. All writers,
@@ -27,7 +28,7 @@ public final class ClusterClient {
     private final ViewTracker viewTracker;
     private final ControllerClient controllerClient;
     private final ContainerClient containerClient;
-    private int containerRequestCount;
+    private int pendingRequestCount;
     private boolean stallCheckScheduled;
     private boolean closed;
 
@@ -39,7 +40,7 @@ public final class ClusterClient {
         this.controllerClient = new ControllerClient(loop, endpoints);
         this.containerClient = new ContainerClient(loop, viewTracker.getView());
         viewTracker.addListener(view -> {
-            controllerClient.addEndpoints(view.voters());
+            controllerClient.onViewChanged(view);
             containerClient.onViewChanged(view);
         });
     }
@@ -74,7 +75,7 @@ public final class ClusterClient {
 
     public <T extends Message> CompletableFuture<T> callController(Message request, Class<T> resultType) {
         var result = new CompletableFuture<T>();
-        controllerClient.sendRequest(request, requestTimeoutNanos, message -> complete(result, resultType, message));
+        controllerClient.sendRequest(request, requestTimeoutNanos, trackRequest(result, resultType));
         return result;
     }
 
@@ -82,15 +83,11 @@ public final class ClusterClient {
     public <T extends Message> CompletableFuture<T> callContainer(
             int containerId, Message request, Class<T> resultType) {
         var result = new CompletableFuture<T>();
-        containerRequestCount++;
-        scheduleStallCheck();
+
         if (viewTracker.getView().findOwnerAddress(containerId) == null) {
             viewTracker.reportStall();
         }
-        containerClient.sendRequest(containerId, request, requestTimeoutNanos, message -> {
-            containerRequestCount--;
-            complete(result, resultType, message);
-        });
+        containerClient.sendRequest(containerId, request, requestTimeoutNanos, trackRequest(result, resultType));
         return result;
     }
 
@@ -102,6 +99,16 @@ public final class ClusterClient {
         containerClient.close();
     }
 
+    /** Returns the callback of a request, which has the view polled if it takes long. */
+    private <T> Consumer<Message> trackRequest(CompletableFuture<T> result, Class<T> resultType) {
+        pendingRequestCount++;
+        scheduleStallCheck();
+        return message -> {
+            pendingRequestCount--;
+            complete(result, resultType, message);
+        };
+    }
+
     private void scheduleStallCheck() {
         if (stallCheckScheduled) {
             return;
@@ -109,7 +116,7 @@ public final class ClusterClient {
         stallCheckScheduled = true;
         loop.schedule(STALL_CHECK_INTERVAL_NANOS, () -> {
             stallCheckScheduled = false;
-            if (containerRequestCount > 0 && !closed) {
+            if (pendingRequestCount > 0 && !closed) {
                 viewTracker.reportStall();
                 scheduleStallCheck();
             }

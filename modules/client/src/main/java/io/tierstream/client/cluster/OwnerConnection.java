@@ -1,6 +1,7 @@
 package io.tierstream.client.cluster;
 
 import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.message.Message.ExpectCluster;
 import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.ClusterView;
@@ -164,6 +165,7 @@ public final class OwnerConnection implements ConnectionHandler, ViewTracker.Lis
             return;
         }
         connection = loop.connect(address, Service.ofContainer(containerId), this);
+        connection.send(new ExpectCluster(viewTracker.getView().clusterId()));
         silenceStartNanos = loop.getNanos();
         listener.onConnected();
     }

@@ -2,16 +2,21 @@ package io.tierstream.client.cluster;
 
 import io.tierstream.protocol.message.ControllerMessage.GetView;
 import io.tierstream.protocol.message.ControllerMessage.View;
+import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.ClusterView;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.rpc.RequestChannel;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.Service;
 import io.tierstream.protocol.runtime.Timer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +33,11 @@ public final class ViewTracker {
     private final EventLoop loop;
     private final List<Source> sources = new ArrayList<>();
     private final Set<Listener> listeners = new LinkedHashSet<>();
+    private final CompletableFuture<TierstreamException> replacement = new CompletableFuture<>();
+    /** The sources that have failed, or answered for another cluster, since the last answer for this one. */
+    private final Set<Source> absentSources = new HashSet<>();
+
+    private @Nullable String foreignClusterId;
     private ClusterView view = new ClusterView("", -1, List.of(), List.of(), List.of());
     private int nextSourceIndex;
     private long lastPollNanos;
@@ -60,6 +70,14 @@ public final class ViewTracker {
         return view;
     }
 
+    /**
+     * Returns a future that completes when another cluster answers and no known node answers for this one. One such answer
+     * is not enough, since another cluster may only have reused the address of a node that has left.
+     */
+    public CompletableFuture<TierstreamException> getReplacement() {
+        return replacement;
+    }
+
     public void addListener(Listener listener) {
         listeners.add(listener);
     }
@@ -83,9 +101,9 @@ public final class ViewTracker {
         }
     }
 
-    /** Adopts {@code newView} if it is newer than the current one. */
+    /** Adopts {@code newView} if it is a newer view of the same cluster. */
     public void offerView(ClusterView newView) {
-        if (newView.version() <= view.version()) {
+        if (isForeign(newView) || newView.version() <= view.version()) {
             return;
         }
         view = newView;
@@ -125,13 +143,34 @@ public final class ViewTracker {
                 lastPollNanos = loop.getNanos();
                 source.channel.sendRequest(new GetView(), POLL_TIMEOUT_NANOS, result -> {
                     source.polling = false;
-                    if (result instanceof View answer) {
-                        offerView(answer.view());
-                    }
-                    result.release();
+                    handlePollResult(source, result);
                 });
                 return;
             }
         }
+    }
+
+    private void handlePollResult(Source source, Message result) {
+        result.release();
+        if (result instanceof View answer) {
+            if (!isForeign(answer.view())) {
+                absentSources.clear();
+                foreignClusterId = null;
+                offerView(answer.view());
+                return;
+            }
+            foreignClusterId = answer.view().clusterId();
+        }
+        absentSources.add(source);
+        if (foreignClusterId != null && absentSources.size() == sources.size()) {
+            replacement.complete(new TierstreamException(
+                    ErrorCode.CLUSTER_REPLACED,
+                    "the client is connected to clusterId=%s, but clusterId=%s now runs at its addresses; create a new client"
+                            .formatted(view.clusterId(), foreignClusterId)));
+        }
+    }
+
+    private boolean isForeign(ClusterView other) {
+        return !view.clusterId().isEmpty() && !view.clusterId().equals(other.clusterId());
     }
 }

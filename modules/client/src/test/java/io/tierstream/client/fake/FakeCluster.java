@@ -72,6 +72,7 @@ public final class FakeCluster {
     public final List<Slice> fetchedSlices = new ArrayList<>();
     public Function<Message, Message> controllerScript;
     public BiFunction<Integer, Message, Message> containerScript;
+    public String clusterId = "fake";
     public long appendTimeMicros = 1000;
     public boolean hasQuorum = true;
     public boolean refusalsNameSuccessors = true;
@@ -286,7 +287,8 @@ public final class FakeCluster {
     private Message answerController(Message request) {
         controllerRequests.add(request);
         if (request instanceof GetView) {
-            return new View(new ClusterView("fake", version, List.of(), List.copyOf(members), List.copyOf(ownerships)));
+            return new View(
+                    new ClusterView(clusterId, version, List.of(), List.copyOf(members), List.copyOf(ownerships)));
         } else if (!hasQuorum) {
             return new Failure(ErrorCode.UNAVAILABLE, "no quorum");
         } else if (request instanceof GetCurrentLayout current) {
@@ -311,8 +313,9 @@ public final class FakeCluster {
     private record Responder(Function<Message, Message> answer) implements ConnectionHandler {
         @Override
         public void onMessage(Connection connection, Message message) {
-            Request request = (Request) message;
-            connection.send(new Response(request.requestId(), answer.apply(request.body())));
+            if (message instanceof Request request) {
+                connection.send(new Response(request.requestId(), answer.apply(request.body())));
+            }
         }
 
         @Override

@@ -14,6 +14,7 @@ import io.tierstream.protocol.message.AppendMessage.OpenWriter;
 import io.tierstream.protocol.message.AppendMessage.Refusal;
 import io.tierstream.protocol.message.AppendMessage.SegmentReady;
 import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.message.Message.ExpectCluster;
 import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.Message.Request;
 import io.tierstream.protocol.message.Message.Response;
@@ -83,7 +84,7 @@ final class FakeContainerConnection implements ConnectionHandler {
             subscriptions.remove(unsubscribe.segmentId());
         } else if (message instanceof GrantCredit grant) {
             creditBytes += grant.byteCount();
-        } else {
+        } else if (!(message instanceof ExpectCluster)) {
             requests.add((Request) message);
         }
         message.release();

@@ -40,6 +40,7 @@ final class ExtentRegister {
     ExtentRegister(LogContext context) {
         this.context = context;
         this.controller = new ControllerClient(context.loop, rankVoters(context.getView()));
+        onViewChanged();
     }
 
     void load(Runnable onLoaded) {
@@ -123,7 +124,7 @@ final class ExtentRegister {
     }
 
     void onViewChanged() {
-        controller.addEndpoints(context.getView().voters());
+        controller.onViewChanged(context.getView());
     }
 
     void close() {

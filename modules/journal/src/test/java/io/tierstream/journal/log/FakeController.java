@@ -58,7 +58,9 @@ final class FakeController implements ConnectionHandler {
 
     @Override
     public void onMessage(Connection connection, Message message) {
-        var request = (Request) message;
+        if (!(message instanceof Request request)) {
+            return;
+        }
         loop.schedule(latency.sampleNanos(loop.getRandom()), () -> {
             if (!isIgnored.test(request.body())) {
                 Message result = applyRequest(request.body());

@@ -13,6 +13,7 @@ public sealed interface Message
                 Message.Response,
                 Message.Success,
                 Message.Failure,
+                Message.ExpectCluster,
                 AppendMessage,
                 ReadMessage,
                 JournalMessage,
@@ -53,6 +54,20 @@ public sealed interface Message
 
         public TierstreamException toException() {
             return new TierstreamException(code, message);
+        }
+    }
+
+    /**
+     * Tells a container or a controller the cluster that the sender's ids and epochs belong to. A node of another cluster,
+     * which may have taken over the address, acts on no later message of the connection. It has no response.
+     */
+    @TypeId(5)
+    record ExpectCluster(String clusterId) implements Message {
+        /** Returns the refusal. It is retryable, because the expected cluster may still run at other addresses. */
+        public TierstreamException createMismatchException(String actualClusterId) {
+            return new TierstreamException(
+                    ErrorCode.UNAVAILABLE,
+                    "the node belongs to clusterId=%s, expected clusterId=%s".formatted(actualClusterId, clusterId));
         }
     }
 }

@@ -35,7 +35,9 @@ public enum ErrorCode {
     INTERRUPTED(false),
     GROUP_NOT_FOUND(false),
     /** The session of a reader group member has ended, and its segments belong to others. */
-    MEMBER_EXPIRED(false);
+    MEMBER_EXPIRED(false),
+    /** Another cluster runs at the addresses of the one that the client connected to. Raised only by the client. */
+    CLUSTER_REPLACED(false);
 
     private final boolean retryable;
 

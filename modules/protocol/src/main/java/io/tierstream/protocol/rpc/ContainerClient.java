@@ -81,8 +81,10 @@ public final class ContainerClient {
                 backoff.scheduleRetry(() -> handleResult(new Failure(ErrorCode.UNAVAILABLE, "it has no owner")));
                 return;
             }
-            channels.computeIfAbsent(containerId, id -> new RequestChannel(loop, owner, Service.ofContainer(id)))
-                    .sendRequest(request, Math.min(timeoutNanos, MAX_ATTEMPT_TIMEOUT_NANOS), this::handleResult);
+            RequestChannel channel = channels.computeIfAbsent(
+                    containerId, id -> new RequestChannel(loop, owner, Service.ofContainer(id)));
+            channel.setClusterId(view.clusterId());
+            channel.sendRequest(request, Math.min(timeoutNanos, MAX_ATTEMPT_TIMEOUT_NANOS), this::handleResult);
         }
 
         private void handleResult(Message result) {

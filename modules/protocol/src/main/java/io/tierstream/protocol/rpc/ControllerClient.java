@@ -4,6 +4,7 @@ import io.tierstream.protocol.message.ControllerMessage.Redirect;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.model.Address;
+import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.Service;
@@ -31,6 +32,7 @@ public final class ControllerClient {
     private final List<Address> candidates = new ArrayList<>();
     private final Map<Address, RequestChannel> channels = new LinkedHashMap<>();
     private Address target;
+    private String clusterId = "";
     private boolean closed;
 
     /** Creates a client that starts from {@code endpoints}, which may be any nodes of the cluster. */
@@ -38,6 +40,12 @@ public final class ControllerClient {
         this.loop = loop;
         this.target = endpoints.get(0);
         addEndpoints(endpoints);
+    }
+
+    /** Adds the voters of {@code view} to the nodes to try, and restricts later requests to its cluster. */
+    public void onViewChanged(ClusterView view) {
+        clusterId = view.clusterId();
+        addEndpoints(view.voters());
     }
 
     /** Adds nodes to try, such as the voters of a newer cluster view. */
@@ -80,8 +88,10 @@ public final class ControllerClient {
                     Math.max(INITIAL_ATTEMPT_TIMEOUT_NANOS, (loop.getNanos() - startNanos) / 4),
                     MAX_ATTEMPT_TIMEOUT_NANOS);
             Address address = target;
-            channels.computeIfAbsent(address, key -> new RequestChannel(loop, key, Service.CONTROLLER))
-                    .sendRequest(request, attemptTimeoutNanos, result -> handleResult(address, result));
+            RequestChannel channel =
+                    channels.computeIfAbsent(address, key -> new RequestChannel(loop, key, Service.CONTROLLER));
+            channel.setClusterId(clusterId);
+            channel.sendRequest(request, attemptTimeoutNanos, result -> handleResult(address, result));
         }
 
         private void handleResult(Address address, Message result) {

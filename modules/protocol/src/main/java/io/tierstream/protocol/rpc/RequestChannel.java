@@ -1,6 +1,7 @@
 package io.tierstream.protocol.rpc;
 
 import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.message.Message.ExpectCluster;
 import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.Message.Request;
 import io.tierstream.protocol.message.Message.Response;
@@ -33,6 +34,7 @@ public final class RequestChannel {
     private final Set<Link> links = new LinkedHashSet<>();
     private @Nullable Link currentLink;
     private long nextRequestId;
+    private String clusterId = "";
 
     private record PendingRequest(Consumer<Message> callback, Timer timer) {}
 
@@ -44,6 +46,11 @@ public final class RequestChannel {
 
     public Address getAddress() {
         return address;
+    }
+
+    /** Restricts later requests to nodes of {@code expectedClusterId}, or to none in particular if it is empty. */
+    public void setClusterId(String expectedClusterId) {
+        clusterId = expectedClusterId;
     }
 
     /**
@@ -77,8 +84,13 @@ public final class RequestChannel {
     private final class Link implements ConnectionHandler {
         final Map<Long, PendingRequest> pendingRequests = new LinkedHashMap<>();
         final Connection connection = loop.connect(address, service, this);
+        private String announcedClusterId = "";
 
         void sendRequest(Message body, long timeoutNanos, Consumer<Message> callback) {
+            if (!announcedClusterId.equals(clusterId)) {
+                announcedClusterId = clusterId;
+                connection.send(new ExpectCluster(clusterId));
+            }
             long requestId = nextRequestId++;
             String requestName = body.getClass().getSimpleName();
             Timer timer = loop.schedule(timeoutNanos, () -> {

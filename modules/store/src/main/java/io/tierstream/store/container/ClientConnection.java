@@ -3,6 +3,7 @@ package io.tierstream.store.container;
 import io.tierstream.protocol.message.AppendMessage;
 import io.tierstream.protocol.message.GroupMessage.MemberMessage;
 import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.message.Message.ExpectCluster;
 import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.Message.Request;
 import io.tierstream.protocol.message.ReadMessage;
@@ -20,14 +21,16 @@ import org.jspecify.annotations.Nullable;
 /** One connection to a container. It holds its input until the container has recovered, then dispatches it. */
 final class ClientConnection implements ConnectionHandler {
     private final Connection connection;
+    private final String clusterId;
     private final Consumer<ClientConnection> closeCallback;
     private final Deque<Message> heldMessages = new ArrayDeque<>(0);
     private @Nullable ContainerServices services;
     private @Nullable AppendConnection appendConnection;
     private @Nullable ReadCursor readCursor;
 
-    ClientConnection(Connection connection, Consumer<ClientConnection> closeCallback) {
+    ClientConnection(Connection connection, String clusterId, Consumer<ClientConnection> closeCallback) {
         this.connection = connection;
+        this.clusterId = clusterId;
         this.closeCallback = closeCallback;
     }
 
@@ -92,6 +95,11 @@ final class ClientConnection implements ConnectionHandler {
                 readCursor.handleMessage(readMessage);
             }
             case MemberMessage memberMessage -> target.getGroupService().handleMessage(connection, memberMessage);
+            case ExpectCluster expected -> {
+                if (!expected.clusterId().equals(clusterId)) {
+                    throw expected.createMismatchException(clusterId);
+                }
+            }
             case Request request -> target.handleRequest(connection, request);
             default ->
                 throw new TierstreamException(

@@ -38,6 +38,7 @@ public final class Container implements ContainerLog.Listener {
 
     private final EventLoop loop;
     private final StoreConfig config;
+    private final String clusterId;
     private final Ownership ownership;
     private final TieringTarget target;
     private final Consumer<ContainerStatus> statusListener;
@@ -62,6 +63,7 @@ public final class Container implements ContainerLog.Listener {
             Consumer<ContainerStatus> statusListener) {
         this.loop = loop;
         this.config = environment.config();
+        this.clusterId = view.clusterId();
         this.ownership = ownership;
         this.statusListener = statusListener;
         this.startNanos = loop.getNanos();
@@ -151,7 +153,7 @@ public final class Container implements ContainerLog.Listener {
     }
 
     private ConnectionHandler acceptConnection(Connection connection) {
-        var client = new ClientConnection(connection, connections::remove);
+        var client = new ClientConnection(connection, clusterId, connections::remove);
         connections.add(client);
         if (closed) {
             client.close();

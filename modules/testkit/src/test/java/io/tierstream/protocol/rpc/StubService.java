@@ -29,7 +29,9 @@ final class StubService implements ConnectionHandler {
 
     @Override
     public void onMessage(Connection connection, Message message) {
-        var request = (Request) message;
+        if (!(message instanceof Request request)) {
+            return;
+        }
         requestCount++;
         var response = new Response(request.requestId(), responder.apply(request.body()));
         loop.schedule(responseDelay.toNanos(), () -> connection.send(response));
