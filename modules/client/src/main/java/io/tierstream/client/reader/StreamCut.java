@@ -3,7 +3,9 @@ package io.tierstream.client.reader;
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.cluster.Futures;
 import io.tierstream.client.cluster.SegmentMap;
+import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.SegmentMessage.GetSegmentTails;
+import io.tierstream.protocol.message.SegmentMessage.GetTailsAfterTime;
 import io.tierstream.protocol.message.SegmentMessage.SegmentTail;
 import io.tierstream.protocol.message.SegmentMessage.SegmentTails;
 import io.tierstream.protocol.model.KeyRange;
@@ -18,6 +20,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +32,15 @@ import org.jspecify.annotations.Nullable;
 public record StreamCut(SegmentMap segments, KeyRange range, Map<Long, SegmentTail> tails) {
     /** Resolves the tail, starting from {@code segments}, which may be stale. It needs no controller. */
     static CompletableFuture<StreamCut> resolveTail(ClusterClient cluster, SegmentMap segments, KeyRange range) {
-        return new StreamCut(segments, range, Map.of()).resolveMissingTails(cluster);
+        return new StreamCut(segments, range, Map.of()).resolveMissingTails(missing -> fetchTails(cluster, missing));
+    }
+
+    /** Resolves a tail after which no event will have an append time before {@code timeMicros}, whatever the clocks do. */
+    static CompletableFuture<StreamCut> resolveTailAfterTime(
+            ClusterClient cluster, SegmentMap segments, KeyRange range, long timeMicros) {
+        return new StreamCut(segments, range, Map.of())
+                .resolveMissingTails(missing ->
+                        fetchTails(cluster, missing, segmentIds -> new GetTailsAfterTime(segmentIds, timeMicros)));
     }
 
     /** Resolves the tail of all keys of a stream. */
@@ -40,6 +51,11 @@ public record StreamCut(SegmentMap segments, KeyRange range, Map<Long, SegmentTa
 
     /** Returns the tails of {@code segments}, in any order, with one request to each of their containers. */
     public static CompletableFuture<List<SegmentTail>> fetchTails(ClusterClient cluster, List<SegmentInfo> segments) {
+        return fetchTails(cluster, segments, GetSegmentTails::new);
+    }
+
+    private static CompletableFuture<List<SegmentTail>> fetchTails(
+            ClusterClient cluster, List<SegmentInfo> segments, Function<List<Long>, Message> requestFactory) {
         Map<Integer, List<Long>> segmentIdsByContainer = new TreeMap<>();
         for (SegmentInfo segment : segments) {
             segmentIdsByContainer
@@ -48,7 +64,7 @@ public record StreamCut(SegmentMap segments, KeyRange range, Map<Long, SegmentTa
         }
         List<CompletableFuture<SegmentTails>> calls = new ArrayList<>();
         segmentIdsByContainer.forEach((containerId, segmentIds) ->
-                calls.add(cluster.callContainer(containerId, new GetSegmentTails(segmentIds), SegmentTails.class)));
+                calls.add(cluster.callContainer(containerId, requestFactory.apply(segmentIds), SegmentTails.class)));
         return Futures.collectResults(calls)
                 .thenApply(results -> results.stream()
                         .flatMap(result -> result.tails().stream())
@@ -77,15 +93,17 @@ public record StreamCut(SegmentMap segments, KeyRange range, Map<Long, SegmentTa
     }
 
     /** Asks for the members that have no tail yet, and again for those that a descendant has shown to be sealed since. */
-    private CompletableFuture<StreamCut> resolveMissingTails(ClusterClient cluster) {
+    private CompletableFuture<StreamCut> resolveMissingTails(
+            Function<List<SegmentInfo>, CompletableFuture<List<SegmentTail>>> tailFetcher) {
         List<SegmentInfo> missing = getMembers().stream()
                 .filter(segment -> findTail(segment) == null)
                 .toList();
         if (missing.isEmpty()) {
             return CompletableFuture.completedFuture(this);
         }
-        return fetchTails(cluster, missing)
-                .thenCompose(results -> addResults(results).resolveMissingTails(cluster));
+        return tailFetcher
+                .apply(missing)
+                .thenCompose(results -> addResults(results).resolveMissingTails(tailFetcher));
     }
 
     private StreamCut addResults(List<SegmentTail> results) {

@@ -118,7 +118,10 @@ public final class StreamReader {
         }
     }
 
-    /** An idle segment never shows that the end time has passed, so a follower stops at the tail as of that time. */
+    /**
+     * An idle segment never shows that the end time has passed, so a follower asks the containers for a tail after that
+     * time. The client's clock decides only when it starts to ask.
+     */
     private void awaitEndTime() {
         if (closed) {
             return;
@@ -127,7 +130,11 @@ public final class StreamReader {
             loop.schedule(END_TIME_CHECK_INTERVAL_NANOS, this::awaitEndTime);
             return;
         }
-        CompletableFuture<StreamCut> tail = StreamCut.resolveTail(cluster, startSegments, filter.getRoutingRange());
+        CompletableFuture<StreamCut> tail = StreamCut.resolveTailAfterTime(
+                cluster,
+                startSegments,
+                filter.getRoutingRange(),
+                filter.getTimes().toMicros());
         Futures.handleOutcome(loop, tail, segments::limitTo, error -> {
             if (error.isRetryable()) {
                 awaitEndTime();

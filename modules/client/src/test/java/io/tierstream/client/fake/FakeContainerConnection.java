@@ -25,6 +25,7 @@ import io.tierstream.protocol.message.ReadMessage.Subscribe;
 import io.tierstream.protocol.message.ReadMessage.TieredSlices;
 import io.tierstream.protocol.message.ReadMessage.Unsubscribe;
 import io.tierstream.protocol.message.SegmentMessage.GetSegmentTails;
+import io.tierstream.protocol.message.SegmentMessage.GetTailsAfterTime;
 import io.tierstream.protocol.message.SegmentMessage.SegmentTails;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.SegmentInfo;
@@ -173,7 +174,14 @@ final class FakeContainerConnection implements ConnectionHandler {
 
     private boolean answerRequest(Request request) {
         Message result;
-        if (request.body() instanceof GetSegmentTails getTails) {
+        Message body = request.body();
+        if (body instanceof GetTailsAfterTime afterTime) {
+            if (cluster.appendTimeMicros < afterTime.timeMicros()) {
+                return false;
+            }
+            body = new GetSegmentTails(afterTime.segmentIds());
+        }
+        if (body instanceof GetSegmentTails getTails) {
             List<FakeSegment> segments =
                     getTails.segmentIds().stream().map(cluster::getSegment).toList();
             if (cluster.silentContainerIds.contains(containerId)

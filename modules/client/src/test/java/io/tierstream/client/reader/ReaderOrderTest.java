@@ -180,15 +180,20 @@ class ReaderOrderTest {
     }
 
     @Test
-    void endsAFollowerOnIdleSegmentsWhenItsEndTimeHasPassed() {
+    void endsAFollowerOnIdleSegmentsOnlyWhenTheStoresHavePassedItsEndTime() {
         cluster.createStream("m");
         Instant now = Instant.ofEpochMilli(fixture.client.getLoop().getWallTimeMicros() / 1000);
         RecordingReader reader = fixture.openReader(FOLLOW.withToTime(now.plusSeconds(5)));
         fixture.runForMillis(4900);
         cluster.storeEvent("a", "1");
         assertThat(reader.ended).isFalse();
+        fixture.runForMillis(60_000);
+        cluster.storeEvent("a", "2");
+        assertThat(reader.ended).isFalse();
 
-        assertThat(fixture.awaitEnd(reader)).containsExactly("a=1");
+        cluster.appendTimeMicros = now.plusSeconds(5).toEpochMilli() * 1000;
+
+        assertThat(fixture.awaitEnd(reader)).containsExactly("a=1", "a=2");
     }
 
     @Test

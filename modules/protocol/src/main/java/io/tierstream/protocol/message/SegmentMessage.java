@@ -76,6 +76,13 @@ public sealed interface SegmentMessage extends Message {
     @TypeId(78)
     record GetSegmentTails(List<Long> segmentIds) implements SegmentMessage {}
 
+    /**
+     * Like {@link GetSegmentTails}, but no event that follows the tails, in these segments or their descendants, will ever
+     * have an append time before {@code timeMicros}. It waits until the container's clock has reached that time.
+     */
+    @TypeId(87)
+    record GetTailsAfterTime(List<Long> segmentIds, long timeMicros) implements SegmentMessage {}
+
     @TypeId(79)
     record SegmentTails(List<SegmentTail> tails) implements SegmentMessage {}
 

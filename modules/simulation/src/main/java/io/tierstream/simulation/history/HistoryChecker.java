@@ -123,7 +123,8 @@ public final class HistoryChecker {
             AppendOperation append = stored.append();
             boolean wasRead = read.hasReadEvent(append.eventId);
             afterStart |= wasRead || append.startTick > read.openedTick;
-            boolean beforeEnd = index < lastReadIndex || (read.ended && append.getConfirmedTick() < read.startTick);
+            boolean beforeEnd = index < lastReadIndex
+                    || (read.ended && (read.options.follow() || append.getConfirmedTick() < read.startTick));
             if (!wasRead && afterStart && beforeEnd && selectsEvent(read, stored)) {
                 throw new Violation(Kind.SKIPPED_EVENT, "%s did not return %s".formatted(read, stored));
             }

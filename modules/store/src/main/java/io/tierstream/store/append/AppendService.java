@@ -7,6 +7,7 @@ import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.Limits;
+import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.model.WriterSession;
 import io.tierstream.protocol.runtime.Connection;
 import io.tierstream.store.log.AcceptedEvents;
@@ -16,6 +17,7 @@ import io.tierstream.store.state.KeyScanner;
 import io.tierstream.store.state.Segment;
 import io.tierstream.store.state.SegmentWriter;
 import io.tierstream.store.state.SegmentWriter.StoredBy;
+import io.tierstream.store.state.StoreRecord.AppendTimeAdvanced;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -70,6 +72,23 @@ public final class AppendService {
         }
     }
 
+    /**
+     * Ensures that no later append is stamped before {@code timeMicros}, even by an owner with a slower clock. Throws a
+     * retryable failure while that time is in the future, so that a reader's clock cannot move append times.
+     */
+    public void advanceAppendTime(long timeMicros) {
+        if (timeMicros <= context.state().getMinAppendTimeMicros()) {
+            return;
+        }
+        long clockMicros = clock.getTimeMicros(context.loop().getNanos());
+        if (clockMicros < timeMicros) {
+            throw new TierstreamException(
+                    ErrorCode.UNAVAILABLE,
+                    "timeMicros=%d is after the store's clockMicros=%d".formatted(timeMicros, clockMicros));
+        }
+        context.writer().appendRecord(new AppendTimeAdvanced(timeMicros));
+    }
+
     void removeConnection(AppendConnection connection) {
         pausedConnections.remove(connection);
         connectionsByAwaitedSegment.values().removeIf(waiters -> waiters.remove(connection) && waiters.isEmpty());
@@ -78,7 +97,8 @@ public final class AppendService {
     /** Handles the batches of a request that has been validated. */
     void appendBatches(AppendConnection connection, ByteBuf batches) {
         nowNanos = context.loop().getNanos();
-        appendTimeMicros = clock.getTimeMicros(nowNanos);
+        appendTimeMicros =
+                Math.max(clock.getTimeMicros(nowNanos), context.state().getMinAppendTimeMicros());
         int endIndex = batches.writerIndex();
         for (int index = batches.readerIndex(); index < endIndex; index = AppendBatch.getEndIndex(batches, index)) {
             appendBatch(connection, batches, index);

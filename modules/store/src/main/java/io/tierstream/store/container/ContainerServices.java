@@ -15,6 +15,7 @@ import io.tierstream.protocol.message.SegmentMessage.FlushStream;
 import io.tierstream.protocol.message.SegmentMessage.GetLoad;
 import io.tierstream.protocol.message.SegmentMessage.GetSegmentTails;
 import io.tierstream.protocol.message.SegmentMessage.GetStreamTotals;
+import io.tierstream.protocol.message.SegmentMessage.GetTailsAfterTime;
 import io.tierstream.protocol.message.SegmentMessage.ListChunks;
 import io.tierstream.protocol.message.SegmentMessage.ReleaseHandoff;
 import io.tierstream.protocol.message.SegmentMessage.SealSegment;
@@ -138,6 +139,10 @@ final class ContainerServices {
             case SealSegment request ->
                 new SegmentMessage.SegmentSealed(lifecycle.sealSegment(request.segmentId(), request.successors()));
             case GetSegmentTails request -> queries.getTails(request.segmentIds());
+            case GetTailsAfterTime request -> {
+                appendService.advanceAppendTime(request.timeMicros());
+                yield queries.getTails(request.segmentIds());
+            }
             case GetStreamTotals request -> queries.getTotals(request.streamId());
             case ListChunks request -> queries.listChunks(request);
             case GroupRequest request -> groupService.executeRequest(request);

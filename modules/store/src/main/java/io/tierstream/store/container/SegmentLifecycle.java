@@ -94,7 +94,7 @@ final class SegmentLifecycle {
         }
         return new Handoff(
                 segmentId,
-                segment.getLastAppendTimeMicros(),
+                Math.max(segment.getLastAppendTimeMicros(), context.state().getMinAppendTimeMicros()),
                 segment.collectWriterEntries(context.loop().getNanos()));
     }
 

@@ -9,6 +9,7 @@ import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.WriterEntry;
 import io.tierstream.store.group.GroupCatalog;
+import io.tierstream.store.state.StoreRecord.AppendTimeAdvanced;
 import io.tierstream.store.state.StoreRecord.Checkpoint;
 import io.tierstream.store.state.StoreRecord.GroupChanged;
 import io.tierstream.store.state.StoreRecord.HandoffReleased;
@@ -45,6 +46,7 @@ public final class ContainerState {
     private final Deque<Window> windows = new ArrayDeque<>();
     private final GroupCatalog groups = new GroupCatalog();
     private int activeSegmentCount;
+    private long minAppendTimeMicros;
 
     public GroupCatalog getGroups() {
         return groups;
@@ -65,6 +67,11 @@ public final class ContainerState {
             throw new IllegalStateException("segmentId=%d is not in this container".formatted(segmentId));
         }
         return segment;
+    }
+
+    /** Returns the lower bound on later append times, on which readers with an end time rely. */
+    public long getMinAppendTimeMicros() {
+        return minAppendTimeMicros;
     }
 
     public int getActiveSegmentCount() {
@@ -131,6 +138,7 @@ public final class ContainerState {
             case HandoffReleased(long segmentId) -> getSegment(segmentId).releaseWriters();
             case WindowClosed _ -> windows.getLast().close();
             case WindowTiered tiered -> removeTieredWindow(tiered, entryIndex);
+            case AppendTimeAdvanced advanced -> minAppendTimeMicros = advanced.minAppendTimeMicros();
             case GroupChanged changed -> groups.applyRecord(changed.group(), changed.change());
             case Checkpoint checkpoint -> restoreCheckpoint(checkpoint, nowNanos);
         }
@@ -144,7 +152,8 @@ public final class ContainerState {
                 packer.getSessions(),
                 streamSnapshots,
                 windows.stream().map(Window::createSnapshot).toList(),
-                groups.createSnapshot());
+                groups.createSnapshot(),
+                minAppendTimeMicros);
     }
 
     private void restoreCheckpoint(Checkpoint checkpoint, long nowNanos) {
@@ -152,6 +161,7 @@ public final class ContainerState {
             throw new IllegalStateException("a checkpoint follows the one that recovery started from");
         }
         groups.restoreSnapshot(checkpoint.groups());
+        minAppendTimeMicros = checkpoint.minAppendTimeMicros();
         for (StreamSnapshot streamSnapshot : checkpoint.streams()) {
             StoredStream stream = putStream(streamSnapshot.stream());
             for (SegmentSnapshot snapshot : streamSnapshot.segments()) {

@@ -47,8 +47,13 @@ public sealed interface StoreRecord {
             List<WriterSession> sessions,
             List<StreamSnapshot> streams,
             List<WindowSnapshot> windows,
-            GroupCatalog.Snapshot groups)
+            GroupCatalog.Snapshot groups,
+            long minAppendTimeMicros)
             implements StoreRecord {}
+
+    /** Raises the lower bound on the append times of all later events, under this and every later owner. */
+    @TypeId(9)
+    record AppendTimeAdvanced(long minAppendTimeMicros) implements StoreRecord {}
 
     @TypeId(30)
     record GroupChanged(GroupKey group, GroupRecord change) implements StoreRecord {}
