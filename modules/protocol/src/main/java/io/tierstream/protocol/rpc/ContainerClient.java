@@ -32,12 +32,19 @@ public final class ContainerClient {
         this.view = view;
     }
 
-    /** Redirects the requests of every container whose owner has changed. */
+    /** Redirects the requests of every container with a new owner, which may be a new process at the same address. */
     public void onViewChanged(ClusterView newView) {
+        ClusterView previousView = view;
         view = newView;
         for (int containerId : List.copyOf(channels.keySet())) {
             RequestChannel channel = channels.get(containerId);
-            if (channel != null && !channel.getAddress().equals(newView.findOwnerAddress(containerId))) {
+            if (channel != null
+                    && (!channel.getAddress().equals(newView.findOwnerAddress(containerId))
+                            || newView.containers().get(containerId).epoch()
+                                    != previousView
+                                            .containers()
+                                            .get(containerId)
+                                            .epoch())) {
                 channels.remove(containerId);
                 channel.failRequests();
             }

@@ -18,14 +18,29 @@ import org.junit.jupiter.api.Test;
 class ContainerClientTest extends RpcFixture {
     private final StubService first = new StubService(world, "first", Service.ofContainer(0));
     private final StubService second = new StubService(world, "second", Service.ofContainer(0));
-    private final ContainerClient client = new ContainerClient(loop, createView(first));
+    private final ContainerClient client = new ContainerClient(loop, createView(first, 1));
 
     @Test
     void movesPendingRequestToNewOwnerWithoutWaitingForTimeout() {
         first.getProcess().pause();
         sendRequest(0);
         assertNoResultFor(Duration.ofMillis(100));
-        client.onViewChanged(createView(second));
+        client.onViewChanged(createView(second, 2));
+
+        assertThat(awaitOnlyResult(Duration.ofMillis(100))).isEqualTo(REQUEST);
+    }
+
+    @Test
+    void leavesTheConnectionToAnEarlierEpochAtTheSameAddress() {
+        sendRequest(0);
+        awaitOnlyResult(TIMEOUT);
+        first.getProcess().pause();
+        sendRequest(0);
+        assertNoResultFor(Duration.ofMillis(100));
+        first.getProcess().losePower();
+        var restarted = new StubService(world, "first", Service.ofContainer(0));
+
+        client.onViewChanged(createView(restarted, 2));
 
         assertThat(awaitOnlyResult(Duration.ofMillis(100))).isEqualTo(REQUEST);
     }
@@ -61,8 +76,8 @@ class ContainerClientTest extends RpcFixture {
         client.sendRequest(containerId, REQUEST, TIMEOUT.toNanos(), results::add);
     }
 
-    private static ClusterView createView(StubService owner) {
+    private static ClusterView createView(StubService owner, long epoch) {
         var member = new Member(new NodeInfo(1, 1, owner.getAddress(), "zone", List.of(), 1), NodeState.UP);
-        return new ClusterView("cluster", 1, List.of(), List.of(member), List.of(new Ownership(0, 1, 1, 1)));
+        return new ClusterView("cluster", epoch, List.of(), List.of(member), List.of(new Ownership(0, epoch, 1, 1)));
     }
 }
