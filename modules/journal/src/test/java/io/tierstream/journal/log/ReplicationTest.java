@@ -48,6 +48,16 @@ class ReplicationTest {
     }
 
     @Test
+    void aPausedReplicaDelaysNoCommitBeforeOrAfterItResumes() {
+        cluster.getNode(2).process.pause();
+        assertThat(measureSlowestCommit(1_000, 300)).isLessThan(Duration.ofMillis(5));
+        cluster.awaitActiveReplicas(0, 1);
+        cluster.getNode(2).process.resume();
+        assertThat(measureSlowestCommit(200, 300)).isLessThan(Duration.ofMillis(5));
+        cluster.awaitActiveReplicas(0, 1, 2);
+    }
+
+    @Test
     void vacatesTheSlotOfADeadReplicaAndRefillsItWhenTheNodeReturns() {
         cluster.getNode(2).stop();
         assertThat(measureSlowestCommit(20, 100)).isLessThan(Duration.ofMillis(5));
