@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,9 @@ public final class Tierer {
     private static final int MAX_UPLOADS = 32;
     private static final int MIN_FIRST_LIMIT_PERCENT = 10;
     private static final int MIN_LIMIT_PERCENT = 75;
+
+    /** Reading a recovered backlog back would compete with the writers' resends, and with the recovery of other containers. */
+    private static final long BACKLOG_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final ContainerContext context;
     private final TieringTarget target;
@@ -37,6 +41,7 @@ public final class Tierer {
 
     private long uploadingBytes;
     private @Nullable Timer ageTimer;
+    private @Nullable Timer backlogTimer;
 
     private record Waiter(Object owner, long endIndex, Runnable task) {}
 
@@ -45,6 +50,12 @@ public final class Tierer {
         this.target = target;
         this.limitPercent = context.loop().getRandom().nextInt(MIN_FIRST_LIMIT_PERCENT, 101);
         context.state().getWindows().stream().filter(Window::isClosed).forEach(queuedWindows::addLast);
+        if (!queuedWindows.isEmpty()) {
+            backlogTimer = context.loop().schedule(BACKLOG_DELAY_NANOS, () -> {
+                backlogTimer = null;
+                startUploads();
+            });
+        }
     }
 
     /** Closes the open window if it is full, and starts uploads. Called after recovery and after each commit. */
@@ -87,6 +98,9 @@ public final class Tierer {
 
     public void close() {
         cancelAgeTimer();
+        if (backlogTimer != null) {
+            backlogTimer.cancel();
+        }
         uploads.forEach(WindowUpload::cancel);
     }
 
@@ -95,7 +109,7 @@ public final class Tierer {
     }
 
     private void startUploads() {
-        while (!queuedWindows.isEmpty() && uploads.size() < MAX_UPLOADS) {
+        while (backlogTimer == null && !queuedWindows.isEmpty() && uploads.size() < MAX_UPLOADS) {
             long byteCount = queuedWindows.getFirst().getByteCount();
             if (!uploads.isEmpty()
                     && uploadingBytes + byteCount > context.budget().getMemoryBytes()) {
