@@ -2,6 +2,7 @@ package io.tierstream.controller;
 
 import io.tierstream.controller.membership.FailureDetector;
 import io.tierstream.controller.membership.MembershipManager;
+import io.tierstream.controller.membership.MovePreparer;
 import io.tierstream.controller.membership.VoterManager;
 import io.tierstream.controller.scaling.AutoScaler;
 import io.tierstream.controller.scaling.Placement;
@@ -73,7 +74,8 @@ final class Leader {
         this.state = state;
         this.detector = detector;
         this.proposer = new Proposer(loop, log);
-        this.membership = new MembershipManager(config, state.getCluster(), detector, proposer, loop.getRandom());
+        this.membership = new MembershipManager(
+                config, state.getCluster(), detector, proposer, new MovePreparer(containers), loop.getRandom());
         this.voters = new VoterManager(state.getCluster(), detector, proposer, log);
         var placement = new Placement(state);
         this.streamRequests = new StreamRequests(state.getStreams(), placement, proposer);

@@ -14,6 +14,7 @@ import io.tierstream.protocol.message.SegmentMessage.SealSegment;
 import io.tierstream.protocol.message.SegmentMessage.SegmentLoad;
 import io.tierstream.protocol.message.SegmentMessage.SegmentSealed;
 import io.tierstream.protocol.message.SegmentMessage.UpdateStream;
+import io.tierstream.protocol.message.SegmentMessage.WriteCheckpoint;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Handoff;
@@ -43,6 +44,8 @@ final class FakeContainers {
 
     /** Requests for which containers answer with a retryable failure. */
     Predicate<Message> refusedRequests = _ -> false;
+
+    int checkpointCount;
 
     private final SimulatedWorld world;
     private final Map<Integer, Long> lastReportNanos = new TreeMap<>();
@@ -109,6 +112,7 @@ final class FakeContainers {
             case UpdateStream(StreamInfo stream) ->
                 streamsByContainer.computeIfPresent(
                         containerId, (_, known) -> stream.configVersion() > known.configVersion() ? stream : known);
+            case WriteCheckpoint _ -> checkpointCount++;
             case GetLoad _ -> {
                 return createReport(containerId);
             }

@@ -196,6 +196,26 @@ class MembershipTest {
     }
 
     @Test
+    void containersWriteACheckpointBeforeADrainMovesThem() {
+        TestNode node = cluster.getFollower();
+        long containerCount = cluster.countContainers(node);
+        node.agent.startDrain(() -> {});
+        cluster.runUntil(() -> cluster.countContainers(node) == 0);
+
+        assertThat(cluster.containers.checkpointCount).isPositive().isEqualTo(containerCount);
+    }
+
+    @Test
+    void drainMovesContainersThatRefuseTheCheckpoint() {
+        cluster.containers.refusedRequests = _ -> true;
+        TestNode node = cluster.getFollower();
+        node.agent.startDrain(() -> {});
+        cluster.runUntil(() -> cluster.getState(node) == NodeState.DRAINING);
+
+        assertThat(cluster.countContainers(node)).isZero();
+    }
+
+    @Test
     void roleChangeKeepsContainerEpochs() {
         TestNode node = cluster.getFollower();
         List<Ownership> containers = cluster.getView().containers();

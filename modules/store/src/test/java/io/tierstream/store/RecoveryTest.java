@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.protocol.message.SegmentMessage.ActivateSegment;
 import io.tierstream.protocol.message.SegmentMessage.StreamTotals;
+import io.tierstream.protocol.message.SegmentMessage.WriteCheckpoint;
 import io.tierstream.protocol.model.ContainerStatus;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Handoff;
@@ -27,6 +28,21 @@ class RecoveryTest extends StoreFixture {
         // The uploads that start afterwards read as much as their memory budget allows.
         assertThat(journal.readBytes).isLessThan(CONFIG.memoryBytes());
         assertThat(getTotals().untieredBytes()).isGreaterThan(3 * CONFIG.memoryBytes());
+        assertThat(readEvents(ROOT)).isEqualTo(events);
+    }
+
+    @Test
+    void aRequestedCheckpointShortensTheNextRecovery() {
+        List<String> events = appendEvents(connect().openWriter(SESSION), 0, 40);
+        journal.readBytes = 0;
+        startNextEpoch();
+        long bytesWithoutCheckpoint = journal.readBytes;
+        connect().sendRequest(new WriteCheckpoint());
+        journal.readBytes = 0;
+
+        startNextEpoch();
+
+        assertThat(journal.readBytes).isLessThan(bytesWithoutCheckpoint / 2);
         assertThat(readEvents(ROOT)).isEqualTo(events);
     }
 

@@ -31,6 +31,7 @@ public final class MembershipManager {
     private final ClusterState cluster;
     private final FailureDetector detector;
     private final Proposer proposer;
+    private final MovePreparer preparer;
     private final String newClusterId;
     private final long startNanos;
     private final Map<Integer, Long> lastChangeNanosByNode = new HashMap<>();
@@ -41,11 +42,13 @@ public final class MembershipManager {
             ClusterState cluster,
             FailureDetector detector,
             Proposer proposer,
+            MovePreparer preparer,
             RandomGenerator random) {
         this.config = config;
         this.cluster = cluster;
         this.detector = detector;
         this.proposer = proposer;
+        this.preparer = preparer;
         this.newClusterId = "%016x".formatted(random.nextLong());
         this.startNanos = detector.getClockNanos();
     }
@@ -76,7 +79,20 @@ public final class MembershipManager {
             }
             assignments = List.of(move);
         }
-        submitUpdate(new UpdateCluster(newClusterId, view.version(), changedMembers, assignments));
+        boolean voluntary = changedMembers.stream().allMatch(member -> member.state() == NodeState.DRAINING)
+                && assignments.stream().allMatch(move -> hasLiveOwner(view, move.containerId(), liveSessions));
+        if (!voluntary || preparer.prepareMoves(view.version(), assignments)) {
+            submitUpdate(new UpdateCluster(newClusterId, view.version(), changedMembers, assignments));
+        }
+    }
+
+    private static boolean hasLiveOwner(ClusterView view, int containerId, Map<Integer, NodeSession> liveSessions) {
+        if (containerId >= view.containers().size()) {
+            return false;
+        }
+        ClusterView.Ownership ownership = view.containers().get(containerId);
+        NodeSession owner = liveSessions.get(ownership.nodeId());
+        return owner != null && owner.getNode().incarnation() == ownership.incarnation();
     }
 
     /** After a restart of all voters, those that did not elect this leader catch up moments later. */

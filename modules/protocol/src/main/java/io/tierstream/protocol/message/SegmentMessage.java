@@ -114,6 +114,10 @@ public sealed interface SegmentMessage extends Message {
     @TypeId(86)
     record AwaitTiered(long endIndex) implements SegmentMessage {}
 
+    /** Asks a container that is about to move for a checkpoint, if the journal has room. Result: {@code Success}. */
+    @TypeId(95)
+    record WriteCheckpoint() implements SegmentMessage {}
+
     /**
      * Lists the committed chunks with a slice of the stream whose segment overlaps {@code range} and whose append times
      * overlap [{@code fromMicros}, {@code toMicros}). The result is {@link ChunkUrls}.

@@ -146,6 +146,7 @@ final class ContainerServices {
             case GetStreamTotals request -> queries.getTotals(request.streamId());
             case ListChunks request -> queries.listChunks(request);
             case GroupRequest request -> groupService.executeRequest(request);
+            case SegmentMessage.WriteCheckpoint _ -> runStep(truncator::writeOptionalCheckpoint);
             case FlushStream request -> {
                 long endIndex = queries.getUntieredEndIndex(request.streamId());
                 tierer.closeWindowBelow(endIndex);

@@ -38,6 +38,13 @@ public final class LogTruncator {
         requestedIndex = Math.max(requestedIndex, Math.min(index, writer.getEndIndex()));
     }
 
+    /** Writes a checkpoint now, unless it would not shorten a recovery or would use the final reserve. */
+    public void writeOptionalCheckpoint() {
+        if (writer.getBytesSinceCheckpoint() > writer.getCheckpointBytes() && hasRoomForCheckpoint()) {
+            writer.appendCheckpoint();
+        }
+    }
+
     /** Writes a checkpoint if one is due, and truncates when the changes that allow it have committed. */
     public void advanceTruncation() {
         long firstUntieredIndex = state.getFirstUntieredIndex();
@@ -61,11 +68,16 @@ public final class LogTruncator {
         return writer.estimateNextCheckpointBytes() + 2 * sliceCount * SLICE_RECORD_BYTES;
     }
 
+    private boolean hasRoomForCheckpoint() {
+        return writer.getUncommittedBytes() + writer.estimateNextCheckpointBytes()
+                <= budget.getAdmissibleRequestBytes();
+    }
+
     /** The final reserve holds one checkpoint, so it is spent only on the one that releases the whole log. */
     private boolean isCheckpointDue() {
         boolean requested =
                 writer.getCheckpointIndex() < requestedIndex && state.getFirstUntieredIndex() >= requestedIndex;
-        if (writer.getUncommittedBytes() + writer.estimateNextCheckpointBytes() > budget.getAdmissibleRequestBytes()) {
+        if (!hasRoomForCheckpoint()) {
             return requested && state.getWindows().isEmpty();
         }
         return requested
