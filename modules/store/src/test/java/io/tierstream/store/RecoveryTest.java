@@ -33,6 +33,7 @@ class RecoveryTest extends StoreFixture {
 
     @Test
     void aRequestedCheckpointShortensTheNextRecovery() {
+        bucket.setOutage(true);
         List<String> events = appendEvents(connect().openWriter(SESSION), 0, 40);
         journal.readBytes = 0;
         startNextEpoch();

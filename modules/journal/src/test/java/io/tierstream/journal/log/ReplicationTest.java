@@ -49,6 +49,8 @@ class ReplicationTest {
 
     @Test
     void aPausedReplicaDelaysNoCommitBeforeOrAfterItResumes() {
+        // Without the third replica, nothing hides the network's own rare delays of 10 ms.
+        cluster.world.getNetwork().setLatency(Latency.between(Duration.ofNanos(50_000), Duration.ofNanos(500_000)));
         cluster.getNode(2).process.pause();
         assertThat(measureSlowestCommit(1_000, 300)).isLessThan(Duration.ofMillis(5));
         cluster.awaitActiveReplicas(0, 1);
