@@ -1,5 +1,6 @@
 package io.tierstream.cli;
 
+import io.tierstream.cli.cluster.ClusterProbe;
 import io.tierstream.cli.cluster.LocalCluster;
 import io.tierstream.client.Admin;
 import io.tierstream.client.TierstreamClient;
@@ -42,8 +43,12 @@ final class ClusterCommand {
             @Mixin DirectoryOption directory,
             @Mixin ConnectionOptions connection)
             throws IOException {
-        try (TierstreamClient client = ClusterTarget.connectClient(directory, connection)) {
-            client.getAdmin().declareNodeLost(nodeId);
+        // The client cannot connect while no node has a view, which is when voters wait for this command.
+        try (var probe = new ClusterProbe(
+                ClusterTarget.resolveOptions(directory, connection).endpoints())) {
+            probe.declareNodeLost(
+                    nodeId,
+                    Objects.requireNonNullElse(connection.requestTimeout, ConnectionOptions.DEFAULT_REQUEST_TIMEOUT));
         }
         System.out.printf("Declared node %d lost.%n", nodeId);
     }

@@ -53,12 +53,14 @@ final class ClusterStatusCommand implements Callable<Integer> {
             return new ClusterReport(target, null, null);
         }
         try (var probe = new ClusterProbe(target.endpoints())) {
-            ClusterView view = probe.fetchView(timeout).orElse(null);
+            // The status comes first: voters that restarted without a quorum have no view, but say what they await.
+            ClusterStatus status = probe.fetchStatus(timeout).orElse(null);
+            ClusterView view =
+                    status != null ? status.view() : probe.fetchView(timeout).orElse(null);
             if (view == null && cluster == null) {
                 throw ConnectionOptions.createUnreachableError(target.endpoints(), timeout);
             }
-            ClusterStatus status = probe.fetchStatus(timeout).orElse(null);
-            return new ClusterReport(target, status == null ? view : status.view(), status);
+            return new ClusterReport(target, view, status);
         }
     }
 

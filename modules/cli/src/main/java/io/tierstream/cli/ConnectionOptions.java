@@ -19,7 +19,7 @@ final class ConnectionOptions {
     static final String ENDPOINTS_VARIABLE = "TIERSTREAM_ENDPOINTS";
 
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(4);
-    private static final Duration DEFAULT_REQUEST_TIMEOUT = Duration.ofSeconds(20);
+    static final Duration DEFAULT_REQUEST_TIMEOUT = Duration.ofSeconds(20);
 
     @Option(
             names = "--endpoints",

@@ -118,6 +118,26 @@ class ClusterCommandsIT {
     }
 
     @Test
+    void recoversThroughDeclareLostWhenAllNodesRestartAndOneVoterIsMissing() throws IOException {
+        commands.runCommand(startCommand);
+        commands.runCommand("stream create events");
+        commands.runWithInput("append events --key k", "before\n").assertStatus(0);
+        for (int nodeId : cluster.getSpec().getNodeIds()) {
+            cluster.getNode(nodeId).kill();
+        }
+        cluster.launchNode(1);
+        cluster.launchNode(2);
+
+        Polling.Condition namesTheCommand =
+                () -> commands.runCommand("cluster status").output().contains("declare-lost");
+        assertThat(Polling.waitUntil(namesTheCommand, Duration.ofSeconds(60))).isTrue();
+        commands.runCommand("cluster declare-lost 3 --timeout 60s");
+
+        commands.runWithInput("append events --key k", "after\n").assertStatus(0);
+        assertThat(commands.runCommand("read events").getLines()).containsExactly("before", "after");
+    }
+
+    @Test
     void namesAPortInUseAndTheEndpointsThatDoNotAnswer() throws IOException {
         int port = cluster.getSpec().getNodeAddress(2).port();
         try (var silentServer = new ServerSocket(port, 50, InetAddress.getLoopbackAddress())) {

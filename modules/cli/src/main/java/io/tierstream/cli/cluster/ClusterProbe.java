@@ -1,11 +1,13 @@
 package io.tierstream.cli.cluster;
 
 import io.tierstream.protocol.message.ControllerMessage.ClusterStatus;
+import io.tierstream.protocol.message.ControllerMessage.DeclareNodeLost;
 import io.tierstream.protocol.message.ControllerMessage.Drain;
 import io.tierstream.protocol.message.ControllerMessage.GetClusterStatus;
 import io.tierstream.protocol.message.ControllerMessage.GetView;
 import io.tierstream.protocol.message.ControllerMessage.View;
 import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ClusterView.Ownership;
@@ -45,6 +47,13 @@ public final class ClusterProbe implements AutoCloseable {
     /** Returns the possibly stale view of any node that answers within {@code timeout}. */
     public Optional<ClusterView> fetchView(Duration timeout) {
         return sendRequest(new GetView(), timeout) instanceof View view ? Optional.of(view.view()) : Optional.empty();
+    }
+
+    /** Declares that the data of a node will never return, or throws the refusal or the timeout. */
+    public void declareNodeLost(int nodeId, Duration timeout) {
+        if (sendRequest(new DeclareNodeLost(nodeId), timeout) instanceof Failure failure) {
+            throw failure.toException();
+        }
     }
 
     /** Returns whether the controller has a quorum. Without one, {@code status} may be arbitrarily old. */
