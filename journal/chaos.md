@@ -1,0 +1,76 @@
+# Checking the promises on real processes
+
+The simulator replaces Ratis, Netty, the disk and the S3 client with models, and has no data races. `bench chaos` runs the real ones.
+It was written from the documents and the public client API, by a model that had not written the system.
+
+## What the load scenarios did not check
+
+`HistoryChecker` and `LoadRun` checked bytes, per-key order and counts, for one tail reader and one final replay.
+
+| Promise | Gap | Now |
+| --- | --- | --- |
+| Acknowledged events are readable | Readers had to reach only the *acknowledged* count, so lost callbacks lowered the requirement | `LoadRun` requires sent = acknowledged = stored |
+| The same bytes from every tier | Nothing showed that the replay came from object storage | `LoadRun` requires no untiered bytes |
+| Stable positions and append times | Never looked at | `PositionChecker` and `EventLedger` |
+| No append after a seal; predecessors first | Visible only if one key was reordered | `PositionChecker`, by key ranges and confirmed seal times |
+| Bounded, timed and tail reads | None ran during the load | `CheckedRead`: a read's run of each key must be in an `ExpectedRange` |
+| Exactly once across writer restarts | No writer restarted | `RestartingWriter` |
+| Reader group commits | No group | `GroupChecker` |
+| Only retryable errors; progress | No faults | `RunLog`, `ClusterHealth`, `Progress` |
+
+The ledger costs 16 to 32 bytes and a lock for each event, so the throughput scenarios do not use it.
+
+The injector takes the next disk away as soon as the *status* says that the cluster is healthy. A fixed delay would have hidden
+defects 1 and 2, since they were in the signal that an operator relies on.
+
+## Defects
+
+| | Found by | Defect | Fix |
+| --- | --- | --- | --- |
+| 1 | The first fault of seed 1 | A restarted voter was `up` before it could vote. A rolling restart that followed the status stopped all appends until the second node returned | 8d6bc05; the server's tests had found it minutes earlier |
+| 2 | Reading the code behind the status | `under-replicated extents` compared node ids, so it was 0 as soon as a wiped node was up. Replacing disks in turn by that signal could lose acknowledged events. No run lost any: repair was faster than the next fault | b475251: compare incarnations, and list unverified replicas as such |
+| 3 | Following the documented recovery by hand | After a restart of all nodes with one voter missing, no node has a view. `cluster status` and `cluster declare-lost` both failed with "no node answered", so the cluster could not be recovered. The simulator and `RatisConsensusTest` enter below the client's `connect` | Both commands ask the voters directly; `ClusterCommandsIT` |
+| 4 | A second cluster on a test machine | Temporary clusters took ports from 24000, inside that machine's ephemeral range | They start at 12000 |
+
+`Admin.declareNodeLost` still has defect 3, because `TierstreamClient.connect` waits for a view. Use the command.
+
+## Can it fail?
+
+| Planted bug | Run | Result |
+| --- | --- | --- |
+| A successor inherits no writer entries | 45 s on one machine | The first violation after 2.3 s; 4,076 in all |
+| Buffered journal writes without `O_DSYNC` | One power loss of five machines | No progress: containers refused to recover, and named the nodes with lost data |
+
+The second also shows that the test machines' power loss does discard unsynced writes. It keeps direct writes, which is why two of
+the three runs on separate machines use buffered I/O.
+
+## Runs
+
+One 8-core virtual machine each. No run had a violation. "Recovery" is the longest time from healing a fault to a healthy cluster with
+current tail readers. The commits marked * predate the reader group and the faults `corrupt_journal` and `object_store_crash`.
+
+| Commit | Minutes | Seed | Options | Faults | Events | Recovery |
+| --- | --- | --- | --- | --- | --- | --- |
+| e80b5df* | 30 | 108 | | 163 | 9,462,425 | 16.7 s |
+| e80b5df* | 30 | 107 | Buffered I/O, 4 loops | 165 | 9,472,530 | 17.7 s |
+| e80b5df* | 30 | 109 | 5 nodes | 105 | 9,448,844 | 35.8 s |
+| e80b5df* | 30 | 106 | 5 nodes, 5 replicas | 131 | 9,465,660 | 29.0 s |
+| b315008* | 10 | 312 | 30,000 events/s | 33 | 18,572,753 | 22.4 s |
+| b315008* | 10 | 311 | 100 events/s of 100 KB, 10-minute windows | 50 | 198,746 | 14.6 s |
+| b315008* | 10 | 310 | 4 nodes, 100 keys, 100 ms windows, 200 ms failure timeout | 34 | 6,282,585 | 25.4 s |
+| 44f85d7, before a rebase | 10 | 412 | | 41 | 3,206,957 | 21.2 s |
+| 44f85d7, before a rebase | 10 | 411 | 4 nodes, 100 keys, 64 KiB windows | 34 | 6,282,821 | 18.8 s |
+| ef2e6eb, before a rebase | 10 | 410 | 5 nodes | 36 | 3,208,694 | 19.5 s |
+
+Separate machines: five of 2 cores and one of 4 for the load and the emulator, at 10,000 events/s. The results are in
+`docs/guarantees.md`; the seeds were 201 (e80b5df*), 202 (b315008*) and 204 (ef2e6eb, before a rebase). In run 202 a second machine
+was without power while the voter's was replaced.
+
+## Slow, but not wrong
+
+- A partition of two voters from the three other nodes stalls appends for its whole length and 4 s more, with 3 and with 5 replicas.
+  The controller moves every container to its own side, where they cannot reach a journal majority. Leaving a container with its owner
+  while its replicas are unreachable too would keep the larger side working.
+- Five JVMs that start together on 8 cores need 10 to 20 s to serve. The slowest recoveries were on the 5-node clusters.
+- With 100 ms windows, 10 minutes left 36,844 chunks and checkpoints of 3.3 MB for each container.
+- One flipped bit in a stopped voter's Raft log, tried once by hand: the voter dropped the rest of the log and caught up.
