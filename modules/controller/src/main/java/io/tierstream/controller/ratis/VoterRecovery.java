@@ -105,6 +105,10 @@ final class VoterRecovery {
             return "controller voter %d needs a leader, from which it catches up to log index %d"
                     .formatted(nodeId, boundingEntry.getIndex());
         }
+        if (!findDisagreeingIds().isEmpty()) {
+            return "controller voter %d has found no log, and nodes %s have other controller.voters; make the settings equal to found a cluster, or list a current voter to join one"
+                    .formatted(nodeId, findDisagreeingIds());
+        }
         List<Integer> silentIds = findSilentIds(voters);
         String resolution = "run 'tierstream cluster declare-lost NODE_ID' for each, which can lose recent metadata";
         return silentIds.isEmpty()
@@ -140,13 +144,31 @@ final class VoterRecovery {
     }
 
     private boolean areAnswersSufficient(List<RaftVoter> voters) {
+        if (!findDisagreeingIds().isEmpty()) {
+            return false;
+        }
         int majority = voters.size() / 2 + 1;
         if (findAnswers(voters).filter(VoterState::recovered).count() > voters.size() - majority) {
             return true;
         }
-        boolean firstStart = answers.values().stream().allMatch(state -> state.lastEntryIndex() < 0);
         return findSilentIds(voters).isEmpty()
-                && (firstStart || findEmptyIds(voters).size() < majority);
+                && (areAllLogsEmpty() || findEmptyIds(voters).size() < majority);
+    }
+
+    private boolean areAllLogsEmpty() {
+        return answers.values().stream().allMatch(state -> state.lastEntryIndex() < 0);
+    }
+
+    /** Empty logs prove a first start only with equal settings: a standby of a running cluster has an empty log too. */
+    private List<Integer> findDisagreeingIds() {
+        return answers.values().stream()
+                .filter(state -> areAllLogsEmpty() && !getIds(state.voters()).equals(getIds(configuredVoters)))
+                .map(VoterState::nodeId)
+                .toList();
+    }
+
+    private static List<Integer> getIds(List<RaftVoter> voters) {
+        return voters.stream().map(RaftVoter::nodeId).toList();
     }
 
     /** Returns the voters of the most recent log: one set, or the two sets of a joint configuration. */

@@ -110,6 +110,16 @@ class VoterRecoveryTest {
     }
 
     @Test
+    void wipedVoterDoesNotTakeEmptyStandbyForFirstStart() {
+        var wiped = new VoterRecovery(1, createVoters(1, 4));
+        wiped.recordState(createState(1, 0, 0, -1, false, createVoters(1, 4)));
+        wiped.recordState(createState(4, 0, 0, -1, false, createVoters(1, 2, 3, 4)));
+
+        assertThat(wiped.maySupport(1, VoterRecovery.NO_ENTRY, false)).isFalse();
+        assertThat(wiped.getAwaitedCondition()).contains("nodes [4] have other controller.voters");
+    }
+
+    @Test
     void voterAtAnotherAddressNamesTheCommandsThatMoveIt() {
         var moved = new VoterRecovery(1, List.of(new RaftVoter(1, new Address("other", 1)), THREE.get(1)));
         moved.recordState(createState(1, 0, 0, -1, false, THREE));
