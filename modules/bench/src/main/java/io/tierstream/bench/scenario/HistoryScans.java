@@ -35,7 +35,9 @@ final class HistoryScans implements AutoCloseable {
 
     private static final Duration START_INTERVAL = Duration.ofMillis(20);
     private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(2);
-    private static final long BUFFER_BYTES = 1 << 20;
+
+    /** Small, since buffered events survive young collections and lengthen the pauses of the generator. */
+    private static final long BUFFER_BYTES = 512 << 10;
 
     /** A reader sleeps only when it is this far ahead, and does not make up for being further behind. */
     private static final long PACING_TOLERANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
