@@ -160,14 +160,8 @@ final class LoadRun implements AutoCloseable {
 
     /** Waits until {@code reader} has every event of the finished load, and returns the number that it verified. */
     long finishReader(CheckedReader reader) throws InterruptedException {
-        reader.awaitEvents(countAcknowledgedEvents());
+        reader.awaitEvents(sumCounts(generator::getAcknowledgedCount));
         return reader.finishCheck(generator::getAcknowledgedCount, generator::getSentCount, report);
-    }
-
-    private long countAcknowledgedEvents() {
-        return IntStream.range(0, keySpace.getKeyCount())
-                .mapToLong(generator::getAcknowledgedCount)
-                .sum();
     }
 
     private CheckedReader startReader(String name, ReaderOptions readerOptions, Consumer<EventStamp> observer) {
