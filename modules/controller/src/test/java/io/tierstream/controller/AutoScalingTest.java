@@ -106,6 +106,21 @@ class AutoScalingTest {
     }
 
     @Test
+    void backlogAfterFailoverDoesNotCauseSplits() {
+        cluster.createStream("fleet");
+        setUniformLoad("region", 1000, TARGET * 0.8);
+        runForSeconds(3);
+
+        containers.refusedRequests = GetLoad.class::isInstance;
+        runForSeconds(2);
+        containers.restartLoadMeters();
+        runForSeconds(0.3);
+        containers.refusedRequests = _ -> false;
+
+        assertLayoutStaysFor(10);
+    }
+
+    @Test
     void growingKeysLeaveBoundedSegmentCount() {
         cluster.createStream("fleet");
         for (int step = 0; step < 200; step++) {

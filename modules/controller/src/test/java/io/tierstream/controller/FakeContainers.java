@@ -49,6 +49,7 @@ final class FakeContainers {
 
     private final SimulatedWorld world;
     private final Map<Integer, Long> lastReportNanos = new TreeMap<>();
+    private final Map<Integer, Long> meterRestartNanos = new TreeMap<>();
 
     enum Status {
         PENDING,
@@ -72,6 +73,11 @@ final class FakeContainers {
 
     FakeContainers(SimulatedWorld world) {
         this.world = world;
+    }
+
+    /** Makes each next report cover only the time from now, but all events since the last one, as after a failover. */
+    void restartLoadMeters() {
+        lastReportNanos.keySet().forEach(containerId -> meterRestartNanos.put(containerId, world.getNanos()));
     }
 
     List<FakeSegment> getSegments(Status status) {
@@ -187,7 +193,8 @@ final class FakeContainers {
                         sample));
             }
         }
-        return new LoadReport(intervalNanos, loads);
+        Long restartNanos = meterRestartNanos.remove(containerId);
+ return new LoadReport(restartNanos == null ? intervalNanos : world.getNanos() - restartNanos, loads);
     }
 
     /** Draws independent keys in proportion to their load. */

@@ -116,6 +116,10 @@ public final class ScalingPolicy {
         if (report.intervalNanos() < pollIntervalNanos / 4) {
             return List.of(); // A rate over a short interval is mostly noise.
         }
+        // A new owner measures from its recovery, but also receives the events that waited for it.
+        Reporting previous = reportingByContainer.get(containerId);
+        boolean mayIncludeBacklog =
+                previous == null || nowNanos - previous.lastNanos - report.intervalNanos() > pollIntervalNanos / 4;
         long reportNumber = recordReport(containerId, nowNanos);
         List<StoreBalancer.MeasuredSegment> measured = new ArrayList<>();
         double containerLoad = 0;
@@ -139,7 +143,7 @@ public final class ScalingPolicy {
             if (overload > COLD_FRACTION) {
                 history.lastWarmNanos = nowNanos;
             }
-            if (overload > 1) {
+            if (overload > 1 && !mayIncludeBacklog) {
                 boolean confirmed = history.overloadedReportNumber == reportNumber - 1
                         || (overload >= IMMEDIATE_SPLIT_OVERLOAD
                                 && segmentLoad.eventCount() >= IMMEDIATE_SPLIT_EVENT_COUNT);
