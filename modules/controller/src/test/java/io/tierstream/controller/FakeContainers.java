@@ -194,7 +194,7 @@ final class FakeContainers {
             }
         }
         Long restartNanos = meterRestartNanos.remove(containerId);
- return new LoadReport(restartNanos == null ? intervalNanos : world.getNanos() - restartNanos, loads);
+        return new LoadReport(restartNanos == null ? intervalNanos : world.getNanos() - restartNanos, loads);
     }
 
     /** Draws independent keys in proportion to their load. */

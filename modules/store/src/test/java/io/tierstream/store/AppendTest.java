@@ -132,6 +132,18 @@ class AppendTest extends StoreFixture {
     }
 
     @Test
+    void reportsNoLoadWhileScalingStepsAreThrottled() {
+        assertThat(connect().openWriter(SESSION).append(ROOT, "a:1")).isNull();
+
+        journal.freeBytes = InMemoryJournal.CAPACITY_BYTES * 5 / 100;
+        assertThat(connect().sendRequest(new GetLoad())).isInstanceOf(Failure.class);
+        journal.freeBytes = InMemoryJournal.CAPACITY_BYTES;
+
+        assertThat(((LoadReport) connect().sendRequest(new GetLoad())).segments())
+                .hasSize(1);
+    }
+
+    @Test
     void leavesTheSpaceThatOtherLogsHaveReserved() {
         TestConnection writer = connect().openWriter(SESSION);
         journal.freeBytes = InMemoryJournal.CAPACITY_BYTES * 30 / 100;

@@ -102,8 +102,9 @@ final class ContainerServices {
                 result -> context.writer().runAfterOwnershipCheck(() -> sender.accept(result));
         try {
             switch (request.body()) {
-                case GetLoad _ -> sender.accept(loadMeter.createReport());
+                // This includes GetLoad: without reports, the controller starts no operation that it cannot finish.
                 case Message _ when isJournalFull() -> sender.accept(JOURNAL_FULL);
+                case GetLoad _ -> sender.accept(loadMeter.createReport());
                 case AwaitTiered(long endIndex) ->
                     tierer.runWhenTiered(connection, endIndex, () -> checkedSender.accept(new Success()));
                 case Message body -> checkedSender.accept(executeRequest(body));
