@@ -36,7 +36,7 @@ public final class EpochsScenario {
     public static final int DEFAULT_EPOCH_COUNT = 100_000;
 
     private static final int RANGE_COUNT = 64;
-    private static final int SAMPLE_COUNT = 50;
+    private static final int SAMPLE_COUNT = 21;
 
     /** Epochs on a separate stream, which compile the code paths before the first measurement. */
     private static final int MAX_WARMUP_EPOCH_COUNT = 4000;
