@@ -29,7 +29,8 @@ public record ClusterConfig(
     private static final int KIB = 1024;
 
     public static ClusterConfig choose(Choices choices) {
-        int nodeCount = choices.chooseOne(List.of(3, 3, 4, 5));
+        // With 7 nodes, the replicas of a new owner are often a minority of those of the previous one.
+        int nodeCount = choices.chooseOne(List.of(3, 3, 3, 4, 5, 5, 7));
         int voterCount = nodeCount == 5 ? choices.chooseOne(List.of(3, 5)) : 3;
         int replicationFactor = nodeCount == 5 ? choices.chooseOne(List.of(3, 5, 5)) : 3;
         return new ClusterConfig(
