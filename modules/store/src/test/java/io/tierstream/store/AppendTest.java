@@ -27,6 +27,7 @@ import io.tierstream.protocol.model.StreamInfo;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class AppendTest extends StoreFixture {
@@ -141,6 +142,20 @@ class AppendTest extends StoreFixture {
 
         assertThat(((LoadReport) connect().sendRequest(new GetLoad())).segments())
                 .hasSize(1);
+    }
+
+    @Test
+    void admitsABatchBeyondItsShareOnlyIfItLeavesTheFinalReserve() {
+        String[] events = IntStream.rangeClosed(1, 100)
+                .mapToObj(sequence -> "a".repeat(1000) + ":" + sequence)
+                .toArray(String[]::new);
+        TestConnection writer = connect().openWriter(SESSION);
+        journal.capacityBytes = 1_000_000;
+
+        journal.freeBytes = 250_000;
+        assertThat(writer.append(ROOT, events)).isEqualTo(ErrorCode.THROTTLED);
+        journal.freeBytes = 350_000;
+        assertThat(writer.append(ROOT, events)).isNull();
     }
 
     @Test

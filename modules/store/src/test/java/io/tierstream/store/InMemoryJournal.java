@@ -22,6 +22,7 @@ final class InMemoryJournal implements ContainerLog.Factory {
     private int committedIndex;
     private boolean commitsHeld;
     long truncationIndex;
+    long capacityBytes = CAPACITY_BYTES;
     long freeBytes = CAPACITY_BYTES;
     long readBytes;
     long ownReservedBytes;
@@ -140,7 +141,7 @@ final class InMemoryJournal implements ContainerLog.Factory {
 
         @Override
         public Space getSpace() {
-            return new Space(CAPACITY_BYTES, freeBytes, ownReservedBytes + otherReservedBytes);
+            return new Space(capacityBytes, freeBytes, ownReservedBytes + otherReservedBytes);
         }
 
         @Override

@@ -194,14 +194,20 @@ public final class AppendService {
         return null;
     }
 
-    /** A container with nothing untiered may exceed its share by one batch, so that a large event cannot starve. */
+    /**
+     * A container with nothing untiered may exceed its share by one batch, so that a large event cannot starve. That batch
+     * must still leave the final reserve, without which its own chunk could not be committed.
+     */
     private boolean hasSpaceFor(Segment segment, int batchBytes) {
         long admissibleBytes =
                 context.budget().getAdmissibleBytes(segment.getStream().config().priority());
         long uncommittedBytes = context.writer().getUncommittedBytes();
         return uncommittedBytes <= MAX_UNCOMMITTED_OVERSHOOT * context.config().maxUncommittedBytes()
                 && (uncommittedBytes + batchBytes <= admissibleBytes
-                        || (admissibleBytes > 0 && context.state().getWindows().isEmpty()));
+                        || (admissibleBytes > 0
+                                && context.state().getWindows().isEmpty()
+                                && uncommittedBytes + batchBytes
+                                        <= context.budget().getBytesAboveFinalReserve()));
     }
 
     /** Tests each event of a batch, and returns the number that an earlier session had stored. */

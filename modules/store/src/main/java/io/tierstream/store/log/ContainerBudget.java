@@ -62,6 +62,11 @@ public final class ContainerBudget {
         return getShareOfFreeBytes(FINAL_RESERVE_PERCENT);
     }
 
+    /** Returns the free bytes that all logs together may use before the final reserve. */
+    public long getBytesAboveFinalReserve() {
+        return getAdmissibleRequestBytes() * log.getSharingLogCount();
+    }
+
     /**
      * Scales the levels into the space between the checkpoint reserve and half of the capacity. Replicas ask for truncation
      * only until half is free, so a higher level could refuse appends forever.
