@@ -122,5 +122,5 @@ that poll the tail, and a partition of one random client with one random node, s
 the very reader and owner of the last tail query caught it in 1 of 1,500 seeds (229, `SKIPPED_EVENT`). That is still weak,
 as are the three rows with fewer than five failures: only long runs protect those rules.
 
-Keys without the epoch probably change nothing here: a later owner encodes the same window to the same bytes, and nothing
-deletes objects.
+Keys without the epoch changed nothing here: a later owner encoded the same window to the same bytes, and nothing
+deletes objects. [Planted bugs](planted-bugs.md) has a second round, with the faults that were added to catch these.

@@ -70,6 +70,22 @@ class SimulatedNetworkTest {
     }
 
     @Test
+    void holdsOnlyTheMessagesOfABlockedService() {
+        Address address = fixture.server.getAddress();
+        world.getNetwork().blockService(address, Service.CONTROLLER);
+        fixture.connection.send(new GrantCredit(0));
+        world.runFor(SECOND);
+        world.getNetwork().blockService(address, Service.JOURNAL);
+        fixture.connection.send(new GrantCredit(1));
+        world.runFor(SECOND);
+        assertThat(fixture.serverHandler.getMessages()).isEqualTo(createMessages(1));
+
+        world.getNetwork().unblockService(address, Service.JOURNAL);
+        world.runFor(SECOND);
+        assertThat(fixture.serverHandler.getMessages()).isEqualTo(createMessages(2));
+    }
+
+    @Test
     void copiesPayloadAndReleasesItAlsoOnAClosedConnection() {
         fixture.connection.send(
                 new Append(fixture.client.getAllocator().buffer().writeByte(7)));
