@@ -40,6 +40,21 @@ class TieringTest extends StoreFixture {
     }
 
     @Test
+    void aFullJournalDoesNotWaitForTheAgeOfAWindowBeyondTheRequestedIndex() {
+        TestConnection writer = connect().openWriter(SESSION);
+        writer.append(ROOT, "a:1");
+        flushStream();
+        int requestedIndex = journal.getEndIndex();
+        writer.append(ROOT, "a:2");
+        journal.freeBytes = InMemoryJournal.CAPACITY_BYTES * 5 / 100;
+
+        journal.requestTruncation(requestedIndex);
+        world.runFor(WINDOW_AGE.dividedBy(2));
+
+        assertThat(journal.truncationIndex).isGreaterThanOrEqualTo(requestedIndex);
+    }
+
+    @Test
     void slicesAreConsecutiveDespiteFailedUploadsAndFailovers() {
         bucket.setErrorProbability(0.3);
         bucket.setLostReplyProbability(0.2);

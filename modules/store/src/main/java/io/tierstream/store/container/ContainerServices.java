@@ -90,8 +90,8 @@ final class ContainerServices {
     }
 
     void onTruncationRequested(long index) {
-        tierer.closeWindowBelow(index);
         truncator.requestTruncation(index);
+        tierer.closeWindowBelow(truncator.isAwaitingAllWindows() ? Long.MAX_VALUE : index);
         truncator.advanceTruncation();
     }
 

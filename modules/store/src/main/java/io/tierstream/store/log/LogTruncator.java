@@ -38,6 +38,11 @@ public final class LogTruncator {
         requestedIndex = Math.max(requestedIndex, Math.min(index, writer.getEndIndex()));
     }
 
+    /** Returns whether a requested checkpoint needs the final reserve, and so waits for the newer windows too. */
+    public boolean isAwaitingAllWindows() {
+        return writer.getCheckpointIndex() < requestedIndex && !hasRoomForCheckpoint();
+    }
+
     /** Writes a checkpoint now, unless it would not shorten a recovery or would use the final reserve. */
     public void writeOptionalCheckpoint() {
         if (writer.getBytesSinceCheckpoint() > writer.getCheckpointBytes() && hasRoomForCheckpoint()) {
