@@ -1,0 +1,77 @@
+# Failover time
+
+## Problem
+
+`bench failover` must show no key stalled for more than 500 ms after a kill, 1.5 s after a pause or the loss of the controller's
+leader, and 250 ms in a graceful move. The first runs showed 0.5 to 5 s.
+
+**No figure here comes from an idle machine.** The development machine has 32 cores, and other jobs kept it at a load average
+of 20 to 120. A second one was free of other jobs, but its virtual CPUs waited for the host for 9 core-seconds per second. A
+full run needs about 16 cores. So the effect of one change on a stall was usually smaller than the noise, and where possible it
+was measured as CPU time or as bytes.
+
+## Breakdown
+
+The new owner logs its recovery and replay time, and `ReplicatedLog` logs the fence and the registration at debug level.
+
+Milliseconds in the last two full runs on the development machine. Ranges cover the victim's
+four containers.
+
+| Step | Kill, run 1 | Kill, run 2 | Pause of the leader, run 2 | Return after the pause, run 2 |
+| --- | --- | --- | --- | --- |
+| Fault to committed view, with any election | 317 | 362 | 862 | |
+| Extent list, fence and tail copy | 60-94 | 99-221 | 61-112 | 14-50 |
+| Extent registration | 20-40 | 73-209 | 56-162 | 17-50 |
+| Replay | 28-113 | 22-317 | 38-180 | 43-85 |
+| Fault to the last container's recovery | 571 | 1139 | 1292 | 84-150 each |
+| **Longest stall** | **1044** | **2425** | **1901** | **709** |
+
+**The targets were missed in every run on these machines.** About half of a stall follows the recovery: writers reconnect,
+resend and catch up. That part is not broken down further. It grows with the ordinary append latency, and the history readers
+dominate that: in run 2, p99 was 11 to 31 ms in each second at the full rate before they started, and 446 ms between the faults
+afterwards, when the load average had risen from 17 to as much as 89 and the generator's own lag was 201 ms at p99. They reached
+346,000 events/s instead of 500,000. At 20,000 events/s, in a quieter moment, the return after a pause stalled for 103 ms.
+No run had a violation.
+
+## Changes
+
+| Change | Why | Gain by itself |
+| --- | --- | --- |
+| Warm-up on a private cluster in memory | A restarted node's first recovery took about four times as long as its second | CPU time of the container's thread in the first recovery of a restarted node, at 10,000 events/s: 260, 258, 266, 259 ms without; 64, 92, 64, 50 ms with. No gain for the first recovery on a node that had served for 10 s: 92-107 ms without, 91-118 ms with. It lasted 5 to 13 s on the busy machines |
+| Adaptive failure timeout, 550 ms down to 200 ms | A kill is not noticed at once; see below | Not isolated. Kill to committed view at the full rate: 387 ms before, with a smaller process; 270, 317, 327 and 414 ms after. A late heartbeat widens the timeout, so a busy machine gains little |
+| Election as soon as the leader's node fails | A Ratis follower waits up to two election timeouts | Kill of the leader to committed view: 735-1117 ms before, without client load ([failure detection](failure-detection.md)); 479, 506, 587 and 938 ms after, with it. The adaptive timeout contributes too |
+| Eight parallel reads in a replay, 16 read threads | One log's entries are scattered among those of eleven others, so 8 MiB take about 1,000 direct reads | Not isolated. Replays of 7 to 9 MB on a warm node then took 54 to 103 ms |
+| Checkpoint before a voluntary move | The owner can write it while it still serves | Replayed bytes, of which about 0.3 MB are the checkpoint: 0.5 to 8.9 MB before, 0.8 to 4.0 MB after |
+| Live voters first in `ExtentRegister` | A paused first voter cost every recovery a timeout of 250 ms | Found by reading; not measured |
+| A recovered backlog is read back after 1 s | Four windows for each container were read during the resends | Not measured |
+
+A paused or slow journal replica needed no change. In simulated time, no commit takes 5 ms while one replica is paused or
+resuming, or 10 ms while one syncs in 400 ms (`ReplicationTest`). This was not measured on real processes.
+
+## What failed
+
+- **"A closed connection triggers failover at once" is false for a large process.** Linux frees the address space before it
+  closes the sockets. A JVM with 3 GiB of direct memory closed its socket 580 and 643 ms after SIGKILL. A node in this
+  scenario has 5 to 8 GB resident. Hence the adaptive timeout, which also shortens the stall after a machine dies.
+- **Transparent huge pages** (`glibc.malloc.hugetlb=1`). With 4 MiB blocks, as Netty allocates, 7% of the memory was huge and
+  the close took 476 and 582 ms. With 16 MiB blocks it took 107 and 125 ms, but allocating 3 GiB took 6.8 and 10.2 s instead of
+  1.8 s, which would be paid on event loops. Not adopted.
+- **ZGC for the generator.** Its G1 pauses were 88 to 163 ms, because 200 readers' buffers survive young collections. With ZGC,
+  the heap grew to 6 GB when the readers started, one minor collection took 4.3 s, and the generator's lag reached 2.6 to 3.8 s
+  in three of three runs. Reverted; the readers' buffers were halved instead.
+- **ZGC for the nodes.** G1 paused them for 11 to 22 ms at the median, and single pauses reached 0.5 and 4 s. One run with each collector: kill 1188 and 1171 ms, pause
+  4948 and 3506 ms, leader kill 1786 and 786 ms. The generator's lag dominated both, so this decides nothing.
+- **Draining a part of the backlog between faults**, to keep the journals small. All containers share the journal's files, so the
+  slowest one pinned nearly all of them, and writers were throttled at 5.9 GB untiered. The cap now stays for all faults.
+- **A first warm-up** made 4,000 round trips in sequence, and took 16 to 36 s on a busy machine. It now has a time limit.
+
+## Open
+
+- **A restarted node is the weak point.** For seconds after it takes containers, its compiler threads use up to five cores, and
+  its memory grows by gigabytes, at 0.6 s of page faults for each. Containers return 3 s after it is up, on a busy machine
+  before its warm-up has ended. Next: wait for the warm-up, touch the memory budget at start, and warm the S3 client's read path.
+- The history readers run in the generator's JVM, whose pauses count as stalls. They also cost about 1.7 cores on each node,
+  since 510 segments in a window make slices of about 100 KB.
+- A writer sends a new owner 4 KiB, and waits for its commit before it resends the rest. Skipping that probe would save one commit
+  latency, but exposes a cold owner to all backlogs at once, and was not measured.
+- A new owner registers its extent before it replays, although the two could overlap.
