@@ -1,0 +1,54 @@
+# Following a rush
+
+The problem: a tenfold surge on 30% of the load takes a stream from about 210 to about 670 segments in 30 s, under 64 writers.
+Whatever costs "segments times writers" is then paid hundreds of times.
+
+Except where noted, runs were on a 32-core machine that other work kept at a load average of 35 to 110. Latencies there say
+little, so changes were judged by their share of a profile (async-profiler, 20 s of the growth) and by counts. Each figure is one
+run. No change was timed by itself on an idle machine.
+
+## What each change gained
+
+| Change | How it was found | Before | After |
+| --- | --- | --- | --- |
+| `SegmentMap` replaces only the affected intervals | Each split rebuilt a tree of all segments, in every writer | 3.8% of the client's CPU in `learnSegments` | 0.8% |
+| Checkpoints pack writer entries, and encode each slice once | Checkpoints were 33% of a node's allocation | 3.0-3.4% of a node's CPU | 1.6-2.1% |
+| Finished segments are encoded and totalled once | `describe` after 100,000 epochs, against a new stream | 34 ms against 15 | 12 ms against 15 |
+| A writer skips to the latest layout | A writer that was idle for 100,000 epochs made a round trip for each of about 1,560 per range | 2,770 ms | 20 ms |
+| The first report after a failover causes no split | The segment count jumped in the 2 s after each kill | +135, +118 (at half the rate and target) | +6, +31 (full rate) |
+| No load report while the journal refuses scaling steps | A chaos run with 1,000 writers kept starting operations that could not finish | | Unit test only; that run was not repeated |
+
+Of the remaining checkpoint time, about 85% is `createCheckpoint`, which visits every writer of every segment.
+
+With the first four changes, one run on an idle machine had 462 splits, a worst window p99 of 14.0 ms and a longest stall of
+39.7 ms. The state before them was not run there, so it may have met the targets too.
+
+## Wrong guesses
+
+**That G1 was the top cause of p99.** On the busy machine nodes had about 180 young pauses in a run, with a median of 13 ms, and
+the generator's had a median of 25 ms. Alternating runs at a fifth of the rate and target, while the load average fell from 95 to 53:
+
+| Collector | Worst window p99 (ms) | Time in safepoints per node (ms) | Largest node (MB) |
+| --- | --- | --- | --- |
+| ZGC, 768 MB soft limit | 54.5 | 152-228 | 1,440 |
+| G1 | 70.7 | 1,653-1,797 | 971 |
+| ZGC, 768 MB soft limit | 44.0 | 70-88 | 1,375 |
+| G1 | 23.8 | 1,033-1,164 | 1,026 |
+
+ZGC pauses a tenth as long and takes 400 MB more, but p99 followed the machine's load, not the collector. G1 met the target on the
+idle machine, so it stays.
+
+**That past epochs slow scaling.** Before any change, a split after 100,000 epochs took 24 ms against 36 ms on a new stream, and
+epochs ran at 880-1,220 a second throughout. The controller keeps no past epochs, and a checkpoint is written only after the log has
+grown by eight times the size of the last. The new stream is slower in both runs, probably because it is measured after less compilation.
+
+## What remains
+
+- Several runs with journals on the shared disk had a stall of seconds without an injected fault. One run with the same seed and
+  settings on tmpfs had none, which points to the disk, but the cause was not established.
+- The backlog of such a stall looks like a surge: one took the stream from 455 to 891 segments. Leaving old batches out of the load
+  would hide a real overload too, so it was not tried. Parts between 25% and 50% of the target never merge back.
+- Moves to an added node happen in one round, onto code that is not yet compiled. The p99 of those two seconds was 125 and 162 ms on
+  the busy machine. Smaller rounds were not tried.
+- One key at 30,000 events/s was isolated in one epoch. The p99 of its neighbours, from the same writer, was 8.6 and 10.5 ms with
+  it and 9.2 and 9.8 ms without.
