@@ -20,7 +20,7 @@ rule must cover every start.
 
 After each start, a voter asks the others for their term and last entry, and takes no part until the answers suffice:
 
-- the voters that have themselves recovered intersect every majority; or
+- the voters that have themselves recovered intersect every majority, and a barrier has committed (see below); or
 - every voter has answered or been declared lost, and either only a minority has an empty log, or all have (a first start).
 
 The greatest term and entry among the answers bound what it can have forgotten. It then follows no leader of an older
@@ -39,6 +39,24 @@ log reaches the entry, it has recovered.
 The bounding entry is the **lowest** over all sufficient sets of answers. A bound that followed the latest answers would
 move away from a voter behind a busy leader. One that stayed fixed could name an uncommitted entry that its only holder
 then loses, and no candidate would ever qualify.
+
+## The barrier
+
+The first rule had no barrier at first, which was unsafe with five voters. The answers could omit a candidate that held the
+vote of the restarted voter's previous process. One more vote would elect it, while the restarted voter voted again in that
+term. An omitted leader could commit an entry in the same way, with a forgotten acknowledgement.
+
+| Option | Why not |
+| --- | --- |
+| Always wait for every voter | With one of five down, a restarted voter would stay out although a quorum runs. |
+| Require the leader among the answers | Covers the forgotten acknowledgement, but not the forgotten vote. |
+| Incarnation vectors in every reply | More state in each Raft call. |
+| **Have the leader commit an empty entry** | Chosen. |
+
+The entry is appended after the restart and commits without the restarted voter. A candidate that asked for votes before the
+restart lacks it, so the majority that holds it refuses that candidate. An older leader is refused by the same majority, and the
+present leader's earlier entries precede it. The bound includes that entry. The rule is argued and unit-tested; the race itself
+has not been reproduced on real Ratis.
 
 ## What Ratis 3.3 needed besides
 
@@ -60,10 +78,5 @@ wiped voter, a voter with an old log, a kill of all three, and `declare-lost` al
 ## Limits
 
 - A majority of **old** disks cannot be detected, and neither can the loss of a single voter's disk.
-- With five voters, the answers can omit one voter. If that one is a candidate that holds the vote of the wiped voter's
-  previous process, a second vote in that term is possible. Ratis abandons a round after one election timeout, so the wipe
-  and restart would have to fit in 500 ms, or in a pause of the candidate just as it counts. An entry that such an omitted
-  leader is about to commit has a similar window. With three voters all others are always asked, and no timing is involved.
-  Closing the window needs incarnation vectors in the replies.
 - [membership.md](membership.md) extends the rule to changing voters, and lists the limits of that.
 - The simulator's model of consensus does not include this rule; only the tests on real Ratis cover it.

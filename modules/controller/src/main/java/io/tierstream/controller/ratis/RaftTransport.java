@@ -84,7 +84,8 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
                 }
                 yield server.installSnapshot(request);
             }
-            case GET_VOTER_STATE -> throw new IOException("method=%s is not a Ratis call".formatted(method));
+            case GET_VOTER_STATE, COMMIT_BARRIER ->
+                throw new IOException("method=%s is not a Ratis call".formatted(method));
         };
         return new RaftReply(Bytes.wrap(reply.toByteArray()));
     }

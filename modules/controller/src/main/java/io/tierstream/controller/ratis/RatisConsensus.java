@@ -1,5 +1,6 @@
 package io.tierstream.controller.ratis;
 
+import io.tierstream.protocol.message.ControllerMessage.BarrierCommitted;
 import io.tierstream.protocol.message.ControllerMessage.RaftMethod;
 import io.tierstream.protocol.message.ControllerMessage.VoterState;
 import io.tierstream.protocol.model.Address;
@@ -26,6 +27,7 @@ import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -59,7 +61,7 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
     private final VoterRecovery recovery;
     private final RaftTransport transport;
     private final ClientId clientId = ClientId.randomId();
-    private final Set<Address> queriedAddresses = ConcurrentHashMap.newKeySet();
+    private final Set<Query> pendingQueries = ConcurrentHashMap.newKeySet();
 
     /** Starts the server, polls it and submits proposals, in order. */
     private final ScheduledExecutorService control;
@@ -138,11 +140,11 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
                                     storedVoters.stream().map(RaftVoter::nodeId).toList(),
                                     config.raftAddresses().keySet()));
         }
-        network.serveCalls(
-                workers,
-                (method, body) -> method == RaftMethod.GET_VOTER_STATE
-                        ? readOwnState(getDivision())
-                        : transport.handleCall(getDivision().getRaftServer(), method, body));
+        network.serveCalls(workers, (method, body) -> switch (method) {
+            case GET_VOTER_STATE -> readOwnState(getDivision());
+            case COMMIT_BARRIER -> commitBarrier(getDivision());
+            default -> transport.handleCall(getDivision().getRaftServer(), method, body);
+        });
         control.scheduleWithFixedDelay(
                 () -> runOrFail(() -> pollServer(bridge)), 0, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     }
@@ -207,7 +209,12 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
         }
         if (!recovery.isRecovered()) {
             recovery.recordState(readOwnState(division));
-            recovery.getAddressesToQuery().forEach(this::queryVoter);
+            for (Address address : recovery.getAddressesToQuery()) {
+                queryVoter(address, RaftMethod.GET_VOTER_STATE);
+                if (recovery.needsBarrier()) {
+                    queryVoter(address, RaftMethod.COMMIT_BARRIER);
+                }
+            }
         }
         if (!caughtUp
                 && (recovery.isStandby()
@@ -229,15 +236,41 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
         }
     }
 
-    private void queryVoter(Address address) {
-        if (queriedAddresses.add(address)) {
-            network.sendCall(address, RaftMethod.GET_VOTER_STATE, new byte[0]).thenAccept(result -> {
-                queriedAddresses.remove(address);
+    private void queryVoter(Address address, RaftMethod method) {
+        var query = new Query(address, method);
+        if (pendingQueries.add(query)) {
+            network.sendCall(address, method, new byte[0]).thenAccept(result -> {
+                pendingQueries.remove(query);
                 if (result instanceof VoterState state && state.nodeId() != config.nodeId()) {
                     recovery.recordState(state);
+                } else if (result instanceof BarrierCommitted(long term, long index)) {
+                    recovery.recordBarrier(TermIndex.valueOf(term, index));
                 }
             });
         }
+    }
+
+    /** Blocks until the entry commits, or this voter does not lead. */
+    private static BarrierCommitted commitBarrier(RaftServer.Division division) throws IOException {
+        RaftServer leader = division.getRaftServer();
+        RaftClientReply reply =
+                leader.submitClientRequest(createWriteRequest(leader, ClientId.randomId(), 0, new byte[0]));
+        TermIndex entry = reply.isSuccess() ? division.getRaftLog().getTermIndex(reply.getLogIndex()) : null;
+        if (entry == null) {
+            throw new IOException("the barrier did not commit", reply.getException());
+        }
+        return new BarrierCommitted(entry.getTerm(), entry.getIndex());
+    }
+
+    private static RaftClientRequest createWriteRequest(RaftServer target, ClientId caller, long callId, byte[] entry) {
+        return RaftClientRequest.newBuilder()
+                .setClientId(caller)
+                .setServerId(target.getId())
+                .setGroupId(GROUP_ID)
+                .setCallId(callId)
+                .setType(RaftClientRequest.writeRequestType())
+                .setMessage(org.apache.ratis.protocol.Message.valueOf(UnsafeByteOperations.unsafeWrap(entry)))
+                .build();
     }
 
     private VoterState readOwnState(RaftServer.Division division) {
@@ -268,6 +301,8 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
             fatalErrorHandler.accept(exception);
         }
     }
+
+    private record Query(Address address, RaftMethod method) {}
 
     private interface BlockingTask {
         void run() throws IOException;
@@ -361,14 +396,7 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
             if (started == null) {
                 return;
             }
-            RaftClientRequest request = RaftClientRequest.newBuilder()
-                    .setClientId(clientId)
-                    .setServerId(started.getId())
-                    .setGroupId(GROUP_ID)
-                    .setCallId(callId)
-                    .setType(RaftClientRequest.writeRequestType())
-                    .setMessage(org.apache.ratis.protocol.Message.valueOf(UnsafeByteOperations.unsafeWrap(entry)))
-                    .build();
+            RaftClientRequest request = createWriteRequest(started, clientId, callId, entry);
             try {
                 started.submitClientRequestAsync(request).whenComplete((reply, error) -> {
                     if (error != null || !reply.isSuccess()) {

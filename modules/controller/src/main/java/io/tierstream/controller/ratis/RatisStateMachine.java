@@ -78,8 +78,10 @@ final class RatisStateMachine extends BaseStateMachine {
     @Override
     public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
         LogEntryProto entry = transaction.getLogEntry();
-        bridge.applyEntry(
-                entry.getIndex(), entry.getStateMachineLogEntry().getLogData().toByteArray());
+        byte[] content = entry.getStateMachineLogEntry().getLogData().toByteArray();
+        if (content.length > 0) { // An empty entry is the barrier of a restarted voter.
+            bridge.applyEntry(entry.getIndex(), content);
+        }
         updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
         return CompletableFuture.completedFuture(Message.EMPTY);
     }
@@ -122,7 +124,8 @@ final class RatisStateMachine extends BaseStateMachine {
 
     @Override
     public void notifyLogFailed(Throwable cause, LogEntryProto entry) {
-        fatalErrorHandler.accept(new IOException("cannot write the controller's log: " + cause, cause));
+        fatalErrorHandler.accept(new IOException(
+                "cannot write the controller's log; check that its file system has free space: " + cause, cause));
     }
 
     private void loadSnapshot() throws IOException {

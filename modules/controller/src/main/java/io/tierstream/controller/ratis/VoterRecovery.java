@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
@@ -21,8 +22,10 @@ import org.jspecify.annotations.Nullable;
  * and acknowledged entries. It takes no part in Raft until the answers of the other voters bound what it can have
  * forgotten. From then on it behaves as if it had voted in the bounding term and held the bounding entry. Thread-safe.
  *
- * <p>The answers suffice when the recovered voters among them intersect every majority; or when every voter has answered
- * or been declared lost, and either no voter has an entry or only a minority has none.
+ * <p>The answers suffice when every voter has answered or been declared lost, and either no voter has an entry or only a
+ * minority has none. A silent voter may hold a vote or an acknowledgement of this voter's previous process, and complete a
+ * majority with it later. So without its answer, the recovered voters among the answers must intersect every majority, and
+ * a barrier must commit: an entry that was appended after this process started, which makes such a majority harmless.
  *
  * <p>It may also have forgotten changes of the voters, so the rule applies to the configuration of the most recent log
  * among the answers, and to both sets of a joint one. A change commits on a majority of the voters that it replaces, so
@@ -36,6 +39,7 @@ final class VoterRecovery {
     private final Map<Integer, VoterState> answers = new TreeMap<>();
     private final Set<Integer> lostIds = new HashSet<>();
     private @Nullable TermIndex boundingEntry;
+    private TermIndex barrierEntry = NO_ENTRY;
     private long boundingTerm;
     private boolean recovered;
 
@@ -64,6 +68,21 @@ final class VoterRecovery {
     /** Returns whether sufficient answers show that this node is not a voter. Its bound applies if it is added later. */
     synchronized boolean isStandby() {
         return boundingEntry != null && findOwnAddress(getAllVoters()).isEmpty();
+    }
+
+    /** Returns whether only a barrier is missing for the answers to suffice. */
+    synchronized boolean needsBarrier() {
+        return boundingEntry == null
+                && getVoterSets().stream()
+                        .allMatch(voters -> areAnswersComplete(voters) || intersectsEveryMajority(voters));
+    }
+
+    /** Records a committed entry that a leader appended after this process started. */
+    synchronized void recordBarrier(TermIndex entry) {
+        if (boundingEntry == null) { // Later, the majority could include this voter.
+            barrierEntry = entry;
+            evaluateAnswers();
+        }
     }
 
     synchronized void declareLost(int voterId) {
@@ -127,13 +146,11 @@ final class VoterRecovery {
             // An entry that only a removed voter holds would be a bound that no candidate reaches.
             TermIndex lastEntry = findAnswers(getAllVoters())
                     .map(VoterRecovery::getLastEntry)
-                    .max(Comparator.naturalOrder())
-                    .orElse(NO_ENTRY);
+                    .reduce(barrierEntry, BinaryOperator.maxBy(Comparator.naturalOrder()));
             if (boundingEntry == null) {
                 boundingTerm = findAnswers(getAllVoters())
                         .mapToLong(VoterState::term)
-                        .max()
-                        .orElse(0);
+                        .reduce(barrierEntry.getTerm(), Math::max);
             }
             // Each sufficient set gives a valid bound. An earlier one may name an uncommitted entry that has been lost.
             if (boundingEntry == null || lastEntry.compareTo(boundingEntry) < 0) {
@@ -147,10 +164,15 @@ final class VoterRecovery {
         if (!findDisagreeingIds().isEmpty()) {
             return false;
         }
+        return areAnswersComplete(voters) || (!barrierEntry.equals(NO_ENTRY) && intersectsEveryMajority(voters));
+    }
+
+    private boolean intersectsEveryMajority(List<RaftVoter> voters) {
+        return findAnswers(voters).filter(VoterState::recovered).count() >= Math.ceilDiv(voters.size(), 2);
+    }
+
+    private boolean areAnswersComplete(List<RaftVoter> voters) {
         int majority = voters.size() / 2 + 1;
-        if (findAnswers(voters).filter(VoterState::recovered).count() > voters.size() - majority) {
-            return true;
-        }
         return findSilentIds(voters).isEmpty()
                 && (areAllLogsEmpty() || findEmptyIds(voters).size() < majority);
     }

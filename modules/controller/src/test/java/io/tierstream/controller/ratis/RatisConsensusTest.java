@@ -94,6 +94,25 @@ class RatisConsensusTest {
     }
 
     @Test
+    void wipedVoterOfFiveCatchesUpAndVotesWhileAnotherIsDown() throws IOException {
+        cluster = new RatisCluster(directory, 5);
+        cluster.startVoters(1, 2, 3, 4, 5);
+        cluster.commitEntries("a");
+        cluster.awaitEntries(List.of("a"));
+        cluster.stopVoters(1, 5);
+        FileUtils.deleteFully(cluster.getDirectory(1));
+
+        cluster.startVoters(1);
+        cluster.waitUntil(
+                "voter 1 has caught up",
+                () -> cluster.getVoter(1).log.getAwaitedCondition().isEmpty());
+        cluster.stopVoters(2);
+        cluster.commitEntries("b");
+
+        cluster.awaitEntries(List.of("a", "b"));
+    }
+
+    @Test
     void wipedFollowerReceivesSnapshotOfPurgedLog() throws IOException {
         startCluster();
         List<String> expected =

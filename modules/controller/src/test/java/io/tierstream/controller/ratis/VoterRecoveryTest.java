@@ -62,13 +62,24 @@ class VoterRecoveryTest {
     }
 
     @Test
-    void threeRecoveredVotersOfFiveSuffice() {
+    void threeRecoveredVotersOfFiveSufficeOnlyWithABarrier() {
         var five = new VoterRecovery(1, FIVE);
         IntStream.of(1, 2).forEach(id -> five.recordState(createState(id, 1, 1, 10, false, FIVE)));
         IntStream.of(3, 4).forEach(id -> five.recordState(createState(id, 1, 1, 10, true, FIVE)));
         assertThat(five.getAwaitedCondition()).contains("until voters [5] answer");
 
+        assertThat(five.needsBarrier()).isFalse();
+
+        // Voter 5 may be a candidate in term 2 that holds the vote of voter 1's previous process.
         five.recordState(createState(2, 1, 1, 10, true, FIVE));
+        assertThat(five.maySupport(2, TermIndex.valueOf(1, 10), false)).isFalse();
+        assertThat(five.needsBarrier()).isTrue();
+
+        five.recordBarrier(TermIndex.valueOf(1, 11));
+        assertThat(five.maySupport(2, TermIndex.valueOf(1, 10), false)).isFalse();
+        assertThat(five.isRecovered()).isFalse();
+
+        five.recordState(createState(1, 1, 1, 11, false, FIVE));
         assertThat(five.isRecovered()).isTrue();
     }
 
@@ -82,6 +93,7 @@ class VoterRecoveryTest {
                 .contains(FIVE.get(3).address(), FIVE.get(4).address());
 
         recovery.recordState(createState(4, 2, 2, 30, true, FIVE));
+        recovery.recordBarrier(TermIndex.valueOf(2, 30));
         assertThat(recovery.maySupport(3, TermIndex.valueOf(1, 9), false)).isFalse();
         assertThat(recovery.maySupport(3, TermIndex.valueOf(2, 30), false)).isTrue();
     }
@@ -105,6 +117,7 @@ class VoterRecoveryTest {
         assertThat(recovery.isStandby()).isFalse();
 
         recovery.recordState(createState(3, 1, 1, 9, true, current));
+        recovery.recordBarrier(TermIndex.valueOf(1, 9));
         assertThat(recovery.isStandby()).isTrue();
         assertThat(recovery.maySupport(2, TermIndex.valueOf(1, 5), true)).isFalse();
     }

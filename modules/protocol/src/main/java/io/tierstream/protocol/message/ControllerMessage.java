@@ -215,12 +215,18 @@ public sealed interface ControllerMessage extends Message {
 
     /** Encoded by ordinal: add constants only at the end. */
     enum RaftMethod {
-        /** The result is {@link VoterState}. The result of every other method is {@link RaftReply}. */
+        /** The result is {@link VoterState}. The result of each method of the Raft library is {@link RaftReply}. */
         GET_VOTER_STATE,
         REQUEST_VOTE,
         APPEND_ENTRIES,
-        INSTALL_SNAPSHOT
+        INSTALL_SNAPSHOT,
+        /** Asks the leader to commit an empty entry. The result is {@link BarrierCommitted}. */
+        COMMIT_BARRIER
     }
+
+    /** Names an entry that was appended after the call arrived, and has committed. */
+    @TypeId(153)
+    record BarrierCommitted(long term, long index) implements ControllerMessage {}
 
     @TypeId(151)
     record RaftReply(Bytes body) implements ControllerMessage {}

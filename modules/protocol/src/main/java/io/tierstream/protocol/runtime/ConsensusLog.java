@@ -19,7 +19,7 @@ public interface ConsensusLog {
     int MAX_ENTRY_BYTES = 4 << 20;
 
     /**
-     * Appends {@code entry} if this voter leads. Either it is applied once, or {@link Listener#onLeaderChanged} reports the
+     * Appends {@code entry}, which is not empty, if this voter leads. Either it is applied once, or {@link Listener#onLeaderChanged} reports the
      * end of this leadership, and its outcome is unknown. Concurrent proposals may be reordered.
      */
     void propose(byte[] entry);
