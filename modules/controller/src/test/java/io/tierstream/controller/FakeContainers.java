@@ -153,7 +153,7 @@ final class FakeContainers {
         List<WriterEntry> entries = parent.status == Status.RELEASED
                 ? List.of()
                 : List.of(new WriterEntry(new WriterSession("writer", 1, true), parent.info.range(), 1, 0));
-        return new SegmentSealed(new Handoff(parent.info.segmentId(), 0, entries));
+        return new SegmentSealed(new Handoff(parent.info.segmentId(), 0, entries), null);
     }
 
     private void activateSegment(FakeSegment segment, List<Handoff> handoffs) {

@@ -9,6 +9,8 @@ import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Success;
 import io.tierstream.protocol.message.SegmentMessage.ActivateSegment;
 import io.tierstream.protocol.message.SegmentMessage.CreateSegments;
+import io.tierstream.protocol.message.SegmentMessage.GetHandoffPage;
+import io.tierstream.protocol.message.SegmentMessage.InheritWriterEntries;
 import io.tierstream.protocol.message.SegmentMessage.ReleaseHandoff;
 import io.tierstream.protocol.message.SegmentMessage.SealSegment;
 import io.tierstream.protocol.message.SegmentMessage.SegmentSealed;
@@ -27,6 +29,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -80,13 +83,17 @@ public final class OperationDriver {
                         .map(containerId -> new Step(containerId, new UpdateStream(stream.getInfo())))
                         .toList();
         };
-        runSteps(operation, steps, Success.class, _ -> {
-            if (operation.phase() == Phase.ACTIVATE && !operation.parents().isEmpty()) {
-                sealParents(operation);
-            } else {
-                finishPhase(operation);
-            }
-        });
+        runConcurrently(
+                steps,
+                (Step step, Consumer<Success> callback) -> runStep(operation, step, Success.class, callback),
+                _ -> {
+                    if (operation.phase() == Phase.ACTIVATE
+                            && !operation.parents().isEmpty()) {
+                        sealParents(operation);
+                    } else {
+                        finishPhase(operation);
+                    }
+                });
     }
 
     private static List<Step> getCreationSteps(Operation operation, StreamInfo stream) {
@@ -103,12 +110,29 @@ public final class OperationDriver {
                 .map(parent ->
                         new Step(parent.containerId(), new SealSegment(parent.segmentId(), operation.successors())))
                 .toList();
-        runSteps(operation, steps, SegmentSealed.class, seals -> activateSuccessors(operation, seals));
+        runConcurrently(
+                steps,
+                (Step step, Consumer<Handoff> callback) -> collectHandoff(operation, step, new ArrayList<>(), callback),
+                handoffs -> activateSuccessors(operation, handoffs));
     }
 
-    private void activateSuccessors(Operation operation, List<SegmentSealed> seals) {
+    /** Runs {@code step}, and then fetches the remaining pages of the handoff into {@code entries}. */
+    private void collectHandoff(Operation operation, Step step, List<WriterEntry> entries, Consumer<Handoff> callback) {
+        runStep(operation, step, SegmentSealed.class, result -> {
+            Handoff page = result.handoff();
+            entries.addAll(page.writerEntries());
+            if (result.resumeAfterWriterId() == null) {
+                callback.accept(new Handoff(page.segmentId(), page.lastAppendTimeMicros(), entries));
+            } else {
+                var request = new GetHandoffPage(page.segmentId(), result.resumeAfterWriterId());
+                collectHandoff(operation, new Step(step.containerId, request), entries, callback);
+            }
+        });
+    }
+
+    private void activateSuccessors(Operation operation, List<Handoff> parentHandoffs) {
         List<SegmentInfo> parents = operation.parents();
-        List<Step> steps = new ArrayList<>();
+        List<List<Step>> stepsBySuccessor = new ArrayList<>();
         int firstParentIndex = 0;
         for (SegmentInfo successor : operation.successors()) {
             KeyRange range = successor.range();
@@ -119,11 +143,44 @@ public final class OperationDriver {
             for (int index = firstParentIndex;
                     index < parents.size() && parents.get(index).range().overlaps(range);
                     index++) {
-                handoffs.add(filterHandoff(seals.get(index).handoff(), range));
+                handoffs.add(filterHandoff(parentHandoffs.get(index), range));
             }
-            steps.add(new Step(successor.containerId(), new ActivateSegment(successor.segmentId(), handoffs)));
+            stepsBySuccessor.add(getActivationSteps(successor, handoffs));
         }
-        runSteps(operation, steps, Success.class, _ -> finishPhase(operation));
+        runConcurrently(
+                stepsBySuccessor,
+                (List<Step> steps, Consumer<Success> callback) -> runInOrder(operation, steps, callback),
+                _ -> finishPhase(operation));
+    }
+
+    /** The activation holds one page of writer entries, and follows the steps that deliver the others. */
+    private static List<Step> getActivationSteps(SegmentInfo successor, List<Handoff> handoffs) {
+        List<Handoff> firstPages = new ArrayList<>();
+        List<List<WriterEntry>> pages = new ArrayList<>();
+        long activationBytes = 0;
+        long pageBytes = Handoff.PAGE_BYTES;
+        for (Handoff handoff : handoffs) {
+            List<WriterEntry> entries = new ArrayList<>();
+            for (WriterEntry entry : handoff.writerEntries()) {
+                if (activationBytes < Handoff.PAGE_BYTES) {
+                    entries.add(entry);
+                    activationBytes += entry.estimateBytes();
+                    continue;
+                }
+                if (pageBytes >= Handoff.PAGE_BYTES) {
+                    pages.add(new ArrayList<>());
+                    pageBytes = 0;
+                }
+                pages.getLast().add(entry);
+                pageBytes += entry.estimateBytes();
+            }
+            firstPages.add(new Handoff(handoff.segmentId(), handoff.lastAppendTimeMicros(), entries));
+        }
+        List<Step> steps = new ArrayList<>();
+        pages.forEach(page ->
+                steps.add(new Step(successor.containerId(), new InheritWriterEntries(successor.segmentId(), page))));
+        steps.add(new Step(successor.containerId(), new ActivateSegment(successor.segmentId(), firstPages)));
+        return steps;
     }
 
     /** Omits the writer entries that the successor would clip to nothing, which most are in a many-way split. */
@@ -140,15 +197,23 @@ public final class OperationDriver {
         onConfirmed.accept(command);
     }
 
-    /** Runs {@code steps} concurrently, and passes their results on in the same order. */
-    private <T extends Message> void runSteps(
-            Operation operation, List<Step> steps, Class<T> resultType, Consumer<List<T>> callback) {
+    private void runInOrder(Operation operation, List<Step> steps, Consumer<Success> callback) {
+        runStep(
+                operation,
+                steps.getFirst(),
+                Success.class,
+                steps.size() == 1 ? callback : _ -> runInOrder(operation, steps.subList(1, steps.size()), callback));
+    }
+
+    /** Starts {@code task} for all {@code inputs} at once, and passes their results on in the same order. */
+    private static <I, T> void runConcurrently(
+            List<I> inputs, BiConsumer<I, Consumer<T>> task, Consumer<List<T>> callback) {
         Map<Integer, T> results = new TreeMap<>();
-        for (int index = 0; index < steps.size(); index++) {
-            int stepIndex = index;
-            runStep(operation, steps.get(index), resultType, result -> {
-                results.put(stepIndex, result);
-                if (results.size() == steps.size()) {
+        for (int index = 0; index < inputs.size(); index++) {
+            int inputIndex = index;
+            task.accept(inputs.get(index), result -> {
+                results.put(inputIndex, result);
+                if (results.size() == inputs.size()) {
                     callback.accept(List.copyOf(results.values()));
                 }
             });

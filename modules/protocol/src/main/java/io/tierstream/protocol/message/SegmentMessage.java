@@ -6,7 +6,9 @@ import io.tierstream.protocol.model.Handoff;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.StreamInfo;
+import io.tierstream.protocol.model.WriterEntry;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Requests to a container about its segments, and their results. Every request is idempotent, may be delayed or repeated,
@@ -30,8 +32,24 @@ public sealed interface SegmentMessage extends Message {
     @TypeId(71)
     record SealSegment(long segmentId, List<SegmentInfo> successors) implements SegmentMessage {}
 
+    /**
+     * A handoff with one page of its writer entries.
+     *
+     * @param resumeAfterWriterId the argument of the {@link GetHandoffPage} for the next page, or null after the last
+     */
     @TypeId(72)
-    record SegmentSealed(Handoff handoff) implements SegmentMessage {}
+    record SegmentSealed(Handoff handoff, @Nullable String resumeAfterWriterId) implements SegmentMessage {}
+
+    /** Continues the handoff of a sealed segment with greater writer ids. The result is {@link SegmentSealed}. */
+    @TypeId(88)
+    record GetHandoffPage(long segmentId, String afterWriterId) implements SegmentMessage {}
+
+    /**
+     * Gives a pending segment the writer entries that do not fit in its {@link ActivateSegment}; has no effect on any other.
+     * The result is {@code Success}.
+     */
+    @TypeId(89)
+    record InheritWriterEntries(long segmentId, List<WriterEntry> writerEntries) implements SegmentMessage {}
 
     /**
      * Activates a pending segment; has no effect on an active or sealed one. The result is {@code Success}.

@@ -7,4 +7,7 @@ import java.util.List;
  *
  * @param lastAppendTimeMicros the lower bound on the successors' append times; at least the time of the last event
  */
-public record Handoff(long segmentId, long lastAppendTimeMicros, List<WriterEntry> writerEntries) {}
+public record Handoff(long segmentId, long lastAppendTimeMicros, List<WriterEntry> writerEntries) {
+    /** The size at which writer entries, whose number has no limit, continue in another message. */
+    public static final int PAGE_BYTES = 4 << 20;
+}

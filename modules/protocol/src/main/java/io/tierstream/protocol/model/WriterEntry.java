@@ -6,4 +6,14 @@ package io.tierstream.protocol.model;
  *
  * @param idleMillis a lower bound on the time since the last of those events was stored
  */
-public record WriterEntry(WriterSession session, KeyRange range, long lastSequence, long idleMillis) {}
+public record WriterEntry(WriterSession session, KeyRange range, long lastSequence, long idleMillis) {
+    private static final int MAX_FIXED_BYTES = 40;
+
+    /** Returns about the length of the encoded entry. */
+    public int estimateBytes() {
+        return MAX_FIXED_BYTES
+                + session.writerId().length()
+                + range.start().getLength()
+                + (range.end() == null ? 0 : range.end().getLength());
+    }
+}

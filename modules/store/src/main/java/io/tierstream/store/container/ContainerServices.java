@@ -12,10 +12,12 @@ import io.tierstream.protocol.message.SegmentMessage.AwaitTiered;
 import io.tierstream.protocol.message.SegmentMessage.CreateSegments;
 import io.tierstream.protocol.message.SegmentMessage.FlushStarted;
 import io.tierstream.protocol.message.SegmentMessage.FlushStream;
+import io.tierstream.protocol.message.SegmentMessage.GetHandoffPage;
 import io.tierstream.protocol.message.SegmentMessage.GetLoad;
 import io.tierstream.protocol.message.SegmentMessage.GetSegmentTails;
 import io.tierstream.protocol.message.SegmentMessage.GetStreamTotals;
 import io.tierstream.protocol.message.SegmentMessage.GetTailsAfterTime;
+import io.tierstream.protocol.message.SegmentMessage.InheritWriterEntries;
 import io.tierstream.protocol.message.SegmentMessage.ListChunks;
 import io.tierstream.protocol.message.SegmentMessage.ReleaseHandoff;
 import io.tierstream.protocol.message.SegmentMessage.SealSegment;
@@ -137,8 +139,10 @@ final class ContainerServices {
                 runStep(() -> lifecycle.activateSegment(request.segmentId(), request.handoffs()));
             case ReleaseHandoff request -> runStep(() -> lifecycle.releaseHandoff(request.segmentId()));
             case UpdateStream request -> runStep(() -> lifecycle.configureStream(request.stream()));
-            case SealSegment request ->
-                new SegmentMessage.SegmentSealed(lifecycle.sealSegment(request.segmentId(), request.successors()));
+            case SealSegment request -> lifecycle.sealSegment(request.segmentId(), request.successors());
+            case GetHandoffPage request -> lifecycle.getHandoffPage(request.segmentId(), request.afterWriterId());
+            case InheritWriterEntries request ->
+                runStep(() -> lifecycle.inheritWriterEntries(request.segmentId(), request.writerEntries()));
             case GetSegmentTails request -> queries.getTails(request.segmentIds());
             case GetTailsAfterTime request -> {
                 appendService.advanceAppendTime(request.timeMicros());

@@ -1,5 +1,6 @@
 package io.tierstream.store.container;
 
+import io.tierstream.protocol.message.SegmentMessage;
 import io.tierstream.protocol.message.SegmentMessage.CreateSegments;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Handoff;
@@ -17,8 +18,10 @@ import io.tierstream.store.state.StoreRecord.SegmentActivated;
 import io.tierstream.store.state.StoreRecord.SegmentCreated;
 import io.tierstream.store.state.StoreRecord.SegmentSealed;
 import io.tierstream.store.state.StoreRecord.StreamConfigured;
+import io.tierstream.store.state.StoreRecord.WriterEntriesInherited;
 import io.tierstream.store.state.StoredStream;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /** The steps of a scaling operation in one container. Each is idempotent, and a delayed one cannot undo a later one. */
@@ -66,19 +69,25 @@ final class SegmentLifecycle {
         List<WriterEntry> entries = new ArrayList<>();
         for (Handoff handoff : handoffs) {
             lastAppendTimeMicros = Math.max(lastAppendTimeMicros, handoff.lastAppendTimeMicros());
-            for (WriterEntry entry : handoff.writerEntries()) {
-                KeyRange clipped = entry.range().intersect(segment.getRange());
-                if (clipped != null) {
-                    entries.add(new WriterEntry(entry.session(), clipped, entry.lastSequence(), entry.idleMillis()));
-                }
-            }
+            entries.addAll(clipEntries(handoff.writerEntries(), segment.getRange()));
         }
         // Writers need not wait for the commit: their appends follow this record in the log.
         appendService.notifySegmentReady(segmentId);
         context.writer().appendRecord(new SegmentActivated(segmentId, lastAppendTimeMicros, entries));
     }
 
-    Handoff sealSegment(long segmentId, List<SegmentInfo> successors) {
+    void inheritWriterEntries(long segmentId, List<WriterEntry> entries) {
+        Segment segment = context.state().findSegment(segmentId);
+        if (segment == null) {
+            throw createNotReadyException(segmentId);
+        }
+        if (segment.getStatus() == Segment.Status.PENDING) {
+            context.writer()
+                    .appendRecord(new WriterEntriesInherited(segmentId, clipEntries(entries, segment.getRange())));
+        }
+    }
+
+    SegmentMessage.SegmentSealed sealSegment(long segmentId, List<SegmentInfo> successors) {
         Segment segment = context.state().findSegment(segmentId);
         if (segment == null || segment.getStatus() == Segment.Status.PENDING) {
             throw createNotReadyException(segmentId);
@@ -92,10 +101,35 @@ final class SegmentLifecycle {
             context.writer().appendRecord(new SegmentSealed(segmentId, successors));
             readService.onSegmentSealed(segmentId);
         }
-        return new Handoff(
-                segmentId,
-                Math.max(segment.getLastAppendTimeMicros(), context.state().getMinAppendTimeMicros()),
-                segment.collectWriterEntries(context.loop().getNanos()));
+        return getHandoffPage(segmentId, "");
+    }
+
+    /** Pages end between writer ids, which every owner orders in the same way. */
+    SegmentMessage.SegmentSealed getHandoffPage(long segmentId, String afterWriterId) {
+        Segment segment = context.state().findSegment(segmentId);
+        if (segment == null || segment.getStatus() != Segment.Status.SEALED) {
+            throw new TierstreamException(
+                    ErrorCode.INVALID_ARGUMENT, "segmentId=%d is not sealed".formatted(segmentId));
+        }
+        List<WriterEntry> entries = segment.collectWriterEntries(context.loop().getNanos()).stream()
+                .filter(entry -> entry.session().writerId().compareTo(afterWriterId) > 0)
+                .sorted(Comparator.comparing(entry -> entry.session().writerId()))
+                .toList();
+        int entryCount = 0;
+        String lastWriterId = afterWriterId;
+        for (long pageBytes = 0; entryCount < entries.size(); entryCount++) {
+            WriterEntry entry = entries.get(entryCount);
+            if (pageBytes >= Handoff.PAGE_BYTES && !entry.session().writerId().equals(lastWriterId)) {
+                break;
+            }
+            pageBytes += entry.estimateBytes();
+            lastWriterId = entry.session().writerId();
+        }
+        long lastAppendTimeMicros =
+                Math.max(segment.getLastAppendTimeMicros(), context.state().getMinAppendTimeMicros());
+        return new SegmentMessage.SegmentSealed(
+                new Handoff(segmentId, lastAppendTimeMicros, entries.subList(0, entryCount)),
+                entryCount < entries.size() ? lastWriterId : null);
     }
 
     void releaseHandoff(long segmentId) {
@@ -108,5 +142,16 @@ final class SegmentLifecycle {
     static TierstreamException createNotReadyException(long segmentId) {
         return new TierstreamException(
                 ErrorCode.SEGMENT_NOT_READY, "segmentId=%d is not active yet".formatted(segmentId));
+    }
+
+    private static List<WriterEntry> clipEntries(List<WriterEntry> entries, KeyRange range) {
+        List<WriterEntry> clippedEntries = new ArrayList<>();
+        for (WriterEntry entry : entries) {
+            KeyRange clipped = entry.range().intersect(range);
+            if (clipped != null) {
+                clippedEntries.add(new WriterEntry(entry.session(), clipped, entry.lastSequence(), entry.idleMillis()));
+            }
+        }
+        return clippedEntries;
     }
 }

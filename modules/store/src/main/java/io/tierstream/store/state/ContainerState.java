@@ -24,6 +24,7 @@ import io.tierstream.store.state.StoreRecord.StreamSnapshot;
 import io.tierstream.store.state.StoreRecord.WindowClosed;
 import io.tierstream.store.state.StoreRecord.WindowSnapshot;
 import io.tierstream.store.state.StoreRecord.WindowTiered;
+import io.tierstream.store.state.StoreRecord.WriterEntriesInherited;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -139,6 +140,8 @@ public final class ContainerState {
             case WindowClosed _ -> windows.getLast().close();
             case WindowTiered tiered -> removeTieredWindow(tiered, entryIndex);
             case AppendTimeAdvanced advanced -> minAppendTimeMicros = advanced.minAppendTimeMicros();
+            case WriterEntriesInherited(long segmentId, List<WriterEntry> writerEntries) ->
+                getSegment(segmentId).addWriterEntries(writerEntries, nowNanos);
             case GroupChanged changed -> groups.applyRecord(changed.group(), changed.change());
             case Checkpoint checkpoint -> restoreCheckpoint(checkpoint, nowNanos);
         }

@@ -133,6 +133,10 @@ public final class Segment {
     void activate(long inheritedAppendTimeMicros, List<WriterEntry> writerEntries, long nowNanos) {
         status = Status.ACTIVE;
         lastAppendTimeMicros = inheritedAppendTimeMicros;
+        addWriterEntries(writerEntries, nowNanos);
+    }
+
+    void addWriterEntries(List<WriterEntry> writerEntries, long nowNanos) {
         writerEntries.forEach(entry -> getWriter(entry.session()).addEntry(entry, nowNanos));
     }
 

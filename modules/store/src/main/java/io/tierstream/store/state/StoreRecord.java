@@ -55,6 +55,10 @@ public sealed interface StoreRecord {
     @TypeId(9)
     record AppendTimeAdvanced(long minAppendTimeMicros) implements StoreRecord {}
 
+    /** Adds inherited entries, already clipped to its range, to a pending segment. */
+    @TypeId(10)
+    record WriterEntriesInherited(long segmentId, List<WriterEntry> writerEntries) implements StoreRecord {}
+
     @TypeId(30)
     record GroupChanged(GroupKey group, GroupRecord change) implements StoreRecord {}
 
