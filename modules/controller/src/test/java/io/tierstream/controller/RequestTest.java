@@ -38,6 +38,7 @@ import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.runtime.ConsensusLog;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -285,5 +286,21 @@ class RequestTest {
             assertThat(failure.code()).isEqualTo(code);
             assertThat(failure.message()).contains(text);
         });
+    }
+
+    @Test
+    void refusesAScaleInWhichThousandsOfParentsWouldEachNameThousandsOfSuccessors() {
+        String[] boundaries =
+                IntStream.range(1000, 3000).mapToObj(Integer::toString).toArray(String[]::new);
+        String[] splits =
+                Arrays.stream(boundaries).map(boundary -> boundary + "x").toArray(String[]::new);
+        cluster.createStream("wide", boundaries);
+
+        Message result = cluster.callController(
+                cluster.createScaleRequest("wide", TestCluster.toKeys(splits), TestCluster.toKeys(boundaries)));
+
+        assertThat(result)
+                .isInstanceOfSatisfying(
+                        Failure.class, failure -> assertThat(failure.message()).contains("separate requests"));
     }
 }

@@ -3,6 +3,7 @@ package io.tierstream.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.tierstream.protocol.event.EventBlock;
 import io.tierstream.protocol.message.AppendMessage.Append;
 import io.tierstream.protocol.message.AppendMessage.Refusal;
@@ -236,5 +237,27 @@ class AppendTest extends StoreFixture {
                 .isBetween(20, 30);
         assertThat(((LoadReport) connect().sendRequest(new GetLoad())).segments())
                 .isEmpty();
+    }
+
+    @Test
+    void limitsTheSuccessorsThatOneResultRepeats() {
+        seal(
+                ROOT,
+                IntStream.range(0, 200)
+                        .mapToObj(index ->
+                                new SegmentInfo(2L + index, KeyRange.ofKey(Bytes.ofUtf8(index + "k".repeat(1000))), 0))
+                        .toArray(SegmentInfo[]::new));
+        TestConnection writer = connect().openWriter(SESSION);
+        ByteBuf batches = Unpooled.buffer();
+        IntStream.range(0, 200)
+                .forEach(counter ->
+                        batches.writeBytes(TestConnection.encodeBatch(ROOT, 1, counter, 0, "key:" + counter)));
+
+        writer.send(new Append(batches));
+
+        assertThat(writer.getRefusals())
+                .hasSize(200)
+                .allMatch(refusal -> refusal.failure().code() == ErrorCode.SEGMENT_SEALED);
+        assertThat(writer.getRefusals().getFirst().successors()).hasSize(200);
     }
 }

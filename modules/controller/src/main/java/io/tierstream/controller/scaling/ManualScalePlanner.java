@@ -9,6 +9,7 @@ import io.tierstream.controller.state.StreamState;
 import io.tierstream.controller.state.Validation;
 import io.tierstream.protocol.message.ControllerMessage.ScaleStream;
 import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.SegmentInfo;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns a user's boundary changes into the smallest disjoint replacements of segments. */
 public final class ManualScalePlanner {
+    /** Every parent stores all successors of its operation, so their size is quadratic in the size of a request. */
+    private static final long MAX_SUCCESSOR_BYTES = 16 << 20;
+
     private ManualScalePlanner() {}
 
     /**
@@ -60,6 +64,7 @@ public final class ManualScalePlanner {
         List<Replacement> replacements = new ArrayList<>();
         List<Long> parentIds = new ArrayList<>();
         List<Bytes> starts = new ArrayList<>();
+        long successorBytes = 0;
         double assumedLoad = ScalingPolicy.getPreferredLoad(stream.getInfo().config());
         for (Segment parent : parentsByStart.values()) {
             Bytes end = parent.info().range().end();
@@ -72,6 +77,13 @@ public final class ManualScalePlanner {
                             ? splits.tailSet(parent.getStart(), false)
                             : splits.subSet(parent.getStart(), false, end, false));
             if (end == null || !merges.contains(end)) {
+                successorBytes += parentIds.size()
+                        * starts.stream().mapToLong(SegmentInfo::estimateBytes).sum();
+                if (successorBytes > MAX_SUCCESSOR_BYTES) {
+                    throw Validation.createError(
+                            "replacing %d segments with %d needs successorBytes=%d, over the limit of %d; merge and split in separate requests"
+                                    .formatted(parentIds.size(), starts.size(), successorBytes, MAX_SUCCESSOR_BYTES));
+                }
                 replacements.add(new Replacement(List.copyOf(parentIds), placement.placeSegments(starts, assumedLoad)));
                 parentIds.clear();
                 starts.clear();

@@ -2,6 +2,7 @@ package io.tierstream.protocol.message;
 
 import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.codec.TypeId;
+import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.WriterSession;
 import java.util.List;
@@ -44,7 +45,7 @@ public sealed interface AppendMessage extends Message {
      * A batch of which nothing was stored. Later batches of the same attempt are refused too.
      *
      * @param successors for {@code SEGMENT_SEALED}, all segments created by the scaling operation, which together cover
-     *     exactly the ranges of all its parents. Otherwise empty.
+     *     exactly the ranges of all its parents. Otherwise empty, as it is once a result holds several MiB of them.
      */
     record Refusal(long batchNumber, Failure failure, List<SegmentInfo> successors) {}
 

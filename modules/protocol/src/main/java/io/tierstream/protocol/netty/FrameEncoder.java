@@ -4,6 +4,10 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.tierstream.protocol.codec.RecordCodec;
 import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.message.Message.Failure;
+import io.tierstream.protocol.message.Message.Response;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.Limits;
 import io.tierstream.protocol.runtime.Service;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -38,13 +42,25 @@ final class FrameEncoder {
         Preamble.write(getSharedBuffer(), service);
     }
 
-    /** Takes ownership of the payload of {@code message}. */
+    /**
+     * Takes ownership of the payload of {@code message}. A response beyond the frame limit becomes a failure, since the peer
+     * would close the connection and repeat its request.
+     */
     void addMessage(Message message) {
         ByteBuf output = getSharedBuffer();
         int lengthIndex = output.writerIndex();
         ByteBuf payload = RecordCodec.encode(Message.class, message, output.writeInt(0));
         int payloadBytes = payload == null ? 0 : payload.readableBytes();
-        output.setInt(lengthIndex, output.writerIndex() - lengthIndex - LENGTH_BYTES + payloadBytes);
+        int frameBytes = output.writerIndex() - lengthIndex - LENGTH_BYTES + payloadBytes;
+        if (frameBytes > Limits.MAX_FRAME_BYTES && message instanceof Response response) {
+            output.writerIndex(lengthIndex);
+            response.release();
+            String reason = "the result %s has length=%d, over the limit of %d bytes; request less at once"
+                    .formatted(response.body().getClass().getSimpleName(), frameBytes, Limits.MAX_FRAME_BYTES);
+            addMessage(new Response(response.requestId(), new Failure(ErrorCode.INVALID_ARGUMENT, reason)));
+            return;
+        }
+        output.setInt(lengthIndex, frameBytes);
         if (payload != null && payloadBytes >= MIN_GATHERED_PAYLOAD_BYTES) {
             completeSharedBuffer();
             addCompletedBuffer(payload.slice()); // A partial write moves the reader index.

@@ -7,10 +7,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
+import io.tierstream.protocol.codec.RecordCodec;
 import io.tierstream.protocol.message.AppendMessage.Append;
 import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.message.Message.Failure;
+import io.tierstream.protocol.message.Message.Response;
+import io.tierstream.protocol.message.SegmentMessage.ChunkUrls;
 import io.tierstream.protocol.model.Limits;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.function.IntSupplier;
@@ -131,5 +136,25 @@ class FrameCodecTest {
             buffer.release();
         }
         return messages;
+    }
+
+    @Test
+    void replacesAResponseBeyondTheFrameLimitWithAFailure() {
+        encoder.addMessage(new Response(
+                7, new ChunkUrls(Collections.nCopies(Limits.MAX_FRAME_BYTES >> 10, "u".repeat(1 << 10)))));
+        ByteBuf output = Unpooled.buffer();
+        encoder.drainBuffers(buffer -> {
+            output.writeBytes(buffer);
+            buffer.release();
+        });
+
+        var response = (Response) RecordCodec.decode(Message.class, output.skipBytes(FrameEncoder.LENGTH_BYTES));
+
+        assertThat(response.requestId()).isEqualTo(7);
+        assertThat(response.body())
+                .isInstanceOfSatisfying(
+                        Failure.class,
+                        failure -> assertThat(failure.message())
+                                .contains("ChunkUrls", String.valueOf(Limits.MAX_FRAME_BYTES)));
     }
 }

@@ -32,6 +32,7 @@ import java.util.List;
  */
 public final class AppendConnection {
     private static final int MAX_OPEN_WRITERS = 1 << 16;
+    private static final int MAX_SUCCESSOR_BYTES_PER_RESULT = 4 << 20;
 
     private final AppendService service;
     private final LogWriter logWriter;
@@ -136,7 +137,22 @@ public final class AppendConnection {
     }
 
     private void sendOldestResult() {
-        connection.send(pendingResults.removeFirst().result);
+        AppendResult result = pendingResults.removeFirst().result;
+        limitSuccessors(result.refusals());
+        connection.send(result);
+    }
+
+    /** Thousands of writers can share a request. Those whose refusal has no successors look them up, or send again. */
+    private static void limitSuccessors(List<Refusal> refusals) {
+        long successorBytes = 0;
+        for (int index = 0; index < refusals.size(); index++) {
+            Refusal refusal = refusals.get(index);
+            if (successorBytes < MAX_SUCCESSOR_BYTES_PER_RESULT) {
+                successorBytes += SegmentInfo.estimateBytes(refusal.successors());
+            } else {
+                refusals.set(index, new Refusal(refusal.batchNumber(), refusal.failure(), List.of()));
+            }
+        }
     }
 
     /** Extends {@code first} in place unless it is empty, so that the usual result allocates no list. */
