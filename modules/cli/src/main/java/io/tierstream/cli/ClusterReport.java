@@ -127,7 +127,9 @@ final class ClusterReport {
         return new Node(
                 id,
                 config.getAdvertisedAddress(),
-                config.getValue(Settings.ROLES),
+                pid == null || member == null
+                        ? config.getValue(Settings.ROLES)
+                        : member.node().roles(),
                 pid == null && !isLost ? Output.formatConstant(NodeState.DOWN) : getState(member),
                 pid,
                 cluster.getNodeDataDirectory(id).toString());

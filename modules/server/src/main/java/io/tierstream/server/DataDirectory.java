@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.Reader;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -29,6 +30,10 @@ import java.util.stream.Collectors;
  */
 final class DataDirectory implements AutoCloseable {
     private static final int FORMAT_VERSION = 1;
+
+    /** The space that the journal leaves for the Raft log, without which a voter cannot start. */
+    private static final long HEADROOM_BYTES = 256 << 20;
+
     private static final String VOTER_PREFIX = "voter.";
 
     private final Path path;
@@ -66,6 +71,21 @@ final class DataDirectory implements AutoCloseable {
 
     Path getJournalPath() {
         return path.resolve("journal");
+    }
+
+    /** Returns the size that the journal can reach at present without filling its file system. */
+    long measureJournalSpace() throws IOException {
+        long journalBytes = 0;
+        if (Files.isDirectory(getJournalPath())) {
+            try (DirectoryStream<Path> files = Files.newDirectoryStream(getJournalPath())) {
+                for (Path file : files) {
+                    journalBytes += Files.size(file);
+                }
+            }
+        }
+        long usableBytes = Files.getFileStore(Files.exists(getJournalPath()) ? getJournalPath() : path)
+                .getUsableSpace();
+        return journalBytes + Math.max(0, usableBytes - HEADROOM_BYTES);
     }
 
     Path getRaftPath() {

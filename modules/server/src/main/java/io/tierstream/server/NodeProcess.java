@@ -63,6 +63,7 @@ public final class NodeProcess implements AutoCloseable {
         this.workers = resources.addResource(createWorkers());
         NodeSpec spec = NodeSpec.of(
                 config,
+                chooseJournalCapacity(),
                 new SecureRandom().nextLong(1, Long.MAX_VALUE),
                 dataDirectory.getClusterId(),
                 dataDirectory.getVoters());
@@ -116,6 +117,20 @@ public final class NodeProcess implements AutoCloseable {
     @Override
     public void close() {
         resources.close();
+    }
+
+    /** A full journal only throttles writers. A full file system would stop every replica in an object store outage. */
+    private long chooseJournalCapacity() throws IOException {
+        long configuredBytes = config.getValue(Settings.JOURNAL_CAPACITY);
+        long spaceBytes = Math.max(dataDirectory.measureJournalSpace(), Settings.MIN_JOURNAL_CAPACITY_BYTES);
+        if (!config.hasRole(Role.JOURNAL) || configuredBytes <= spaceBytes) {
+            return configuredBytes;
+        }
+        LOGGER.warn(
+                "journal.capacity={} exceeds the free space of data.directory; using {} MiB",
+                Units.formatBytes(configuredBytes),
+                spaceBytes >> 20);
+        return spaceBytes;
     }
 
     private static void checkMemoryBudget(long budgetBytes) {

@@ -28,7 +28,11 @@ public record NodeSpec(
      * an eighth to history reads. The rest is left for the journal, connections and the allocator's overhead.
      */
     static NodeSpec of(
-            NodeConfig config, long incarnation, String clusterId, List<ControllerConfig.Voter> savedVoters) {
+            NodeConfig config,
+            long journalCapacityBytes,
+            long incarnation,
+            String clusterId,
+            List<ControllerConfig.Voter> savedVoters) {
         var self = new NodeInfo(
                 config.getValue(Settings.NODE_ID),
                 incarnation,
@@ -55,8 +59,7 @@ public record NodeSpec(
                                 config.getValue(Settings.AUTOMATIC_SCALING),
                                 ControllerConfig.Scaling.DEFAULT.pollInterval(),
                                 config.getValue(Settings.MERGE_DELAY))),
-                JournalConfig.createDefault(
-                        config.getValue(Settings.REPLICATION_FACTOR), config.getValue(Settings.JOURNAL_CAPACITY)),
+                JournalConfig.createDefault(config.getValue(Settings.REPLICATION_FACTOR), journalCapacityBytes),
                 StoreConfig.createDefault(memoryBytes / 2)
                         .withWindow(
                                 config.getValue(Settings.TIERING_WINDOW_SIZE),

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tierstream.controller.ControllerConfig.Voter;
 import io.tierstream.protocol.model.Address;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -70,5 +71,20 @@ class DataDirectoryTest {
         Files.createDirectory(path.resolve("journal"));
 
         assertThatThrownBy(() -> DataDirectory.open(path, 1)).hasMessageContaining("no identity file");
+    }
+
+    @Test
+    void journalSpaceCountsItsOwnFilesAndLeavesHeadroom(@TempDir Path path) throws IOException {
+        long fileSystemBytes = Files.getFileStore(path).getTotalSpace();
+        try (var data = DataDirectory.open(path, 1)) {
+            assertThat(data.measureJournalSpace()).isLessThan(fileSystemBytes);
+
+            Path journalFile = Files.createDirectory(data.getJournalPath()).resolve("data-000000");
+            try (var sparseFile = new RandomAccessFile(journalFile.toFile(), "rw")) {
+                sparseFile.setLength(1L << 40);
+            }
+
+            assertThat(data.measureJournalSpace()).isGreaterThanOrEqualTo(1L << 40);
+        }
     }
 }

@@ -89,9 +89,11 @@ public final class Settings {
             "30s",
             "How long adjacent segments must have little load before they are merged.");
 
+    public static final long MIN_JOURNAL_CAPACITY_BYTES = 128 << 20;
+
     public static final Setting<Long> JOURNAL_CAPACITY = define(
             "journal.capacity",
-            SettingType.ofSize("128MiB", "64TiB"),
+            SettingType.ofSize(Units.formatBytes(MIN_JOURNAL_CAPACITY_BYTES), "64TiB"),
             "4GiB",
             "The disk space of this node's journal. It bounds the data that can wait for object storage.");
 
