@@ -40,6 +40,19 @@ class AutoScalingTest {
     }
 
     @Test
+    void splitsWaitUntilTheJournalHasSpaceForThem() {
+        cluster.createStream("fleet");
+        containers.acceptsSplits = false;
+        setUniformLoad("region", 1000, TARGET * 1.5);
+        assertLayoutStaysFor(10);
+
+        containers.acceptsSplits = true;
+        runForSeconds(2.5);
+
+        assertThat(getLayout().segments()).hasSizeGreaterThan(1);
+    }
+
+    @Test
     void loadJustBelowTargetNeverSplitsAndJustAboveSplitsInTwo() {
         cluster.createStream("fleet");
         setUniformLoad("region", 1000, TARGET * 0.95);

@@ -42,6 +42,8 @@ final class FakeContainers {
     /** The cost bytes per second of each key, in every stream. */
     final NavigableMap<Bytes, Double> keyLoads = new TreeMap<>();
 
+    boolean acceptsSplits = true;
+
     /** Requests for which containers answer with a retryable failure. */
     Predicate<Message> refusedRequests = _ -> false;
 
@@ -194,7 +196,8 @@ final class FakeContainers {
             }
         }
         Long restartNanos = meterRestartNanos.remove(containerId);
-        return new LoadReport(restartNanos == null ? intervalNanos : world.getNanos() - restartNanos, loads);
+        return new LoadReport(
+                restartNanos == null ? intervalNanos : world.getNanos() - restartNanos, loads, acceptsSplits);
     }
 
     /** Draws independent keys in proportion to their load. */

@@ -11,7 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class SimulationTest {
-    private static final int SEED_COUNT = 600;
+    private static final int SEED_COUNT = 2000;
     private static final int DETERMINISM_SEED_COUNT = 20;
     private static final int THREAD_COUNT = Math.min(Runtime.getRuntime().availableProcessors(), 8);
 

@@ -171,6 +171,17 @@ class AppendTest extends StoreFixture {
     }
 
     @Test
+    void declinesSplitsWhileCheckpointsTakeAnEighthOfTheJournal() {
+        journal.otherReservedBytes = InMemoryJournal.CAPACITY_BYTES / 9;
+        assertThat(((LoadReport) connect().sendRequest(new GetLoad())).acceptsSplits())
+                .isTrue();
+
+        journal.otherReservedBytes = InMemoryJournal.CAPACITY_BYTES / 8;
+        assertThat(((LoadReport) connect().sendRequest(new GetLoad())).acceptsSplits())
+                .isFalse();
+    }
+
+    @Test
     void reservesSpaceForTheChunkCommitsOfItsBacklog() {
         bucket.setOutage(true);
         appendEvents(connect().openWriter(SESSION), 0, 2000);

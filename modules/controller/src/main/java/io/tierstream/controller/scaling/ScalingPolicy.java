@@ -148,7 +148,9 @@ public final class ScalingPolicy {
                         || (overload >= IMMEDIATE_SPLIT_OVERLOAD
                                 && segmentLoad.eventCount() >= IMMEDIATE_SPLIT_EVENT_COUNT);
                 history.overloadedReportNumber = reportNumber;
-                StartEpoch split = confirmed ? planSplit(segment, history, segmentLoad.keySample(), load) : null;
+                StartEpoch split = confirmed && report.acceptsSplits()
+                        ? planSplit(segment, history, segmentLoad.keySample(), load)
+                        : null;
                 if (split != null) {
                     splits.add(split);
                     balancer.resetObservation();

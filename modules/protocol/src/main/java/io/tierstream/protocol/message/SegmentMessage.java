@@ -77,9 +77,14 @@ public sealed interface SegmentMessage extends Message {
     @TypeId(76)
     record GetLoad() implements SegmentMessage {}
 
-    /** The active segments that received events during {@code intervalNanos}. Other segments had no load. */
+    /**
+     * The active segments that received events during {@code intervalNanos}. Other segments had no load.
+     *
+     * @param acceptsSplits false when the journal has no space for the state that more segments would add
+     */
     @TypeId(77)
-    record LoadReport(long intervalNanos, List<SegmentLoad> segments) implements SegmentMessage {}
+    record LoadReport(long intervalNanos, List<SegmentLoad> segments, boolean acceptsSplits)
+            implements SegmentMessage {}
 
     /** The load of a segment, with a sample of routing bytes in which each element stands for an equal share of it. */
     record SegmentLoad(long streamId, long segmentId, long eventCount, long byteCount, List<Bytes> keySample) {

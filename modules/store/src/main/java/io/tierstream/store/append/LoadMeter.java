@@ -29,7 +29,7 @@ public final class LoadMeter {
     }
 
     /** Returns the load since the previous report, and starts a new interval. */
-    public LoadReport createReport() {
+    public LoadReport createReport(boolean acceptsSplits) {
         List<SegmentLoad> loads = new ArrayList<>();
         for (SegmentMeter meter : meters.values()) {
             Segment segment = meter.segment;
@@ -45,7 +45,7 @@ public final class LoadMeter {
         meters.clear();
         long intervalNanos = loop.getNanos() - intervalStartNanos;
         intervalStartNanos += intervalNanos;
-        return new LoadReport(intervalNanos, loads);
+        return new LoadReport(intervalNanos, loads, acceptsSplits);
     }
 
     void recordEvents(AcceptedEvents events) {

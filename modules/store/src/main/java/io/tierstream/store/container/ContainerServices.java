@@ -106,7 +106,8 @@ final class ContainerServices {
             switch (request.body()) {
                 // This includes GetLoad: without reports, the controller starts no operation that it cannot finish.
                 case Message _ when isJournalFull() -> sender.accept(JOURNAL_FULL);
-                case GetLoad _ -> sender.accept(loadMeter.createReport());
+                case GetLoad _ ->
+                    sender.accept(loadMeter.createReport(context.budget().hasSpaceForSplits()));
                 case AwaitTiered(long endIndex) ->
                     tierer.runWhenTiered(connection, endIndex, () -> checkedSender.accept(new Success()));
                 case Message body -> checkedSender.accept(executeRequest(body));

@@ -12,6 +12,9 @@ public final class ContainerBudget {
     /** The space kept for checkpoints is limited to this part of the journal, so that some always remains for appends. */
     private static final int CHECKPOINT_RESERVE_DIVISOR = 3;
 
+    /** Automatic splits stop when the space kept for checkpoints reaches this part of the journal. */
+    private static final int SPLIT_RESERVE_DIVISOR = 8;
+
     private final StoreConfig config;
     private final ContainerLog log;
     private int localContainerCount = 1;
@@ -65,6 +68,13 @@ public final class ContainerBudget {
     /** Returns the free bytes that all logs together may use before the final reserve. */
     public long getBytesAboveFinalReserve() {
         return getAdmissibleRequestBytes() * log.getSharingLogCount();
+    }
+
+    /** Returns whether checkpoints may grow. Each successor of a split inherits the entries of the writers of its keys. */
+    public boolean hasSpaceForSplits() {
+        ContainerLog.Space space = log.getSpace();
+        return space.reservedBytes() < space.capacityBytes() / SPLIT_RESERVE_DIVISOR
+                && getAdmissibleBytes(Priority.NORMAL) > 0;
     }
 
     /**
