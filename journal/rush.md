@@ -15,7 +15,7 @@ run. No change was timed by itself on an idle machine.
 | Checkpoints pack writer entries, and encode each slice once | Checkpoints were 33% of a node's allocation | 3.0-3.4% of a node's CPU | 1.6-2.1% |
 | Finished segments are encoded and totalled once | `describe` after 100,000 epochs, against a new stream | 34 ms against 15 | 12 ms against 15 |
 | A writer skips to the latest layout | A writer that was idle for 100,000 epochs made a round trip for each of about 1,560 per range | 2,770 ms | 20 ms |
-| The first report after a failover causes no split | The segment count jumped in the 2 s after each kill | +135, +118 (at half the rate and target) | +6, +31 (full rate) |
+| The first report after a failover causes no split | The segment count jumped in the 2 s after each kill | +135, +118 (at half the rate and target) | +6, +31 (full rate), but +93 in the 2 s after the +6, around the restart |
 | No load report while the journal refuses scaling steps | A chaos run with 1,000 writers kept starting operations that could not finish | | Unit test only; that run was not repeated |
 
 Of the remaining checkpoint time, about 85% is `createCheckpoint`, which visits every writer of every segment.
@@ -50,5 +50,7 @@ grown by eight times the size of the last. The new stream is slower in both runs
   would hide a real overload too, so it was not tried. Parts between 25% and 50% of the target never merge back.
 - Moves to an added node happen in one round, onto code that is not yet compiled. The p99 of those two seconds was 125 and 162 ms on
   the busy machine. Smaller rounds were not tried.
+- A new stream that received 300,000 events/s at once had 1, 38, 204 and 223 segments at 0, 1, 2 and 3 s, and then stayed. Its p99 was
+  1,180 ms in the first second, and 57 ms in the fourth.
 - One key at 30,000 events/s was isolated in one epoch. The p99 of its neighbours, from the same writer, was 8.6 and 10.5 ms with
   it and 9.2 and 9.8 ms without.
