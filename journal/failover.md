@@ -5,9 +5,9 @@
 `bench failover` must show no key stalled for more than 500 ms after a kill, 1.5 s after a pause or the loss of the controller's
 leader, and 250 ms in a graceful move. The first runs showed 0.5 to 5 s.
 
-**No figure here comes from an idle machine.** The development machine has 32 cores, and other jobs kept it at a load average
+**Only the last run below comes from a nearly idle machine.** The development machine has 32 cores, and other jobs kept it at a load average
 of 20 to 120. A second one was free of other jobs, but its virtual CPUs waited for the host for 9 core-seconds per second. A
-full run needs about 16 cores. So the effect of one change on a stall was usually smaller than the noise, and where possible it
+full run needs about 20 cores. So the effect of one change on a stall was usually smaller than the noise, and where possible it
 was measured as CPU time or as bytes.
 
 ## Breakdown
@@ -32,6 +32,24 @@ dominate that: in run 2, p99 was 11 to 31 ms in each second at the full rate bef
 afterwards, when the load average had risen from 17 to as much as 89 and the generator's own lag was 201 ms at p99. They reached
 346,000 events/s instead of 500,000. At 20,000 events/s, in a quieter moment, the return after a pause stalled for 103 ms.
 No run had a violation.
+
+## The run on a nearly idle machine
+
+With all changes below, 32 cores, 1.4 core-seconds per second of waiting for the host, seed 785502520, no violation. It **missed
+the targets** except for the leader's kill.
+
+| Phase | Longest stall, ms |
+| --- | --- |
+| Graceful stops | 1851, 1188, 1237 |
+| Returns after a restart | 1262, 1032, 2294, 1753 |
+| Kill | 1802 |
+| Pause of the leader, and its return | 1597, 251 |
+| Kill of the leader | 1155 |
+
+The nodes used 14.1 cores and the generator 5.5, and the generator's lag was 508 ms at p99. Twice, appends stalled for seconds
+without any fault: 2.1 s when the history readers started, and 5.5 s about 45 s later, which is when they end their first pass
+and open the next. The first graceful stop and the kill began before those stalls had ended. The cause is not confirmed. The
+suspects are the two layouts of 6,120 segments that each opening fetches, and journal reads at the end of a pass.
 
 ## Changes
 
