@@ -31,6 +31,7 @@ defects 1 and 2, since they were in the signal that an operator relies on.
 | 2 | Reading the code behind the status | `under-replicated extents` compared node ids, so it was 0 as soon as a wiped node was up. Replacing disks in turn by that signal could lose acknowledged events. No run lost any: repair was faster than the next fault | b475251: compare incarnations, and list unverified replicas as such |
 | 3 | Following the documented recovery by hand | After a restart of all nodes with one voter missing, no node has a view. `cluster status` and `cluster declare-lost` both failed with "no node answered", so the cluster could not be recovered. The simulator and `RatisConsensusTest` enter below the client's `connect` | Both commands ask the voters directly; `ClusterCommandsIT` |
 | 4 | A second cluster on a test machine | Temporary clusters took ports from 24000, inside that machine's ephemeral range | They start at 12000 |
+| 5 | Seed 611, below | In the final reserve a checkpoint waits for all windows, but a truncation request closed only an older one, so a full journal waited for `tiering.window-age` | c7554b8; `TieringTest` |
 
 `Admin.declareNodeLost` still has defect 3, because `TierstreamClient.connect` waits for a view. Use the command.
 
@@ -41,12 +42,12 @@ defects 1 and 2, since they were in the signal that an operator relies on.
 | A successor inherits no writer entries | 45 s on one machine | The first violation after 2.3 s; 4,076 in all |
 | Buffered journal writes without `O_DSYNC` | One power loss of five machines | No progress: containers refused to recover, and named the nodes with lost data |
 
-The second also shows that the test machines' power loss does discard unsynced writes. It keeps direct writes, which is why two of
-the three runs on separate machines use buffered I/O.
+The second also shows that the test machines' power loss does discard unsynced writes. It keeps direct writes, which is why three of
+the four runs on separate machines use buffered I/O.
 
 ## Runs
 
-One 8-core virtual machine each. No run had a violation. "Recovery" is the longest time from healing a fault to a healthy cluster with
+One 8-core virtual machine each. None of these had a violation; for those that did, see seed 611 below. "Recovery" is the longest time from healing a fault to a healthy cluster with
 current tail readers. The commits marked * predate the reader group and the faults `corrupt_journal` and `object_store_crash`.
 
 | Commit | Minutes | Seed | Options | Faults | Events | Recovery |
@@ -61,10 +62,38 @@ current tail readers. The commits marked * predate the reader group and the faul
 | 44f85d7, before a rebase | 10 | 412 | | 41 | 3,206,957 | 21.2 s |
 | 44f85d7, before a rebase | 10 | 411 | 4 nodes, 100 keys, 64 KiB windows | 34 | 6,282,821 | 18.8 s |
 | ef2e6eb, before a rebase | 10 | 410 | 5 nodes | 36 | 3,208,694 | 19.5 s |
+| 6224229 | 18 | 508 | | 87 | 5,718,248 | 11.4 s |
+| 6224229 | 18 | 507 | Buffered I/O, 4 loops | 87 | 5,719,136 | 11.5 s |
+| 6224229 | 18 | 509 | 5 nodes | 47 | 5,692,414 | 36.6 s |
+| 6224229 | 18 | 506 | 5 nodes, 5 replicas | 56 | 5,713,688 | 23.5 s |
+| 6224229 | 6 | 610 | 5 events/s of 4 MB; shared its machine for 2 minutes | 27 | 87,675 | 20.7 s |
+| 6224229 | 6 | 612 | 30,000 events/s; shared its machine with the next run | 11 | 11,328,277 | 60.1 s, in two waits |
+| 5c22373 | 8 | 712 | | 26 | 2,576,661 | 34.3 s |
 
 Separate machines: five of 2 cores and one of 4 for the load and the emulator, at 10,000 events/s. The results are in
-`docs/guarantees.md`; the seeds were 201 (e80b5df*), 202 (b315008*) and 204 (ef2e6eb, before a rebase). In run 202 a second machine
+`docs/guarantees.md`; the seeds were 201 (e80b5df*), 202 (b315008*), 204 (ef2e6eb, before a rebase) and 205 (5c22373). In run 202 a second machine
 was without power while the voter's was replaced.
+
+## Seed 611: no progress with many writers
+
+```
+bin/tierstream bench chaos --duration 6m --seed 611 --rate 20000 --payload random --event-size 20 --keys 200000 --writers 1000 --skew 0
+```
+
+The segment target is then 33 KB/s. A backlog after a fault causes hundreds of splits, whose pauses cause more backlog. Every successor
+inherits entries of up to 1,000 writers, so handoffs and checkpoints outweigh the events. No run returned wrong data.
+
+| Commit | Journal | Result |
+| --- | --- | --- |
+| 6224229 | 128 MiB | Fault 5: acknowledgements missing after 60 s. Activations were throttled |
+| 5c22373 | 128 MiB | Fault 2: the same, with 13 segments active |
+| 5c22373 | 1 GiB | Fault 6: not healthy after 60 s. 7,500 segments so far, checkpoints of 6 to 8 MB, and 11 elections and 11 `down` verdicts in one minute moved three containers back and forth |
+| With the fix of defect 5 | 128 MiB | Fault 3: recovery took 42 s, and then the reader group lagged for 60 s |
+| 3d35e0a, which also splits only while the journal has space | 128 MiB | 8 faults without a violation, the slowest recovery 42.2 s. Stopped after 4.3 of 6.25 minutes, before the final checks |
+| 3d35e0a | 1 GiB | The same, the slowest recovery 20.3 s |
+
+The first guess was that the journal was simply too small; the 1 GiB run refuted it. The workload has no complete passing run, and the
+cause of the false `down` verdicts was not isolated.
 
 ## Slow, but not wrong
 
