@@ -1,17 +1,13 @@
 package io.tierstream.store;
 
-import io.netty.buffer.ByteBuf;
-import io.tierstream.chunk.SliceReader;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.Message.Request;
 import io.tierstream.protocol.message.Message.Response;
 import io.tierstream.protocol.message.ReadMessage.FetchSlice;
-import io.tierstream.protocol.message.ReadMessage.SliceData;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Limits;
 import io.tierstream.protocol.model.Slice;
-import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.runtime.Connection;
 import io.tierstream.protocol.runtime.ConnectionHandler;
 import io.tierstream.protocol.runtime.EventLoop;
@@ -23,7 +19,6 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -38,8 +33,11 @@ public final class HistoryService implements ConnectionHandler {
     private static final int CONNECTION_SHARE_DIVISOR = 4;
 
     private final EventLoop loop;
-    private final ObjectStore objectStore;
-    private final long memoryBytes;
+    private final SliceCache cache;
+
+    /** The limit on slices that are being fetched or sent. The cache has the other half of the budget. */
+    private final long maxTransferBytes;
+
     private final ServiceRegistry.Registration registration;
 
     /** In the order in which they are served: a client moves to the end when one of its fetches starts. */
@@ -62,8 +60,8 @@ public final class HistoryService implements ConnectionHandler {
 
     public HistoryService(EventLoop loop, ServiceRegistry registry, ObjectStore objectStore, long memoryBytes) {
         this.loop = loop;
-        this.objectStore = objectStore;
-        this.memoryBytes = memoryBytes;
+        this.cache = new SliceCache(loop, objectStore, memoryBytes / 2);
+        this.maxTransferBytes = memoryBytes / 2;
         this.registration = registry.register(Service.HISTORY, loop, connection -> {
             clients.put(connection, new Client(connection));
             return this;
@@ -103,6 +101,7 @@ public final class HistoryService implements ConnectionHandler {
         loop.execute(() -> {
             clients.keySet().forEach(Connection::close);
             clients.clear();
+            cache.close();
         });
     }
 
@@ -118,9 +117,9 @@ public final class HistoryService implements ConnectionHandler {
         boolean blocked = false;
         while (!waitingClients.isEmpty()) {
             Client client = waitingClients.removeFirst();
-            if (usedBytes >= memoryBytes
+            if (usedBytes >= maxTransferBytes
                     || client.fetchingBytes + client.connection.getQueuedBytes()
-                            >= memoryBytes / CONNECTION_SHARE_DIVISOR) {
+                            >= maxTransferBytes / CONNECTION_SHARE_DIVISOR) {
                 blocked = true;
                 continue;
             }
@@ -146,30 +145,10 @@ public final class HistoryService implements ConnectionHandler {
         Slice slice = fetch.slice;
         fetchingBytes += slice.byteLength();
         client.fetchingBytes += slice.byteLength();
-        var _ = objectStore
-                .getRange(slice.objectKey(), slice.byteOffset(), slice.byteLength())
-                .whenComplete((bytes, failure) -> loop.execute(() -> {
-                    fetchingBytes -= slice.byteLength();
-                    client.fetchingBytes -= slice.byteLength();
-                    Message result = failure == null ? verifySlice(slice, bytes) : describeFailure(slice, failure);
-                    client.connection.send(new Response(fetch.requestId, result));
-                }));
-    }
-
-    private static Message verifySlice(Slice slice, ByteBuf bytes) {
-        try {
-            SliceReader.verifyChecksum(slice, bytes);
-            return new SliceData(bytes);
-        } catch (TierstreamException exception) {
-            bytes.release();
-            return Failure.of(exception);
-        }
-    }
-
-    private static Failure describeFailure(Slice slice, Throwable failure) {
-        Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
-        return cause instanceof TierstreamException exception
-                ? Failure.of(exception)
-                : new Failure(ErrorCode.UNAVAILABLE, "cannot read key=%s: %s".formatted(slice.objectKey(), cause));
+        cache.readSlice(slice, result -> {
+            fetchingBytes -= slice.byteLength();
+            client.fetchingBytes -= slice.byteLength();
+            client.connection.send(new Response(fetch.requestId, result));
+        });
     }
 }

@@ -2,6 +2,7 @@ package io.tierstream.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.ReadMessage.FetchSlice;
 import io.tierstream.protocol.message.ReadMessage.GrantCredit;
@@ -144,22 +145,46 @@ class TieringTest extends StoreFixture {
     }
 
     @Test
-    void historyServiceRefusesACorruptSlice() {
-        new HistoryService(node.createEventLoop(), node.getServiceRegistry(), bucket.createClient(node), 1 << 20);
+    void historyServiceRefusesACorruptSliceAndDoesNotCacheIt() {
+        HistoryService service = startHistoryService(1 << 20);
         connect().openWriter(SESSION).append(ROOT, "a:1");
         flushStream();
         Slice slice = getSlices(0, Long.MIN_VALUE).getFirst();
         TestConnection history = connect(Service.HISTORY);
-        assertThat(((SliceData) history.sendRequest(new FetchSlice(slice)))
-                        .bytes()
-                        .readableBytes())
-                .isEqualTo(slice.byteLength());
 
         bucket.findObject(slice.objectKey())[(int) slice.byteOffset() + 3] ^= 1;
-
         var failure = (Failure) history.sendRequest(new FetchSlice(slice));
+        bucket.findObject(slice.objectKey())[(int) slice.byteOffset() + 3] ^= 1;
+        var data = (SliceData) history.sendRequest(new FetchSlice(slice));
+
         assertThat(failure.code()).isEqualTo(ErrorCode.DATA_CORRUPT);
         assertThat(failure.message()).contains(slice.objectKey());
+        assertThat(data.bytes().readableBytes()).isEqualTo(slice.byteLength());
+        service.close();
+    }
+
+    @Test
+    void historyServiceReadsASliceOnceUntilItIsEvicted() {
+        appendEvents(connect().openWriter(SESSION), 0, 1000);
+        flushStream();
+        List<Slice> slices = getSlices(0, Long.MIN_VALUE);
+        HistoryService service = startHistoryService(16 << 10);
+        TestConnection history = connect(Service.HISTORY);
+
+        Message first = history.sendRequest(new FetchSlice(slices.getFirst()));
+        assertThat(connect(Service.HISTORY).sendRequest(new FetchSlice(slices.getFirst())))
+                .isEqualTo(first);
+        assertThat(bucket.getGetCount()).isEqualTo(1);
+        slices.forEach(slice -> history.sendRequest(new FetchSlice(slice)));
+
+        assertThat(history.sendRequest(new FetchSlice(slices.getFirst()))).isEqualTo(first);
+        assertThat(bucket.getGetCount()).isEqualTo(slices.size() + 1);
+        service.close();
+    }
+
+    private HistoryService startHistoryService(long memoryBytes) {
+        return new HistoryService(
+                node.createEventLoop(), node.getServiceRegistry(), bucket.createClient(node), memoryBytes);
     }
 
     private List<Slice> getSlices(long offset, long minAppendTimeMicros) {

@@ -40,6 +40,8 @@ final class HistoryClient implements ViewTracker.Listener {
     private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final long INITIAL_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
     private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final int EQUAL_LOAD_REQUEST_COUNT = 4;
+
     /** A permanent failure may be one node's own, so it counts only when it has been repeated this often. */
     private static final int MAX_PERMANENT_FAILURE_COUNT = 3;
 
@@ -106,18 +108,21 @@ final class HistoryClient implements ViewTracker.Listener {
                 .toList();
     }
 
-    /** Prefers nodes that are not avoided after a failure, and among those the one with the fewest requests. */
-    private @Nullable Source selectSource() {
+    /**
+     * Prefers nodes that are not avoided after a failure, and among those the ones with few requests. The slice decides
+     * between equal nodes, so that all its readers find it in the same cache.
+     */
+    private @Nullable Source selectSource(Slice slice) {
         long nowNanos = loop.getNanos();
         List<Source> candidates = new ArrayList<>();
         for (Address address : findAddresses(viewTracker.getView())) {
             candidates.add(sources.computeIfAbsent(
                     address, key -> new Source(new RequestChannel(loop, key, Service.HISTORY), nowNanos)));
         }
-        Collections.rotate(candidates, loop.getRandom().nextInt(Integer.MAX_VALUE));
+        Collections.rotate(candidates, slice.checksum());
         return candidates.stream()
                 .min(Comparator.comparingLong((Source source) -> Math.max(source.avoidanceEndNanos - nowNanos, 0))
-                        .thenComparingInt(source -> source.requestCount))
+                        .thenComparingInt(source -> source.requestCount / EQUAL_LOAD_REQUEST_COUNT))
                 .orElse(null);
     }
 
@@ -151,7 +156,7 @@ final class HistoryClient implements ViewTracker.Listener {
             if (closed) {
                 return;
             }
-            Source source = selectSource();
+            Source source = selectSource(slice);
             if (source == null) {
                 backoff.scheduleRetry(this::sendAttempt);
                 return;
