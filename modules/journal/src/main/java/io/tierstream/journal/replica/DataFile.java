@@ -34,6 +34,9 @@ final class DataFile {
     boolean closed;
     long closedNanos;
 
+    /** The number of files that this process had closed before this one. */
+    long closedFileNumber;
+
     /** The greatest live index by container id and writer epoch. The file is recyclable when there is none. */
     private final NavigableMap<Integer, NavigableMap<Long, Long>> pins = new TreeMap<>();
 

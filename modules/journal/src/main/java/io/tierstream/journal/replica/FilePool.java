@@ -32,6 +32,7 @@ final class FilePool {
     private final BitSet allocatedIndexes = new BitSet();
     private final BitSet existingIndexes = new BitSet();
     private @Nullable DataFile standby;
+    private long closedFileCount;
     private long lastLogNanos;
     private volatile long recycledFileCount;
 
@@ -97,6 +98,7 @@ final class FilePool {
     void closeFile(DataFile file) {
         file.closed = true;
         file.closedNanos = loop.getNanos();
+        file.closedFileNumber = closedFileCount++;
         file.fragments = List.of();
         freeUnpinnedFiles();
     }
@@ -114,9 +116,7 @@ final class FilePool {
         Map<Integer, Long> indexes = new TreeMap<>();
         long freedBytes = 0;
         for (DataFile file : files) {
-            boolean selected = neededBytes > 0
-                    ? freedBytes < neededBytes
-                    : loop.getNanos() - file.closedNanos >= config.maxFileAgeNanos();
+            boolean selected = neededBytes > 0 ? freedBytes < neededBytes : isOld(file);
             if (!file.closed || !selected) {
                 break;
             }
@@ -124,6 +124,12 @@ final class FilePool {
             freedBytes += config.fileBytes();
         }
         return indexes;
+    }
+
+    /** A file also ages by what is written after it, so that an idle log does not pin it while the others cycle. */
+    private boolean isOld(DataFile file) {
+        return loop.getNanos() - file.closedNanos >= config.maxFileAgeNanos()
+                || closedFileCount - file.closedFileNumber > maxFileCount / 2;
     }
 
     /** The manifest that registers the next use of a freed file also holds the log starts that freed it. */

@@ -216,6 +216,19 @@ class ReplicationTest {
     }
 
     @Test
+    void asksAnIdleOwnerToTruncateOnceAnotherHasCycledThroughHalfTheSpace() {
+        cluster.commitEntries(owner, 1, 100);
+        var busyOwner = cluster.recoverOwner(1, 1);
+        for (int count = 0; count < 30; count++) {
+            cluster.commitEntries(busyOwner, 1, 20_000);
+            busyOwner.truncate(count);
+        }
+        cluster.world.runFor(Duration.ofMillis(200));
+
+        assertThat(owner.requestedIndexes).containsExactly(1L);
+    }
+
+    @Test
     void asksForTruncationWhenHalfTheSpaceIsUsed() {
         owner.obeysTruncationRequests = false;
         cluster.commitEntries(owner, 20, 20_000);
