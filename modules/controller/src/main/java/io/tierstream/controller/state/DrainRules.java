@@ -33,8 +33,9 @@ final class DrainRules {
     /** Throws unless the other nodes can take over every role of {@code member}. */
     void checkDrain(Member member) {
         NodeInfo node = member.node();
-        String shortage = describeShortage(
-                node.nodeId(), node.roles().contains(Role.STORE), node.roles().contains(Role.JOURNAL));
+        // A node whose disk has failed lacks the journal role only until it restarts, so its present roles do not
+        // decide.
+        String shortage = describeShortage(node.nodeId(), node.roles().contains(Role.STORE), true);
         if (!shortage.isEmpty()) {
             throw Validation.createError(
                     "nodeId=%d cannot be drained: that needs %s".formatted(node.nodeId(), shortage));

@@ -38,6 +38,16 @@ class DrainRulesTest {
     }
 
     @Test
+    void refusesDrainOfANeededNodeWhoseDiskHasFailed() {
+        registerNodes(3, "a", "b", "c");
+        var member = new Member(new NodeInfo(3, 1, new Address("node3", 1), "c", List.of(Role.STORE), 1), NodeState.UP);
+        state.applyCommand(new Command.UpdateCluster("cluster", state.getView().version(), List.of(member), List.of()));
+
+        assertThat(state.getView().findMember(3)).isEqualTo(member);
+        assertThat(((Failure) drainNode(3)).message()).contains("3 other journal nodes");
+    }
+
+    @Test
     void refusesDrainOfTheLastNodeInANeededZone() {
         registerNodes(3, "a", "a", "b", "b", "c");
 
