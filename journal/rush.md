@@ -23,6 +23,30 @@ Of the remaining checkpoint time, about 85% is `createCheckpoint`, which visits 
 With the first four changes, one run on an idle machine had 462 splits, a worst window p99 of 14.0 ms and a longest stall of
 39.7 ms. The state before them was not run there, so it may have met the targets too.
 
+## Runs with default settings
+
+Commit 3829ec2, on a 32-core virtual machine that ran nothing else, with journals on ext4 and the emulator on tmpfs. These are all the
+runs; none was repeated, and none had a violation. CPU steal is summed over the cores.
+
+| Scenario | Seed | Splits | First split (s) | Worst window p99 (ms) | Longest stall (ms) | Generator lag p99 (ms) | CPU steal / wall time (s) |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `rush` | 1157436426 | 468 | 1.38 | 33.3 | 85 | 2.8 | 318 / 119 |
+| `rush` | 1673594847 | 484 | 0.66 | 186 | 362 | 7.1 | 764 / 116 |
+| `rush` | 2081766987 | 429 | 1.41 | 99.8 | 228 | 6.8 | 663 / 116 |
+| `rush --kill-nodes` | 1709062087 | 443 | 1.51 | 317 | 803 | 10.8 | 210 / 122 |
+| `scale-out` | 299718267 | | | 12.9 | 97 | 0.8 | 13.5 / 58 |
+| `scale-out` | 1563970916 | | | 9.2 | 83 | 0.5 | 2.5 / 55 |
+| `ingest`, emulator on ext4 | 1904421348 | | | 7.4 | 20 | 0.3 | 6.3 / 86 |
+
+The rush misses its 20 ms p99 on all three seeds, and its 100 ms stall on two. The four rush runs shared one virtual machine, and the
+others ran on a second one a few minutes later. The evidence points to contention on the first one's host: the three seeds' p99 ranks
+as their steal does, and the worst seed had a p99 of 81-209 ms from 75 s to 100 s, at the base load, where the best had 7-9 ms. It is
+not proof. Steal was not recorded per second, and the one run that met the targets was at an earlier commit (ef2e6eb, seed
+1693979554). Three seeds on an uncontended host remain to be measured.
+
+`scale-out` evened the load in 5.8 and 5.4 s. `epochs` (seed 1760533667, 5.7 s of steal in 78 s) took 10.0 ms for a split after
+100,000 epochs against 14.4 ms on a new stream, 2.9 against 3.5 ms to open a writer, and 3.8 against 4.3 ms to open a tail reader.
+
 ## Wrong guesses
 
 **That G1 was the top cause of p99.** On the busy machine nodes had about 180 young pauses in a run, with a median of 13 ms, and
@@ -35,8 +59,8 @@ the generator's had a median of 25 ms. Alternating runs at a fifth of the rate a
 | ZGC, 768 MB soft limit | 44.0 | 70-88 | 1,375 |
 | G1 | 23.8 | 1,033-1,164 | 1,026 |
 
-ZGC pauses a tenth as long and takes 400 MB more, but p99 followed the machine's load, not the collector. G1 met the target on the
-idle machine, so it stays.
+ZGC pauses a tenth as long and takes 400 MB more, but p99 followed the machine's load, not the collector. G1 met the target in the
+run at ef2e6eb, so it stays.
 
 **That past epochs slow scaling.** Before any change, a split after 100,000 epochs took 24 ms against 36 ms on a new stream, and
 epochs ran at 880-1,220 a second throughout. The controller keeps no past epochs, and a checkpoint is written only after the log has
