@@ -72,16 +72,31 @@ trip on the append sessions would remove that.
 could require 68% free space, while replicas ask for truncation only until half is free. The levels are now scaled into
 the space between the checkpoint reserve and one half. The three seeds pass on the same code with only that change.
 
-### Open failures
+### 5. The reserve assumed that all checkpoints have one size
 
-With reader groups added to the workload, 4 of seeds 0 to 8,999 end in `NO_PROGRESS`. Their histories were not checked,
-since a run stops at its first failure.
+Seed 1689 of 9,000: a replica reached 0 free bytes during an outage. Each container multiplied its own checkpoint by the number
+of logs, and counted no chunk commits. Now each log tells its replicas what it needs, and they report the sum. The first version
+counted one slice for each run; `AppendTest` showed that the backlog then took 8,225 bytes against 3,958 reserved.
 
-| Seed | Observation |
-| --- | --- |
-| 1689 | One replica reaches 0 free bytes during an object store outage, after 24 KB of entries were written with 21 KB free. Another node is lost, so the full one is needed for every majority. Probably those entries are checkpoints, and the estimate of the reserve was too small |
-| 5516 | No fault. Free space stays below half while the containers keep writing. Probably their checkpoints alone exceed half of the journal. A checkpoint lists every slice and sealed segment, so it has no bound |
-| 2947, 7771 | A defect of the workload, since corrected: members left for good before a late acknowledgement. See [reader groups](reader-groups.md) |
+Letting appends use half of the recovery reserve was considered and dropped: a recovery that must copy an 8 MiB event could then
+block the very container that pins the oldest file.
+
+Seeds shift with any change of timing, so the evidence is the rate: 2 of 12,000 seeds then failed, and after checkpoints were
+packed, 1 of 30,000, at 0 free bytes. None of the 100,000 seeds below did, after a batch that exceeds its container's share was
+also required to fit above the final reserve. Several containers can still take that exception at the same instant.
+
+Seed 5516 had no fault: its checkpoints alone took 40% of a 256 KiB journal. A checkpoint lists every slice, so it has no bound.
+Packing it only moved that limit. Seeds 2947 and 7771 were a defect of the workload; see [reader groups](reader-groups.md).
+
+### 6. A scaling operation never finished
+
+Seed 7683. The controller's connection to a container had died without a reset. It was replaced only when no request was pending,
+and load polls overlapped the retries of the seal for ever. A connection now gets no request after a timeout.
+
+### 7. A drain that could never finish was accepted
+
+Seeds 39479 and 60666, the only failures of seeds 0 to 99,999 at 3ad5ee3. In the first, the node had dropped its journal role after a
+failed sync, so the controller did not ask whether the others could replace it. The second had the same message, and was not traced.
 
 ### A defect of the simulator
 
