@@ -95,6 +95,20 @@ inherits entries of up to 1,000 writers, so handoffs and checkpoints outweigh th
 The first guess was that the journal was simply too small; the 1 GiB run refuted it. The workload has no complete passing run, and the
 cause of the false `down` verdicts was not isolated.
 
+### The last round
+
+None had a violation. The simulator's seeds 0 to 99,999 passed at 314ec3f.
+
+| Commit | Minutes | Seed | Options | Faults | Events | Recovery |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3ad5ee3 | 30 | 708 | | 147 | 9,486,114 | 11.1 s |
+| 3ad5ee3 | 30 | 707 | Buffered I/O, 4 loops | 120 | 9,471,907 | 16.8 s |
+| 3ad5ee3 | 30 | 709 | 5 nodes | 152 | 9,471,059 | 12.8 s |
+| 3ad5ee3 | 30 | 706 | 5 nodes, 5 replicas | 101 | 9,467,908 | 24.4 s |
+| 3ad5ee3 | 6 | 705 | Five machines, buffered I/O | | 3,683,570 | |
+| 314ec3f | 30 | 816 | 5 nodes | 117 | 9,468,672 | 23.0 s |
+| 314ec3f | 6 | 611 | The 1,000-writer workload that had failed the progress limit, after splits were limited by journal space | 14 | 7,565,584 | 40.7 s |
+
 ## Slow, but not wrong
 
 - A partition of two voters from the three other nodes stalls appends for its whole length and 4 s more, with 3 and with 5 replicas.

@@ -5,7 +5,7 @@
 `bench failover` must show no key stalled for more than 500 ms after a kill, 1.5 s after a pause or the loss of the controller's
 leader, and 250 ms in a graceful move. The first runs showed 0.5 to 5 s.
 
-**Only the last run below comes from a nearly idle machine.** The development machine has 32 cores, and other jobs kept it at a load average
+**Most runs below come from busy machines.** The development machine has 32 cores, and other jobs kept it at a load average
 of 20 to 120. A second one was free of other jobs, but its virtual CPUs waited for the host for 9 core-seconds per second. A
 full run needs about 20 cores. So the effect of one change on a stall was usually smaller than the noise, and where possible it
 was measured as CPU time or as bytes.
@@ -50,6 +50,20 @@ The nodes used 14.1 cores and the generator 5.5, and the generator's lag was 508
 without any fault: 2.1 s when the history readers started, and 5.5 s about 45 s later, which is when they end their first pass
 and open the next. The first graceful stop and the kill began before those stalls had ended. The cause is not confirmed. The
 suspects are the two layouts of 6,120 segments that each opening fetches, and journal reads at the end of a pass.
+
+## What the history readers cost
+
+A profile of one node when the 200 readers started showed 1.8 cores in the S3 client, one request for each 100 KB slice and reader,
+and 1.7 in the compiler. The layouts were a wrong guess: the container loops were unremarkable. The requests allocated about 1 GB/s.
+G1, unable to meet its 5 ms goal, had shrunk the young generation to 100 MB, and paused ten times a second for 17 ms.
+
+Two changes went in together and were not measured apart: a slice cache in the history service, with readers choosing the node by
+slice, and a young generation of at least 40% of the heap. With a test suite running beside it, the kill's stall went from 1,810 ms
+(the longest latency of its 5 s, in a run that was stopped early) to 692 ms. The five runs in `docs/failover.md` followed on the idle
+machine, at 314ec3f, with seeds 2111935173, 1041135254, 1093378725, 1977864602 and 1436272728.
+
+A reader with an end time still scans the journal for the first later event of each segment whose slices hold none. The container
+could end such a subscription from its window summaries.
 
 ## Changes
 

@@ -66,6 +66,12 @@ run at ef2e6eb, so it stays.
 epochs ran at 880-1,220 a second throughout. The controller keeps no past epochs, and a checkpoint is written only after the log has
 grown by eight times the size of the last. The new stream is slower in both runs, probably because it is measured after less compilation.
 
+## The last comparison
+
+Alternating runs, without and with `G1NewSizePercent=40`. The worst window p99 was 50.2, 15.0 and 17.9 ms without it (387, 6 and
+4 s of CPU steal), and 18.0, 16.3 and 13.9 ms with it (75, 5 and 3 s), so the flag is not what made three earlier runs on the
+development machine slower (29.3, 71.2 and 18.4 ms; seeds 353167856, 646937048 and 1447935255).
+
 ## What remains
 
 - Several runs with journals on the shared disk had a stall of seconds without an injected fault. One run with the same seed and
