@@ -106,6 +106,7 @@ None had a violation. The simulator's seeds 0 to 99,999 passed at 314ec3f.
 | 3ad5ee3 | 30 | 709 | 5 nodes | 152 | 9,471,059 | 12.8 s |
 | 3ad5ee3 | 30 | 706 | 5 nodes, 5 replicas | 101 | 9,467,908 | 24.4 s |
 | 3ad5ee3 | 6 | 705 | Five machines, buffered I/O | | 3,683,570 | |
+| 314ec3f | 30 | 815 | | 129 | 9,476,906 | 19.2 s |
 | 314ec3f | 30 | 816 | 5 nodes | 117 | 9,468,672 | 23.0 s |
 | 314ec3f | 6 | 611 | The 1,000-writer workload that had failed the progress limit, after splits were limited by journal space | 14 | 7,565,584 | 40.7 s |
 
