@@ -6,10 +6,10 @@ import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.runtime.ObjectStore;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -51,7 +51,7 @@ public final class SimulatedObjectStore {
         this.latency = latency;
     }
 
-    /** Sets the share of requests that fail without effect. */
+    /** Sets the share of requests that fail without effect, and of the keys that a batch deletion leaves. */
     public void setErrorProbability(double probability) {
         errorProbability = probability;
     }
@@ -105,11 +105,28 @@ public final class SimulatedObjectStore {
         putCount++;
     }
 
-    private byte[] readRange(String key, long offset, int length) {
+    private List<String> deleteKeys(List<String> keys) {
+        List<String> failedKeys = new ArrayList<>();
+        for (String key : keys) {
+            if (random.nextDouble() < errorProbability) {
+                failedKeys.add(key);
+            } else {
+                objects.remove(key);
+            }
+        }
+        return failedKeys;
+    }
+
+    private byte[] getContent(String key) {
         byte[] object = objects.get(key);
         if (object == null) {
             throw new TierstreamException(ErrorCode.OBJECT_NOT_FOUND, "no object has key=" + key);
         }
+        return object;
+    }
+
+    private byte[] readRange(String key, long offset, int length) {
+        byte[] object = getContent(key);
         if (offset < 0 || length < 0 || offset + length > object.length) {
             throw new TierstreamException(
                     ErrorCode.INVALID_ARGUMENT,
@@ -139,22 +156,48 @@ public final class SimulatedObjectStore {
         }
 
         @Override
+        public CompletableFuture<Boolean> createObject(String key, ByteBuf content) {
+            byte[] bytes = ByteBufUtil.getBytes(content);
+            content.release();
+            return sendRequest("PUT", key, () -> {
+                boolean absent = !objects.containsKey(key);
+                if (absent) {
+                    storeObject(key, bytes);
+                }
+                return absent;
+            });
+        }
+
+        @Override
+        public CompletableFuture<ByteBuf> getObject(String key) {
+            return sendRead(key, () -> getContent(key));
+        }
+
+        @Override
         public CompletableFuture<ByteBuf> getRange(String key, long offset, int length) {
+            return sendRead(key, () -> readRange(key, offset, length));
+        }
+
+        private CompletableFuture<ByteBuf> sendRead(String key, Supplier<byte[]> operation) {
             var result = new CompletableFuture<ByteBuf>();
-            sendRequest("GET", key, () -> readRange(key, offset, length)).whenComplete((bytes, failure) -> {
+            sendRequest("GET", key, operation).whenComplete((bytes, failure) -> {
                 if (failure != null) {
                     result.completeExceptionally(failure);
                 } else {
-                    result.complete(process.getAllocator().buffer(length).writeBytes(bytes));
+                    result.complete(process.getAllocator().buffer(bytes.length).writeBytes(bytes));
                 }
             });
             return result;
         }
 
         @Override
-        public CompletableFuture<Void> deleteObject(String key) {
-            return sendRequest("DELETE", key, () -> Objects.nonNull(objects.remove(key)))
-                    .thenAccept(result -> {});
+        public CompletableFuture<List<String>> deleteObjects(List<String> keys) {
+            if (keys.size() > MAX_DELETE_KEYS) {
+                throw new IllegalArgumentException(
+                        "keyCount=%d exceeds the limit of %d".formatted(keys.size(), MAX_DELETE_KEYS));
+            }
+            List<String> sentKeys = List.copyOf(keys);
+            return sendRequest("DELETE", String.join(",", sentKeys), () -> deleteKeys(sentKeys));
         }
 
         @Override

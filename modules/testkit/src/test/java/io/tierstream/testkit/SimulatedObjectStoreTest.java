@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.tierstream.protocol.runtime.ObjectStore;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -34,7 +35,8 @@ class SimulatedObjectStoreTest {
         ByteBuf range = waitForResult(client.getRange("a/1", 1, 2));
         assertThat(ByteBufUtil.hexDump(range)).isEqualTo("0203");
         range.release();
-        waitForResult(client.deleteObject("a/1"));
+        assertThat(waitForResult(client.deleteObjects(List.of("a/1", "absent"))))
+                .isEmpty();
         assertThatThrownBy(() -> waitForResult(client.getRange("a/1", 0, 1)))
                 .hasMessageContaining("no object has key=a/1");
         process.getAllocator().checkNoLeaks();

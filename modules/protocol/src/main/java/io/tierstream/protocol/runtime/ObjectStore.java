@@ -11,8 +11,19 @@ import java.util.concurrent.CompletableFuture;
  * write or delete has an unknown outcome, and can still take effect later.
  */
 public interface ObjectStore {
+    int MAX_DELETE_KEYS = 1000;
+
     /** Takes ownership of one reference to {@code content}, and leaves its indexes unchanged. */
     CompletableFuture<Void> putObject(String key, ByteBuf content);
+
+    /**
+     * Like {@link #putObject}, but returns false and changes nothing if the object exists. It may exist because of the
+     * caller's own failed attempt. A deleted key can be created again, so this is not a fence.
+     */
+    CompletableFuture<Boolean> createObject(String key, ByteBuf content);
+
+    /** Like {@link #getRange}, for the whole of a small object whose length is unknown. */
+    CompletableFuture<ByteBuf> getObject(String key);
 
     /**
      * Reads exactly {@code length} bytes into a buffer that the caller owns. Fails with a {@code TierstreamException} of
@@ -20,8 +31,11 @@ public interface ObjectStore {
      */
     CompletableFuture<ByteBuf> getRange(String key, long offset, int length);
 
-    /** Deletes an object. Succeeds when it is already absent. */
-    CompletableFuture<Void> deleteObject(String key);
+    /**
+     * Deletes at most {@link #MAX_DELETE_KEYS} objects, and returns the keys whose deletion failed. An absent object counts
+     * as deleted.
+     */
+    CompletableFuture<List<String>> deleteObjects(List<String> keys);
 
     /** Returns one page of the keys that start with {@code prefix} and sort after {@code startAfter}; empty at the end. */
     CompletableFuture<List<String>> listKeys(String prefix, String startAfter);

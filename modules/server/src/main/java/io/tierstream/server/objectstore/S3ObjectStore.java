@@ -21,9 +21,14 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.core.async.AsyncResponseTransformer;
 import software.amazon.awssdk.core.exception.ApiCallTimeoutException;
 import software.amazon.awssdk.services.s3.S3AsyncClient;
+import software.amazon.awssdk.services.s3.model.DeletedObject;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
 
@@ -35,6 +40,7 @@ import software.amazon.awssdk.services.s3.model.S3Object;
  * {@code UNAVAILABLE}. Checksums and signatures are computed on this store's threads, never on the caller's.
  */
 public final class S3ObjectStore implements ObjectStore, AutoCloseable {
+    private static final int PRECONDITION_FAILED = 412;
     private static final int RANGE_NOT_SATISFIABLE = 416;
 
     private final String bucket;
@@ -59,12 +65,33 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
     @Override
     public CompletableFuture<Void> putObject(String key, ByteBuf content) {
+        return uploadObject(key, content, null);
+    }
+
+    @Override
+    public CompletableFuture<Boolean> createObject(String key, ByteBuf content) {
+        return uploadObject(key, content, "*").handle((_, failure) -> {
+            if (failure == null) {
+                return true;
+            }
+            if (failure.getCause() instanceof S3Exception cause && cause.statusCode() == PRECONDITION_FAILED) {
+                return false;
+            }
+            throw new CompletionException(failure); // This includes a conflict, status 409, which the caller retries.
+        });
+    }
+
+    private CompletableFuture<Void> uploadObject(String key, ByteBuf content, @Nullable String ifNoneMatch) {
         var body = new UploadBody(content);
         return submitRequest(
                 "PUT",
                 key,
                 client -> client.putObject(
-                                request -> request.bucket(bucket).key(key).checksumCRC32C(body.computeChecksum()), body)
+                                request -> request.bucket(bucket)
+                                        .key(key)
+                                        .ifNoneMatch(ifNoneMatch)
+                                        .checksumCRC32C(body.computeChecksum()),
+                                body)
                         .thenAccept(_ -> {}),
                 succeeded -> {
                     if (succeeded) {
@@ -75,6 +102,17 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
                         transport.runAfterPendingWrites(content::release);
                     }
                 });
+    }
+
+    @Override
+    public CompletableFuture<ByteBuf> getObject(String key) {
+        return submitRequest(
+                "GET",
+                key,
+                client -> client.getObject(
+                                request -> request.bucket(bucket).key(key), AsyncResponseTransformer.toBytes())
+                        .thenApply(response -> Unpooled.wrappedBuffer(response.asByteArrayUnsafe())),
+                _ -> {});
     }
 
     @Override
@@ -108,13 +146,32 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<Void> deleteObject(String key) {
-        return submitRequest(
-                "DELETE",
-                key,
-                client -> client.deleteObject(request -> request.bucket(bucket).key(key))
-                        .thenAccept(_ -> {}),
-                _ -> {});
+    public CompletableFuture<List<String>> deleteObjects(List<String> keys) {
+        if (keys.size() > MAX_DELETE_KEYS) {
+            return CompletableFuture.failedFuture(new TierstreamException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "keyCount=%d exceeds the limit of %d".formatted(keys.size(), MAX_DELETE_KEYS)));
+        }
+        if (keys.isEmpty()) {
+            return CompletableFuture.completedFuture(List.of());
+        }
+        List<String> sentKeys = List.copyOf(keys);
+        return submitRequest("DELETE", keys.getFirst(), client -> deleteBatch(client, sentKeys), _ -> {});
+    }
+
+    /** S3 reports failures for each key inside a response with status 200. Only a confirmed key counts as deleted. */
+    private CompletableFuture<List<String>> deleteBatch(S3AsyncClient client, List<String> keys) {
+        List<ObjectIdentifier> objects = keys.stream()
+                .map(key -> ObjectIdentifier.builder().key(key).build())
+                .toList();
+        return client.deleteObjects(request -> request.bucket(bucket).delete(delete -> delete.objects(objects)))
+                .thenApply(response -> {
+                    Set<String> deletedKeys =
+                            response.deleted().stream().map(DeletedObject::key).collect(Collectors.toSet());
+                    return keys.stream()
+                            .filter(key -> !deletedKeys.contains(key))
+                            .toList();
+                });
     }
 
     @Override

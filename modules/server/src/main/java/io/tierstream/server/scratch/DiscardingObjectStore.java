@@ -16,14 +16,24 @@ final class DiscardingObjectStore implements ObjectStore {
     }
 
     @Override
+    public CompletableFuture<Boolean> createObject(String key, ByteBuf content) {
+        return putObject(key, content).thenApply(_ -> true);
+    }
+
+    @Override
     public CompletableFuture<ByteBuf> getRange(String key, long offset, int length) {
+        return getObject(key);
+    }
+
+    @Override
+    public CompletableFuture<ByteBuf> getObject(String key) {
         return CompletableFuture.failedFuture(
                 new TierstreamException(ErrorCode.OBJECT_NOT_FOUND, "key=%s was discarded".formatted(key)));
     }
 
     @Override
-    public CompletableFuture<Void> deleteObject(String key) {
-        return CompletableFuture.completedFuture(null);
+    public CompletableFuture<List<String>> deleteObjects(List<String> keys) {
+        return CompletableFuture.completedFuture(List.of());
     }
 
     @Override

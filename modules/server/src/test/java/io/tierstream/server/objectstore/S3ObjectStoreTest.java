@@ -124,11 +124,29 @@ class S3ObjectStoreTest {
     @Test
     void reportsADeletedObjectAsNotFound() throws Exception {
         store.putObject("key", createContent(1)).get();
-        store.deleteObject("key").get();
-        store.deleteObject("key").get();
+        assertThat(store.deleteObjects(List.of("key")).get()).isEmpty();
+        assertThat(store.deleteObjects(List.of("key")).get()).isEmpty();
 
         assertFailure(store.getRange("key", 0, 1), ErrorCode.OBJECT_NOT_FOUND);
         assertFailure(store.getRange("key", 0, 0), ErrorCode.OBJECT_NOT_FOUND);
+    }
+
+    @Test
+    void reportsTheKeysThatABatchDeletionLeft() throws Exception {
+        store.putObject("key", createContent(1)).get();
+
+        assertThat(store.deleteObjects(List.of("refused//key", "key", "absent")).get())
+                .containsExactly("refused//key");
+        assertThat(store.listKeys("", "").get()).isEmpty();
+    }
+
+    @Test
+    void createsAnObjectOnlyOnce() throws Exception {
+        assertFailure(store.getObject("key"), ErrorCode.OBJECT_NOT_FOUND);
+        assertThat(store.createObject("key", createContent(3)).get()).isTrue();
+        assertThat(store.createObject("key", createContent(4)).get()).isFalse();
+
+        assertThat(ByteBufUtil.getBytes(store.getObject("key").get())).isEqualTo(createBytes(3));
     }
 
     @Test
