@@ -48,7 +48,7 @@
         <test.jvm.options>
             --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx2g -XX:MaxDirectMemorySize=4g
             -Dorg.slf4j.simpleLogger.defaultLogLevel=warn
-            -Djqwik.reporting.onlyfailures=true -Djqwik.database=target/jqwik-database
+            -Djqwik.reporting.onlyfailures=true -Djqwik.database=target/jqwik-database-${surefire.forkNumber}
         </test.jvm.options>
 
         <!--
@@ -309,6 +309,13 @@
     </build>
 
     <profiles>
+        <profile>
+            <!-- bin/test lints in a separate directory, while the tests run on the classes of a quick build. -->
+            <id>lint-directory</id>
+            <build>
+                <directory>${project.basedir}/target/lint</directory>
+            </build>
+        </profile>
         <profile>
             <id>lint</id>
             <activation>

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tierstream.cli.cluster.LocalCluster;
-import io.tierstream.cli.cluster.TemporaryCluster;
 import io.tierstream.client.Event;
 import io.tierstream.client.EventWriter;
 import io.tierstream.client.GroupDescription;
@@ -22,37 +21,19 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Reader groups on three node processes, through the command line and the Java API. */
 @Timeout(180)
 class ReaderGroupIT {
-    @TempDir
-    static Path directory;
+    @RegisterExtension
+    static final ClusterExtension CLUSTER = new ClusterExtension(3, Map.of());
 
-    private static TemporaryCluster temporaryCluster;
-    private static TierstreamClient client;
-    private static CommandRunner commands;
-
-    @BeforeAll
-    static void startCluster() throws IOException {
-        temporaryCluster = TemporaryCluster.start(3, Map.of("journal.capacity", "256MiB"));
-        String endpoints = temporaryCluster.getCluster().getEndpoints();
-        client = TierstreamClient.connect(endpoints);
-        commands = new CommandRunner(directory, endpoints);
-    }
-
-    @AfterAll
-    static void deleteCluster() {
-        if (client != null) {
-            client.close();
-            temporaryCluster.close();
-        }
-    }
+    private final TierstreamClient client = CLUSTER.getClient();
+    private final CommandRunner commands = CLUSTER.getCommands();
+    private final Path directory = CLUSTER.getWorkingDirectory();
 
     @Test
     void continuesAcrossScalingAndAClusterRestartAndResets() throws IOException {
@@ -64,7 +45,7 @@ class ReaderGroupIT {
                 commands.runCommand("group describe runs g --json").output());
         commands.runCommand("stream scale runs --split-at m");
         List<String> newLines = appendLines("runs", 100, 50);
-        LocalCluster cluster = temporaryCluster.getCluster();
+        LocalCluster cluster = CLUSTER.getCluster();
         for (int nodeId : cluster.getSpec().getNodeIds()) {
             cluster.getNode(nodeId).kill();
         }
@@ -139,7 +120,7 @@ class ReaderGroupIT {
                 .isZero();
     }
 
-    private static void pollValues(GroupReader reader, List<String> values) {
+    private void pollValues(GroupReader reader, List<String> values) {
         try {
             for (Event event : reader.poll(Duration.ofSeconds(1))) {
                 values.add(new String(event.value(), UTF_8));
@@ -149,20 +130,20 @@ class ReaderGroupIT {
         }
     }
 
-    private static long getLag(String commandLine) throws IOException {
+    private long getLag(String commandLine) throws IOException {
         return commands.runCommand(commandLine + " --json")
                 .parseJson()
                 .get("lag_event_count")
                 .asLong();
     }
 
-    private static List<String> createLines(int firstIndex, int lineCount) {
+    private List<String> createLines(int firstIndex, int lineCount) {
         return IntStream.range(firstIndex, firstIndex + lineCount)
                 .mapToObj(index -> "line " + index)
                 .toList();
     }
 
-    private static List<String> appendLines(String streamName, int firstIndex, int lineCount) {
+    private List<String> appendLines(String streamName, int firstIndex, int lineCount) {
         List<String> lines = createLines(firstIndex, lineCount);
         try (EventWriter writer = client.createWriter(streamName)) {
             lines.forEach(line -> writer.append("key".getBytes(UTF_8), line.getBytes(UTF_8)));

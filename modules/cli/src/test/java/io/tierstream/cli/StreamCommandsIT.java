@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tierstream.cli.CommandRunner.Result;
 import io.tierstream.cli.cluster.Polling;
-import io.tierstream.cli.cluster.TemporaryCluster;
 import io.tierstream.client.EventWriter;
 import io.tierstream.client.TierstreamClient;
 import io.tierstream.protocol.model.Limits;
@@ -19,37 +18,19 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Runs {@code stream}, {@code append} and {@code read} as processes, against a cluster of one node. */
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class StreamCommandsIT {
-    @TempDir
-    static Path directory;
+    @RegisterExtension
+    static final ClusterExtension CLUSTER = new ClusterExtension(1, Map.of());
 
-    private static TemporaryCluster temporaryCluster;
-    private static TierstreamClient client;
-    private static CommandRunner commands;
-
-    @BeforeAll
-    static void startCluster() throws IOException {
-        temporaryCluster = TemporaryCluster.start(1, Map.of("journal.capacity", "256MiB"));
-        String endpoints = temporaryCluster.getCluster().getEndpoints();
-        client = TierstreamClient.connect(endpoints);
-        commands = new CommandRunner(directory, endpoints);
-    }
-
-    @AfterAll
-    static void deleteCluster() {
-        if (client != null) {
-            client.close();
-            temporaryCluster.close();
-        }
-    }
+    private final TierstreamClient client = CLUSTER.getClient();
+    private final CommandRunner commands = CLUSTER.getCommands();
+    private final Path directory = CLUSTER.getWorkingDirectory();
 
     @Test
     void createsUpdatesScalesAndDescribesAStream() throws IOException {
@@ -179,7 +160,7 @@ class StreamCommandsIT {
         assertThat(commands.runCommand("stream files binary --to 1h").output()).isEmpty();
     }
 
-    private static void writeLines(Process process, List<String> lines) throws IOException {
+    private void writeLines(Process process, List<String> lines) throws IOException {
         OutputStream input = process.getOutputStream();
         input.write((String.join("\n", lines) + "\n").getBytes(UTF_8));
         input.flush();

@@ -3,22 +3,19 @@ package io.tierstream.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.client.TierstreamClient;
+import io.tierstream.protocol.netty.LoopbackPorts;
 import io.tierstream.s3emulator.S3Emulator;
 import io.tierstream.s3emulator.S3EmulatorClient;
 import io.tierstream.server.config.NodeConfig;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -33,7 +30,7 @@ final class InProcessCluster implements AutoCloseable {
     private final int voterCount;
     private final S3Emulator emulator;
     private final URI emulatorUrl;
-    private final List<Integer> ports = findFreePorts(2 * MAX_NODE_COUNT);
+    private final int firstPort = LoopbackPorts.reserveRange(2 * MAX_NODE_COUNT);
     private final Map<Integer, NodeProcess> nodes = new TreeMap<>();
     private final ResourceStack clients = new ResourceStack();
 
@@ -51,11 +48,11 @@ final class InProcessCluster implements AutoCloseable {
     }
 
     int getPort(int nodeId) {
-        return ports.get(nodeId - 1);
+        return firstPort + nodeId - 1;
     }
 
     int getRaftPort(int nodeId) {
-        return ports.get(MAX_NODE_COUNT + nodeId - 1);
+        return firstPort + MAX_NODE_COUNT + nodeId - 1;
     }
 
     Path getDataDirectory(int nodeId) {
@@ -95,24 +92,5 @@ final class InProcessCluster implements AutoCloseable {
         nodes.values().forEach(NodeProcess::close);
         emulator.close();
         assertThat(fatalErrors).isEmpty();
-    }
-
-    /** Searches below the ephemeral range, from which an outgoing connection could take a stopped node's port. */
-    private static List<Integer> findFreePorts(int portCount) {
-        List<Integer> ports = new ArrayList<>();
-        for (int port = ThreadLocalRandom.current().nextInt(10_000, 19_000); ports.size() < portCount; port++) {
-            if (isPortFree(port)) {
-                ports.add(port);
-            }
-        }
-        return ports;
-    }
-
-    private static boolean isPortFree(int port) {
-        try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-            return true;
-        } catch (IOException exception) {
-            return false;
-        }
     }
 }

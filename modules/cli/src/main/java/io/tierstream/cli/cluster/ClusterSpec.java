@@ -4,6 +4,7 @@ import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.NodeInfo.Role;
 import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.netty.LoopbackPorts;
 import io.tierstream.server.config.NodeConfig;
 import io.tierstream.server.config.Setting;
 import io.tierstream.server.config.Settings;
@@ -69,11 +70,14 @@ public record ClusterSpec(
         overrides = Collections.unmodifiableMap(new TreeMap<>(overrides));
     }
 
-    /** Returns a definition whose ports, and those of one more node, are free at the time of the call. */
+    /** Returns a definition whose ports, and those of one more node, are reserved until this JVM exits. */
     public static ClusterSpec createOnFreePorts(
             int nodeCount, @Nullable Path objectStoreDirectory, Map<String, String> overrides) throws IOException {
         return new ClusterSpec(
-                nodeCount, Ports.findFreeRange((nodeCount + 1) * PORTS_PER_NODE), objectStoreDirectory, overrides);
+                nodeCount,
+                LoopbackPorts.reserveRange((nodeCount + 1) * PORTS_PER_NODE),
+                objectStoreDirectory,
+                overrides);
     }
 
     /** Returns this cluster with added nodes. The voters are fixed, so it cannot grow from below three to three. */

@@ -2,10 +2,14 @@ package io.tierstream.cli.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tierstream.protocol.netty.LoopbackPorts;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.ProcessBuilder.Redirect;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -25,6 +29,8 @@ public final class ManagedProcess {
     private static final Path SETSID = Path.of("/usr/bin/setsid");
     private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(10);
     /** A killed process loses its command line before the kernel closes its sockets. */
+    private static final int CONNECT_TIMEOUT_MILLIS = 1000;
+
     private static final Duration PORT_RELEASE_TIMEOUT = Duration.ofSeconds(1);
 
     private static final int MAX_REPORTED_LOG_LINES = 12;
@@ -110,7 +116,7 @@ public final class ManagedProcess {
 
     void checkPortsAreFree() throws IOException {
         for (int port : ports) {
-            if (!Polling.waitUntil(() -> Ports.isFree(port), PORT_RELEASE_TIMEOUT)) {
+            if (!Polling.waitUntil(() -> LoopbackPorts.isFree(port), PORT_RELEASE_TIMEOUT)) {
                 throw new IOException(
                         "port=%d of %s is in use; stop the process that has it, or start a new cluster with another --base-port"
                                 .formatted(port, name));
@@ -119,7 +125,14 @@ public final class ManagedProcess {
     }
 
     boolean isListening() {
-        return Ports.isListening(ports.getFirst());
+        try (var socket = new Socket()) {
+            socket.connect(
+                    new InetSocketAddress(InetAddress.ofLiteral(ClusterSpec.HOST), ports.getFirst()),
+                    CONNECT_TIMEOUT_MILLIS);
+            return true;
+        } catch (IOException exception) {
+            return false;
+        }
     }
 
     /** Starts the process in its own session, where signals from the terminal do not reach it. */

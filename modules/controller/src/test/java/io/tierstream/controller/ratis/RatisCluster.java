@@ -2,13 +2,11 @@ package io.tierstream.controller.ratis;
 
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.RaftVoter;
+import io.tierstream.protocol.netty.LoopbackPorts;
 import io.tierstream.protocol.netty.NettyRuntime;
 import io.tierstream.protocol.runtime.ConsensusLog;
 import io.tierstream.protocol.runtime.EventLoop;
 import java.io.IOException;
-import java.net.BindException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -20,7 +18,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -32,10 +29,6 @@ final class RatisCluster implements AutoCloseable {
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
     private static final Duration RETRY_DELAY = Duration.ofMillis(20);
     private static final int SNAPSHOT_INTERVAL_ENTRIES = 20;
-
-    /** Below the ephemeral range, from which an outgoing connection could take the port of a stopped voter. */
-    private static final AtomicInteger NEXT_PORT =
-            new AtomicInteger(10_000 + (int) (ProcessHandle.current().pid() % 90) * 100);
 
     final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
     private final Path directory;
@@ -100,16 +93,6 @@ final class RatisCluster implements AutoCloseable {
         }
     }
 
-    private static int findFreePort() throws IOException {
-        while (true) {
-            try (var socket = new ServerSocket(NEXT_PORT.getAndIncrement(), 1, InetAddress.getLoopbackAddress())) {
-                return socket.getLocalPort();
-            } catch (BindException _) {
-                // The port is in use; try the next one.
-            }
-        }
-    }
-
     Path getDirectory(int nodeId) {
         return directory.resolve("voter-" + nodeId);
     }
@@ -150,7 +133,7 @@ final class RatisCluster implements AutoCloseable {
     }
 
     static Address createAddress() throws IOException {
-        return new Address("127.0.0.1", findFreePort());
+        return new Address("127.0.0.1", LoopbackPorts.reserveRange(1));
     }
 
     /** Repeats the change until a leader among {@code nodeIds} reports them as the committed voters. */

@@ -1,0 +1,71 @@
+package io.tierstream.protocol.netty;
+
+import java.io.IOException;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.SocketException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * Allocates loopback TCP ports for temporary clusters. Thread-safe.
+ *
+ * <p>A UDP socket with the same number reserves each port until this JVM exits. Concurrent processes therefore never
+ * receive the same port, even while the server that uses it is down.
+ */
+public final class LoopbackPorts {
+    /** Below every usual ephemeral range, so that no outgoing connection takes the port of a node that is down. */
+    private static final int END_PORT = 32_000;
+
+    private static final int MIN_PORT = 24_000;
+    private static final int MAX_ATTEMPT_COUNT = 200;
+
+    /** Keeps the sockets reachable, because the garbage collector would close them. */
+    private static final List<DatagramSocket> RESERVATIONS = new ArrayList<>();
+
+    private LoopbackPorts() {}
+
+    /** Reserves {@code portCount} consecutive free ports, and returns the first. */
+    public static synchronized int reserveRange(int portCount) throws IOException {
+        for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
+            int firstPort = ThreadLocalRandom.current().nextInt(MIN_PORT, END_PORT - portCount);
+            List<DatagramSocket> sockets = new ArrayList<>();
+            for (int port = firstPort; port < firstPort + portCount; port++) {
+                if (!tryReserve(port, sockets)) {
+                    sockets.forEach(DatagramSocket::close);
+                    sockets.clear();
+                    break;
+                }
+            }
+            if (RESERVATIONS.addAll(sockets)) {
+                return firstPort;
+            }
+        }
+        throw new IOException(
+                "found no portCount=%d consecutive free ports in [%d, %d)".formatted(portCount, MIN_PORT, END_PORT));
+    }
+
+    /** Returns whether a TCP server can bind {@code port}. */
+    public static boolean isFree(int port) {
+        try (var socket = new ServerSocket()) {
+            socket.setReuseAddress(true);
+            socket.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
+            return true;
+        } catch (IOException exception) {
+            return false;
+        }
+    }
+
+    /** Reserves first, so that the TCP probe never binds a port that another process has reserved. */
+    private static boolean tryReserve(int port, List<DatagramSocket> sockets) {
+        try {
+            sockets.add(new DatagramSocket(new InetSocketAddress(InetAddress.getLoopbackAddress(), port)));
+        } catch (SocketException exception) {
+            return false;
+        }
+        return isFree(port);
+    }
+}
