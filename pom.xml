@@ -20,6 +20,7 @@
 
     <modules>
         <module>modules/protocol</module>
+        <module>modules/compression</module>
         <module>modules/chunk</module>
         <module>modules/testkit</module>
         <module>modules/client</module>
@@ -99,6 +100,11 @@
             <dependency>
                 <groupId>io.tierstream</groupId>
                 <artifactId>tierstream-protocol</artifactId>
+                <version>${project.version}</version>
+            </dependency>
+            <dependency>
+                <groupId>io.tierstream</groupId>
+                <artifactId>tierstream-compression</artifactId>
                 <version>${project.version}</version>
             </dependency>
             <dependency>

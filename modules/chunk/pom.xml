@@ -18,6 +18,12 @@
     </properties>
 
     <dependencies>
+        <!-- Only ChunkWriter loads it, so the client, which runs on Java 17, does not inherit it. -->
+        <dependency>
+            <groupId>io.tierstream</groupId>
+            <artifactId>tierstream-compression</artifactId>
+            <optional>true</optional>
+        </dependency>
         <dependency>
             <groupId>io.tierstream</groupId>
             <artifactId>tierstream-protocol</artifactId>

@@ -31,5 +31,10 @@
             <artifactId>tierstream-testkit</artifactId>
             <scope>test</scope>
         </dependency>
+        <dependency>
+            <groupId>io.tierstream</groupId>
+            <artifactId>tierstream-compression</artifactId>
+            <scope>test</scope>
+        </dependency>
     </dependencies>
 </project>

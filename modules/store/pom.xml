@@ -16,6 +16,10 @@
     <dependencies>
         <dependency>
             <groupId>io.tierstream</groupId>
+            <artifactId>tierstream-compression</artifactId>
+        </dependency>
+        <dependency>
+            <groupId>io.tierstream</groupId>
             <artifactId>tierstream-protocol</artifactId>
         </dependency>
         <dependency>

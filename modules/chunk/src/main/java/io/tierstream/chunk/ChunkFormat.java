@@ -5,10 +5,10 @@ package io.tierstream.chunk;
  *
  * <pre>
  * chunk: "PAR1", slices, Parquet footer, footer length, "PAR1"
- * slice: "TSS", u8 version, the pages of each {@link Column}
+ * slice: "TSS", u8 version, the pages of each {@link Column}, [{@link PageIndex}]
  * </pre>
  *
- * Parquet readers locate pages through the footer, so they never see the four bytes that start a slice.
+ * Parquet readers locate pages through the footer, so they never see the bytes before and after the pages of a slice.
  */
 final class ChunkFormat {
     static final int VERSION = 1;

@@ -1,9 +1,12 @@
 package io.tierstream.chunk;
 
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import io.tierstream.protocol.codec.RecordCodec;
 import io.tierstream.protocol.model.Slice;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntConsumer;
 import org.apache.parquet.format.ColumnMetaData;
 
 /** Encodes slices as one Parquet file with a row group for each. Thread-safe; equal inputs give equal bytes. */
@@ -34,30 +37,47 @@ public final class ChunkWriter {
             List<Slice> slices = new ArrayList<>(inputs.size());
             output.reserveBytes(Integer.BYTES).writeInt(ChunkFormat.PARQUET_MAGIC);
             for (SliceInput input : inputs) {
-                long byteOffset = output.getFileOffset();
-                output.resetChecksum();
-                output.reserveBytes(Integer.BYTES)
-                        .writeMedium(ChunkFormat.SLICE_MAGIC)
-                        .writeByte(ChunkFormat.VERSION);
-                long firstPageOffset = output.getFileOffset();
-                footer.addRowGroup(firstPageOffset, input.getEventCount(), writeColumns(columnWriter, input));
-                slices.add(new Slice(
-                        objectKey,
-                        byteOffset,
-                        Math.toIntExact(output.getFileOffset() - byteOffset),
-                        output.getChecksum(),
-                        input.getFirstOffset(),
-                        input.getEventCount(),
-                        input.getAppendTimeMicros(0),
-                        input.getAppendTimeMicros(input.getBlockCount() - 1)));
+                slices.add(writeSlice(objectKey, input, output, columnWriter, footer));
             }
             footer.writeTo(output);
             return new EncodedChunk(output.detachContent(), List.copyOf(slices));
         }
     }
 
-    private static List<ColumnMetaData> writeColumns(ColumnWriter writer, SliceInput input) {
+    private static Slice writeSlice(
+            String objectKey, SliceInput input, ChunkOutput output, ColumnWriter writer, ChunkFooter footer) {
+        long byteOffset = output.getFileOffset();
+        output.resetChecksum();
+        output.reserveBytes(Integer.BYTES).writeMedium(ChunkFormat.SLICE_MAGIC).writeByte(ChunkFormat.VERSION);
+        long firstPageOffset = output.getFileOffset();
         var rows = new SortedRows(input);
+        List<PageIndex.Boundary> boundaries = new ArrayList<>();
+        IntConsumer boundaryListener = rowIndex -> boundaries.add(new PageIndex.Boundary(
+                rowIndex,
+                Math.toIntExact(output.getFileOffset() - byteOffset),
+                output.getChecksum(),
+                rows.copyKey(Math.min(rowIndex, input.getEventCount() - 1))));
+        footer.addRowGroup(firstPageOffset, input.getEventCount(), writeColumns(writer, input, rows, boundaryListener));
+        byte[] pageIndex = boundaries.size() > 2
+                ? RecordCodec.encodeToArray(PageIndex.class, new PageIndex(boundaries))
+                : new byte[0];
+        output.reserveBytes(pageIndex.length).writeBytes(pageIndex);
+        return new Slice(
+                objectKey,
+                byteOffset,
+                Math.toIntExact(output.getFileOffset() - byteOffset),
+                output.getChecksum(),
+                input.getFirstOffset(),
+                input.getEventCount(),
+                input.getAppendTimeMicros(0),
+                input.getAppendTimeMicros(input.getBlockCount() - 1),
+                input.getRecordBytes(),
+                pageIndex.length,
+                Checksums.computeChecksum(Unpooled.wrappedBuffer(pageIndex)));
+    }
+
+    private static List<ColumnMetaData> writeColumns(
+            ColumnWriter writer, SliceInput input, SortedRows rows, IntConsumer valueBoundaryListener) {
         HeaderColumns headers = rows.collectHeaders();
         return List.of(
                 writer.writeStreamName(input.getStreamName(), input.getEventCount()),
@@ -66,8 +86,8 @@ public final class ChunkWriter {
                 writer.writeKeys(rows.getKeys(), rows.collectKeyIds()),
                 writer.writeLongs(Column.APPEND_TIME, rows.collectAppendTimes()),
                 writer.writeLongs(Column.EVENT_TIME, rows.collectEventTimes()),
-                writer.writeBinaries(headers.names()),
-                writer.writeBinaries(headers.values()),
-                writer.writeBinaries(rows.collectValues()));
+                writer.writeBinaries(headers.names(), entryIndex -> {}),
+                writer.writeBinaries(headers.values(), entryIndex -> {}),
+                writer.writeBinaries(rows.collectValues(), valueBoundaryListener));
     }
 }

@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.function.IntConsumer;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.DataPageHeaderV2;
 import org.apache.parquet.format.Encoding;
@@ -93,12 +94,14 @@ final class ColumnWriter {
         return pages.finishColumn(Column.KEY).setStatistics(statistics.setNull_count(nullCount));
     }
 
-    /** Writes a column without statistics. */
-    ColumnMetaData writeBinaries(BinaryColumn entries) {
+    /** Writes a column without statistics. {@code boundaryListener} gets the next entry index before and after each page. */
+    ColumnMetaData writeBinaries(BinaryColumn entries, IntConsumer boundaryListener) {
+        boundaryListener.accept(0);
         for (int startIndex = 0; startIndex < entries.getEntryCount(); ) {
             PagePayload payload = selectPayload(entries, startIndex);
             writeBinaryPage(payload);
             startIndex = payload.endIndex();
+            boundaryListener.accept(startIndex);
         }
         return pages.finishColumn(entries.getColumn());
     }

@@ -7,41 +7,45 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The events of one slice. Accessors take an index in {@code [0, getEventCount())}, in offset order. It borrows the
+ * The events of one slice, or of some of its pages. Accessors take an index in {@code [0, getEventCount())}, in offset order. It borrows the
  * buffer that it was decoded from, and owns nothing that needs a release; what the accessors return outlives that buffer.
  * Immutable.
  */
 public final class DecodedSlice {
-    private final long firstOffset;
-
     /** The index of each event's row. */
     private final int[] rowIndexes;
 
     // Indexed by row.
+    private final long[] offsets;
     private final @Nullable Bytes[] keys;
     private final long[] appendTimes;
     private final long[] eventTimes;
     private final int[] headerStartIndexes;
+
+    /** Starts at the row {@code firstValueRowIndex}. */
     private final BinaryColumn values;
 
+    private final int firstValueRowIndex;
     private final HeaderColumns headers;
 
     DecodedSlice(
-            long firstOffset,
             int[] rowIndexes,
+            long[] offsets,
             @Nullable Bytes[] keys,
             long[] appendTimes,
             long[] eventTimes,
             HeaderColumns headers,
-            BinaryColumn values) {
-        this.firstOffset = firstOffset;
+            BinaryColumn values,
+            int firstValueRowIndex) {
+        this.offsets = offsets;
+        this.firstValueRowIndex = firstValueRowIndex;
         this.rowIndexes = rowIndexes;
         this.keys = keys;
         this.appendTimes = appendTimes;
         this.eventTimes = eventTimes;
         this.headers = headers;
         this.values = values;
-        headerStartIndexes = headers.computeRowStartIndexes(rowIndexes.length);
+        headerStartIndexes = headers.computeRowStartIndexes(offsets.length);
     }
 
     public int getEventCount() {
@@ -49,11 +53,20 @@ public final class DecodedSlice {
     }
 
     public long getOffset(int eventIndex) {
-        return firstOffset + eventIndex;
+        return offsets[rowIndexes[eventIndex]];
     }
 
     public long getAppendTimeMicros(int eventIndex) {
         return appendTimes[rowIndexes[eventIndex]];
+    }
+
+    /** Returns the number of distinct append times. */
+    int countAppendTimes() {
+        int count = 1;
+        for (int eventIndex = 1; eventIndex < getEventCount(); eventIndex++) {
+            count += getAppendTimeMicros(eventIndex) == getAppendTimeMicros(eventIndex - 1) ? 0 : 1;
+        }
+        return count;
     }
 
     /** Returns the event time, or {@link EventRecord#NO_EVENT_TIME}. */
@@ -68,11 +81,11 @@ public final class DecodedSlice {
 
     /** Returns the length of the value, which is 0 when it is null. */
     public int getValueLength(int eventIndex) {
-        return values.getLength(rowIndexes[eventIndex]);
+        return values.getLength(rowIndexes[eventIndex] - firstValueRowIndex);
     }
 
     public byte @Nullable [] copyValue(int eventIndex) {
-        return values.copyEntry(rowIndexes[eventIndex]);
+        return values.copyEntry(rowIndexes[eventIndex] - firstValueRowIndex);
     }
 
     public List<Header> copyHeaders(int eventIndex) {

@@ -4,6 +4,8 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.tierstream.compression.RowCompressor;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import org.jspecify.annotations.Nullable;
 
 /** Compresses pages with zstd where that saves space. It owns native memory until it is closed. Not thread-safe. */
@@ -20,9 +22,19 @@ final class PageCompressor implements AutoCloseable {
     /** A shorter payload is compressed without sampling. */
     private static final int MIN_SAMPLED_BYTES = 2 * SAMPLE_RANGE_COUNT * SAMPLE_RANGE_BYTES;
 
+    /** A shorter page has too few rows for the row match finder to repay its set-up. */
+    private static final int MIN_ROWS_PAGE_BYTES = 16 << 10;
+
+    /** One page in this many is compressed with both match finders, and the better one compresses the others. */
+    private static final int PAGES_PER_TRIAL = 32;
+
     private final ByteBuf sample = Unpooled.buffer(0);
     private final ByteBuf compressed = Unpooled.buffer(0);
     private @Nullable ZstdCompressCtx context;
+    private @Nullable RowCompressor rowCompressor;
+    private byte[] rowsOutput = {};
+    private int rowsPageCount;
+    private boolean rowMatchingPreferred;
 
     /** Returns whether compressing a sample shows that {@code payload} is not worth compressing. */
     boolean isIncompressible(PagePayload payload) {
@@ -44,13 +56,24 @@ final class PageCompressor implements AutoCloseable {
         if (inputLength < MIN_INPUT_BYTES) {
             return null;
         }
-        if (context == null) {
-            context = new ZstdCompressCtx().setLevel(LEVEL);
+        return selectIfSmaller(compressWithZstd(input), inputLength);
+    }
+
+    /** Does what {@link #tryCompress} does, for the concatenated values of rows in key order. */
+    @Nullable
+    ByteBuf tryCompressRows(ByteBuf input) {
+        int inputLength = input.writerIndex();
+        if (inputLength < MIN_ROWS_PAGE_BYTES) {
+            return tryCompress(input);
         }
-        compressed.clear().ensureWritable((int) Zstd.compressBound(inputLength));
-        int length =
-                context.compressByteArray(compressed.array(), 0, compressed.capacity(), input.array(), 0, inputLength);
-        return length <= inputLength - inputLength / MIN_SAVING_DIVISOR ? compressed.writerIndex(length) : null;
+        if (rowsPageCount++ % PAGES_PER_TRIAL != 0) {
+            return selectIfSmaller(
+                    rowMatchingPreferred ? compressWithRowMatching(input) : compressWithZstd(input), inputLength);
+        }
+        ByteBuf rowsResult = compressWithRowMatching(input);
+        ByteBuf zstdResult = compressWithZstd(input);
+        rowMatchingPreferred = rowsResult.writerIndex() < zstdResult.writerIndex();
+        return selectIfSmaller(rowMatchingPreferred ? rowsResult : zstdResult, inputLength);
     }
 
     @Override
@@ -58,5 +81,31 @@ final class PageCompressor implements AutoCloseable {
         if (context != null) {
             context.close();
         }
+        if (rowCompressor != null) {
+            rowCompressor.close();
+        }
+    }
+
+    private static @Nullable ByteBuf selectIfSmaller(ByteBuf result, int inputLength) {
+        return result.writerIndex() <= inputLength - inputLength / MIN_SAVING_DIVISOR ? result : null;
+    }
+
+    private ByteBuf compressWithZstd(ByteBuf input) {
+        if (context == null) {
+            context = new ZstdCompressCtx().setLevel(LEVEL);
+        }
+        int inputLength = input.writerIndex();
+        compressed.clear().ensureWritable((int) Zstd.compressBound(inputLength));
+        return compressed.writerIndex(
+                context.compressByteArray(compressed.array(), 0, compressed.capacity(), input.array(), 0, inputLength));
+    }
+
+    private ByteBuf compressWithRowMatching(ByteBuf input) {
+        if (rowCompressor == null) {
+            rowCompressor = new RowCompressor();
+        }
+        rowsOutput = ByteArrays.grow(rowsOutput, (int) Zstd.compressBound(input.writerIndex()), 0);
+        int length = rowCompressor.compressBytes(input.array(), input.writerIndex(), rowsOutput);
+        return Unpooled.wrappedBuffer(rowsOutput).writerIndex(length);
     }
 }

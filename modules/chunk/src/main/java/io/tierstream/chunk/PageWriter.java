@@ -18,6 +18,7 @@ import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.PageType;
 import org.apache.parquet.format.Util;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes the pages of one column chunk after another, and sums up their metadata. Data pages are of version 2, whose
@@ -53,7 +54,11 @@ final class PageWriter {
     }
 
     void writeDataPage(DataPageHeaderV2 dataHeader, ByteBuf levels, ByteBuf body) {
-        ByteBuf compressedBody = compressor.tryCompress(body);
+        writeEncodedPage(dataHeader, levels, body, compressor.tryCompress(body));
+    }
+
+    private void writeEncodedPage(
+            DataPageHeaderV2 dataHeader, ByteBuf levels, ByteBuf body, @Nullable ByteBuf compressedBody) {
         ByteBuf storedBody = compressedBody == null ? body : compressedBody;
         PageHeader header = beginDataPage(
                 dataHeader.setIs_compressed(compressedBody != null),
@@ -66,7 +71,7 @@ final class PageWriter {
     void writeDataPage(DataPageHeaderV2 dataHeader, ByteBuf levels, ByteBuf body, PagePayload payload) {
         if (previousPageCompressed || !compressor.isIncompressible(payload)) {
             payload.writeTo(body);
-            writeDataPage(dataHeader, levels, body);
+            writeEncodedPage(dataHeader, levels, body, compressor.tryCompressRows(body));
         } else {
             int length = levels.writerIndex() + body.writerIndex() + payload.length();
             writeUnbufferedPage(

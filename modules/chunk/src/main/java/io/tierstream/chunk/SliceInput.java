@@ -1,7 +1,12 @@
 package io.tierstream.chunk;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.tierstream.protocol.event.EventBlock;
+import io.tierstream.protocol.event.EventRecord;
+import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.Slice;
+import io.tierstream.protocol.model.TierstreamException;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +19,9 @@ import java.util.List;
 public final class SliceInput {
     /** The limit on {@link #getRecordBytes}, which keeps an encoded slice within one message. */
     public static final int MAX_RECORD_BYTES = 32 << 20;
+
+    /** A reader holds an object for each event of a slice, so a slice of tiny events is full at this count. */
+    public static final int FULL_EVENT_COUNT = 128 << 10;
 
     private final String streamName;
     private final long segmentId;
@@ -59,6 +67,53 @@ public final class SliceInput {
         firstOffset = blockOffset - eventCount;
         eventCount += blockEventCount;
         recordBytes = (int) newRecordBytes;
+    }
+
+    /**
+     * Adds a copy of the events of a stored slice of this segment, in order to merge slices. It borrows {@code bytes} only
+     * during the call.
+     *
+     * @throws TierstreamException with {@code DATA_CORRUPT} when {@code bytes} is not that slice
+     * @throws IllegalArgumentException as {@link #addBlock} does; the input must then be discarded
+     */
+    public void addSlice(Slice slice, ByteBuf bytes) {
+        DecodedSlice decoded = SliceReader.decodeSlice(slice, bytes);
+        List<byte[]> records = new ArrayList<>();
+        int blockRecordBytes = 0;
+        ByteBuf blocks = Unpooled.buffer(slice.recordBytes() + EventBlock.HEADER_BYTES * decoded.countAppendTimes());
+        for (int index = 0; index < decoded.getEventCount(); index++) {
+            Bytes key = decoded.getKey(index);
+            byte[] record = EventRecord.encode(
+                    key == null ? null : key.getArray(),
+                    decoded.copyValue(index),
+                    decoded.getEventTimeMicros(index),
+                    decoded.copyHeaders(index));
+            records.add(record);
+            blockRecordBytes += record.length;
+            long timeMicros = decoded.getAppendTimeMicros(index);
+            if (index + 1 == decoded.getEventCount() || decoded.getAppendTimeMicros(index + 1) != timeMicros) {
+                int blockIndex = blocks.writerIndex();
+                long blockOffset = decoded.getOffset(index) + 1 - records.size();
+                EventBlock.writeHeader(
+                        blocks, blockRecordBytes, records.size(), segmentId, blockOffset, timeMicros, 0, 0);
+                records.forEach(blocks::writeBytes);
+                addBlock(blocks, blockIndex);
+                records.clear();
+                blockRecordBytes = 0;
+            }
+        }
+    }
+
+    /** Returns whether {@link #addSlice} would keep this input within {@link #MAX_RECORD_BYTES} and {@link #FULL_EVENT_COUNT}. */
+    public boolean hasRoomFor(Slice slice) {
+        return eventCount == 0
+                || ((long) recordBytes + slice.recordBytes() <= MAX_RECORD_BYTES
+                        && (long) eventCount + slice.eventCount() <= FULL_EVENT_COUNT);
+    }
+
+    /** Returns whether the next block belongs in another slice, when slices are cut at {@code sliceBytes}. */
+    public boolean isFull(int sliceBytes) {
+        return recordBytes >= sliceBytes || eventCount >= FULL_EVENT_COUNT;
     }
 
     public String getStreamName() {

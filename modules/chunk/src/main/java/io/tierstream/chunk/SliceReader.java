@@ -2,14 +2,14 @@ package io.tierstream.chunk;
 
 import com.github.luben.zstd.ZstdException;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.tierstream.protocol.codec.RecordCodec;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Slice;
 import io.tierstream.protocol.model.TierstreamException;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,13 +29,10 @@ public final class SliceReader {
             throw createCorruptionError(
                     slice, "length=%d, expected %d".formatted(bytes.readableBytes(), slice.byteLength()), null);
         }
-        var checksum = new CRC32C();
-        for (ByteBuffer component : bytes.nioBuffers()) {
-            checksum.update(component);
-        }
-        if ((int) checksum.getValue() != slice.checksum()) {
+        int checksum = Checksums.computeChecksum(bytes);
+        if (checksum != slice.checksum()) {
             throw createCorruptionError(
-                    slice, "checksum=%08x, expected %08x".formatted(checksum.getValue(), slice.checksum()), null);
+                    slice, "checksum=%08x, expected %08x".formatted(checksum, slice.checksum()), null);
         }
     }
 
@@ -49,22 +46,59 @@ public final class SliceReader {
     public static DecodedSlice decodeSlice(Slice slice, ByteBuf bytes) {
         verifyChecksum(slice, bytes);
         ByteBuf input = bytes.slice();
-        try (var pages = new PageReader(input)) {
+        return decodeRows(slice, input, input, 0, slice.eventCount(), slice.pageIndexLength());
+    }
+
+    /** Verifies and decodes the bytes of {@code range}, which is the result of {@link PageIndex#locateIndex}. */
+    public static PageIndex decodePageIndex(Slice range, ByteBuf bytes) {
+        verifyChecksum(range, bytes);
+        try {
+            return RecordCodec.decode(PageIndex.class, ByteBufUtil.getBytes(bytes));
+        } catch (TierstreamException exception) {
+            throw createCorruptionError(range, String.valueOf(exception.getMessage()), exception);
+        }
+    }
+
+    /** Does what {@link #decodeSlice} does, for the rows and the two byte ranges of {@code selection}. */
+    public static DecodedSlice decodeSelection(
+            PageIndex.Selection selection, ByteBuf leadingColumnBytes, ByteBuf valuePageBytes) {
+        verifyChecksum(selection.leadingColumns(), leadingColumnBytes);
+        verifyChecksum(selection.valuePages(), valuePageBytes);
+        return decodeRows(
+                selection.leadingColumns(),
+                leadingColumnBytes.slice(),
+                valuePageBytes.slice(),
+                selection.startRowIndex(),
+                selection.endRowIndex(),
+                0);
+    }
+
+    /** {@code valueInput} is {@code input} itself when the value pages follow the other columns there. */
+    private static DecodedSlice decodeRows(
+            Slice slice, ByteBuf input, ByteBuf valueInput, int startRowIndex, int endRowIndex, int trailerLength) {
+        try (var pages = new PageReader(input);
+                var valuePages = new PageReader(valueInput)) {
             SliceChecks.checkEqual("slice magic", input.readMedium(), ChunkFormat.SLICE_MAGIC);
             SliceChecks.checkEqual("format version", input.readUnsignedByte(), ChunkFormat.VERSION);
             SliceChecks.checkRange("eventCount", slice.eventCount(), 1, PageReader.MAX_ENTRY_COUNT);
-            DecodedSlice decoded = readColumns(slice, new ColumnReader(pages, slice.eventCount()));
-            SliceChecks.checkEqual("unread slice bytes", input.readableBytes(), 0);
+            DecodedSlice decoded = readColumns(
+                    slice,
+                    new ColumnReader(pages, slice.eventCount()),
+                    new ColumnReader(valuePages, endRowIndex - startRowIndex),
+                    startRowIndex);
+            SliceChecks.checkEqual("unread slice bytes", valueInput.readableBytes(), trailerLength);
             return decoded;
         } catch (IOException | IllegalArgumentException | IndexOutOfBoundsException | ZstdException exception) {
             throw createCorruptionError(slice, String.valueOf(exception.getMessage()), exception);
         }
     }
 
-    private static DecodedSlice readColumns(Slice slice, ColumnReader columns) throws IOException {
+    private static DecodedSlice readColumns(
+            Slice slice, ColumnReader columns, ColumnReader valueColumn, int startRowIndex) throws IOException {
         columns.skipConstant();
         columns.skipConstant();
-        int[] rowIndexes = invertOffsets(columns.readLongs(Column.EVENT_OFFSET), slice.firstOffset());
+        long[] offsets = columns.readLongs(Column.EVENT_OFFSET);
+        int[] rowIndexes = invertOffsets(offsets, slice.firstOffset());
         @Nullable Bytes[] keys = columns.readKeys();
         long[] appendTimes = columns.readLongs(Column.APPEND_TIME);
         SliceChecks.checkEqual("first append time", appendTimes[rowIndexes[0]], slice.firstAppendTimeMicros());
@@ -77,8 +111,14 @@ public final class SliceReader {
                 "header value count",
                 headers.values().getEntryCount(),
                 headers.names().getEntryCount());
-        BinaryColumn values = columns.readBinaries(Column.VALUE);
-        return new DecodedSlice(slice.firstOffset(), rowIndexes, keys, appendTimes, eventTimes, headers, values);
+        BinaryColumn values = valueColumn.readBinaries(Column.VALUE);
+        int endRowIndex = startRowIndex + values.getEntryCount();
+        if (values.getEntryCount() < rowIndexes.length) {
+            rowIndexes = Arrays.stream(rowIndexes)
+                    .filter(row -> row >= startRowIndex && row < endRowIndex)
+                    .toArray();
+        }
+        return new DecodedSlice(rowIndexes, offsets, keys, appendTimes, eventTimes, headers, values, startRowIndex);
     }
 
     /** Returns the row index of each event, after checking that every offset of the slice occurs exactly once. */

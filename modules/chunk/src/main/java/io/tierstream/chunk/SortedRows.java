@@ -3,6 +3,7 @@ package io.tierstream.chunk;
 import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.event.EventBlock;
 import io.tierstream.protocol.event.EventRecord;
+import io.tierstream.protocol.model.Bytes;
 
 /**
  * The events of a {@link SliceInput} in (key, offset) order, as columns. One pass in append order reads every record
@@ -43,6 +44,11 @@ final class SortedRows {
 
     KeyDictionary getKeys() {
         return keys;
+    }
+
+    /** Returns the key of a row, which is empty when it is null. */
+    Bytes copyKey(int rowIndex) {
+        return Bytes.wrap(keys.copyKey(keyIds[eventIndexes[rowIndex]]));
     }
 
     int[] collectKeyIds() {

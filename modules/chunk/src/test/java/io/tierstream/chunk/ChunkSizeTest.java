@@ -8,6 +8,7 @@ import io.tierstream.protocol.model.Bytes;
 import java.io.ByteArrayOutputStream;
 import java.util.List;
 import java.util.Random;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -15,6 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** The stored size of whole chunks, footer included. */
 class ChunkSizeTest {
     private static final int EVENT_COUNT = 8000;
+    private static final int FLEET_TRUCK_COUNT = 40_000;
     private static final int VALUE_BYTES = 1000;
 
     private final Random random = new Random(1);
@@ -37,20 +39,22 @@ class ChunkSizeTest {
         assertThat(measureStoredBytes(fixture)).isLessThan(1.03 * EVENT_COUNT * VALUE_BYTES);
     }
 
-    /** With 80 trucks, each one's previous report is within zstd's window in append order too, so clustering gains little. */
+    /** A slice covers the part of the fleet that its segment does, and the baseline interleaves the whole fleet. */
     @ParameterizedTest
-    @CsvSource({"500, 0.6", "80, 1.05"})
-    void storesTelemetryWithinRatioOfItsValuesCompressedInAppendOrder(int truckCount, double maxRatio) {
-        var generator = new TelemetryGenerator(truckCount);
-        int[] trucks = random.ints(EVENT_COUNT, 0, truckCount).toArray();
+    @CsvSource({"8, true", "100, true", "100, false"})
+    void storesFleetTelemetryInSixTenthsOfItsSizeInAppendOrder(int eventsPerTruck, boolean withSensors) {
+        var generator = new TelemetryGenerator(FLEET_TRUCK_COUNT);
+        IntFunction<Bytes> reports = withSensors ? generator::generateStatusReport : generator::generatePositionReport;
+        var appendOrder = new ByteArrayOutputStream();
+        random.ints(EVENT_COUNT, 0, FLEET_TRUCK_COUNT)
+                .forEach(truck -> appendOrder.writeBytes(reports.apply(truck).getArray()));
+        int[] trucks = random.ints(EVENT_COUNT, 0, EVENT_COUNT / eventsPerTruck).toArray();
         var fixture = SliceFixture.create(
                 EVENT_COUNT,
                 index -> TelemetryGenerator.createKey(trucks[index]),
-                index -> generator.generateStatusReport(trucks[index]));
-        var values = new ByteArrayOutputStream();
-        fixture.events().forEach(event -> values.writeBytes(event.value().getArray()));
+                index -> reports.apply(trucks[index]));
 
-        assertThat(measureStoredBytes(fixture)).isLessThan(maxRatio * Zstd.compress(values.toByteArray(), 1).length);
+        assertThat(measureStoredBytes(fixture)).isLessThan(0.6 * Zstd.compress(appendOrder.toByteArray(), 1).length);
     }
 
     @Test

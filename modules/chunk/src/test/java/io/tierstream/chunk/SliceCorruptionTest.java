@@ -97,7 +97,10 @@ class SliceCorruptionTest {
                 slice.firstOffset() + offsetDelta,
                 slice.eventCount() + eventCountDelta,
                 slice.firstAppendTimeMicros(),
-                slice.lastAppendTimeMicros());
+                slice.lastAppendTimeMicros(),
+                slice.recordBytes(),
+                slice.pageIndexLength(),
+                slice.pageIndexChecksum());
     }
 
     private static void assertCorrupt(ThrowingCallable call, String expectedDetail) {

@@ -45,6 +45,11 @@ final class TelemetryGenerator {
         return Bytes.ofUtf8(json.append("]}").toString());
     }
 
+    /** Returns about 165 bytes, in which every reading changes. */
+    Bytes generatePositionReport(int truck) {
+        return Bytes.ofUtf8(beginReport(truck).append('}').toString());
+    }
+
     private StringBuilder beginReport(int truck) {
         double[] state = readings[truck];
         state[0] += random.nextGaussian() * 1e-4;

@@ -16,7 +16,8 @@ record ArchitectureRules(String rootPackage) {
     private static final Map<String, Set<String>> ALLOWED_DEPENDENCIES = Map.ofEntries(
             Map.entry("protocol", Set.of()),
             Map.entry("s3emulator", Set.of()),
-            Map.entry("chunk", Set.of("protocol")),
+            Map.entry("compression", Set.of()),
+            Map.entry("chunk", Set.of("protocol", "compression")),
             Map.entry("testkit", Set.of("protocol")),
             Map.entry("journal", Set.of("protocol")),
             Map.entry("controller", Set.of("protocol")),

@@ -4,6 +4,8 @@ package io.tierstream.protocol.model;
  * Consecutive events of one segment, stored as one Parquet row group of a chunk.
  *
  * @param checksum CRC32C of the {@code byteLength} bytes at {@code byteOffset}
+ * @param recordBytes the length of the events before compression
+ * @param pageIndexLength the length of the page index that ends the slice, or 0 if it has none
  */
 public record Slice(
         String objectKey,
@@ -13,8 +15,27 @@ public record Slice(
         long firstOffset,
         int eventCount,
         long firstAppendTimeMicros,
-        long lastAppendTimeMicros) {
+        long lastAppendTimeMicros,
+        int recordBytes,
+        int pageIndexLength,
+        int pageIndexChecksum) {
     public long getEndOffset() {
         return firstOffset + eventCount;
+    }
+
+    /** Describes {@code length} bytes at {@code byteIndex} of this slice, so that they can be fetched and verified alone. */
+    public Slice withByteRange(int byteIndex, int length, int rangeChecksum) {
+        return new Slice(
+                objectKey,
+                byteOffset + byteIndex,
+                length,
+                rangeChecksum,
+                firstOffset,
+                eventCount,
+                firstAppendTimeMicros,
+                lastAppendTimeMicros,
+                recordBytes,
+                0,
+                0);
     }
 }

@@ -1,5 +1,6 @@
 package io.tierstream.store.log;
 
+import io.tierstream.chunk.SliceInput;
 import io.tierstream.protocol.log.ContainerLog;
 import io.tierstream.store.state.ContainerState;
 import io.tierstream.store.state.Window;
@@ -69,6 +70,9 @@ public final class LogTruncator {
         long sliceCount = 0;
         for (Window window : state.getWindows()) {
             sliceCount += window.getRuns().size() + window.getByteCount() / sliceBytes;
+            sliceCount += window.getRuns().stream()
+                    .mapToLong(run -> (run.getEndOffset() - run.getFirstOffset()) / SliceInput.FULL_EVENT_COUNT)
+                    .sum();
         }
         return writer.estimateNextCheckpointBytes() + 2 * sliceCount * SLICE_RECORD_BYTES;
     }

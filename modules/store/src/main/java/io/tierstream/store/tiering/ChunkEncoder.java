@@ -82,7 +82,7 @@ final class ChunkEncoder {
                 index += EventBlock.getLength(entry, index)) {
             long segmentId = EventBlock.getSegmentId(entry, index);
             SegmentSlices slices = segments.get(segmentId);
-            if (slices.inputs.isEmpty() || slices.inputs.getLast().getRecordBytes() >= sliceBytes) {
+            if (slices.inputs.isEmpty() || slices.inputs.getLast().isFull(sliceBytes)) {
                 slices.inputs.add(new SliceInput(slices.streamName, segmentId));
             }
             slices.inputs.getLast().addBlock(entry, index);

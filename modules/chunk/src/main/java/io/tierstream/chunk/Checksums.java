@@ -1,0 +1,44 @@
+package io.tierstream.chunk;
+
+import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+
+/** CRC32C values. As polynomials over GF(2), their most significant bit is the coefficient of x^0. */
+final class Checksums {
+    private static final int POLYNOMIAL = 0x82f63b78;
+    private static final int X_TO_THE_EIGHTH = Integer.MIN_VALUE >>> Byte.SIZE;
+
+    private Checksums() {}
+
+    static int computeChecksum(ByteBuf bytes) {
+        var checksum = new CRC32C();
+        for (ByteBuffer component : bytes.nioBuffers()) {
+            checksum.update(component);
+        }
+        return (int) checksum.getValue();
+    }
+
+    /** Returns the checksum of B from those of A and of A followed by B, since crc(AB) = crc(A) * x^(8|B|) + crc(B). */
+    static int computeSuffixChecksum(int prefixChecksum, int wholeChecksum, int suffixLength) {
+        int shifted = prefixChecksum;
+        int power = X_TO_THE_EIGHTH;
+        for (int exponent = suffixLength; exponent != 0; exponent >>>= 1) {
+            if ((exponent & 1) != 0) {
+                shifted = multiplyPolynomials(shifted, power);
+            }
+            power = multiplyPolynomials(power, power);
+        }
+        return wholeChecksum ^ shifted;
+    }
+
+    private static int multiplyPolynomials(int first, int second) {
+        int product = 0;
+        int term = second;
+        for (int coefficients = first; coefficients != 0; coefficients <<= 1) {
+            product ^= coefficients < 0 ? term : 0;
+            term = (term >>> 1) ^ ((term & 1) == 0 ? 0 : POLYNOMIAL);
+        }
+        return product;
+    }
+}

@@ -1,0 +1,112 @@
+package io.tierstream.compression;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import com.github.luben.zstd.SequenceProducer;
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+
+/**
+ * Writes standard zstd frames, with the sequences of a {@link RowMatchFinder} and the entropy coding of the zstd library.
+ * It owns native memory until it is closed. Confined to the thread that created it.
+ */
+@SuppressWarnings("restricted")
+public final class RowCompressor implements AutoCloseable {
+    /** {@code ZSTD_SEQUENCE_PRODUCER_ERROR}, after which zstd fails the compression. */
+    private static final long PRODUCER_ERROR = -1;
+
+    private static final int MIN_MATCH_BYTES = 3;
+    private static final ThreadLocal<RowMatchFinder> MATCH_FINDERS = ThreadLocal.withInitial(RowMatchFinder::new);
+    private static final long PRODUCER_ADDRESS = createProducerStub();
+
+    private final Arena arena = Arena.ofConfined();
+    private final ZstdCompressCtx context = new ZstdCompressCtx()
+            .setLevel(1)
+            .setMinMatch(MIN_MATCH_BYTES)
+            .setSearchForExternalRepcodes(Zstd.ParamSwitch.ENABLE)
+            .registerSequenceProducer(new Producer());
+
+    /** The input followed by the output. zstd-jni pins heap arrays, and a thread must not run Java code meanwhile. */
+    private MemorySegment scratch = MemorySegment.NULL;
+
+    /** Compresses the first {@code length} bytes of {@code input}. {@code output} must hold their compression bound. */
+    public int compressBytes(byte[] input, int length, byte[] output) {
+        int outputCapacity = (int) Zstd.compressBound(length);
+        long requiredBytes = (long) length + outputCapacity;
+        if (scratch.byteSize() < requiredBytes) {
+            scratch = arena.allocate(requiredBytes + requiredBytes / 4);
+        }
+        MemorySegment.copy(input, 0, scratch, JAVA_BYTE, 0, length);
+        var buffer = scratch.asByteBuffer();
+        int outputLength = context.compressDirectByteBuffer(buffer, length, outputCapacity, buffer, 0, length);
+        MemorySegment.copy(scratch, JAVA_BYTE, length, output, 0, outputLength);
+        return outputLength;
+    }
+
+    @Override
+    public void close() {
+        context.close();
+        arena.close();
+    }
+
+    /** Returns the address of a {@code ZSTD_sequenceProducer_F} that ignores its state, dictionary, level and window. */
+    private static long createProducerStub() {
+        FunctionDescriptor used = FunctionDescriptor.of(JAVA_LONG, ADDRESS, JAVA_LONG, ADDRESS, JAVA_LONG);
+        FunctionDescriptor complete =
+                used.insertArgumentLayouts(0, ADDRESS).appendArgumentLayouts(ADDRESS, JAVA_LONG, JAVA_INT, JAVA_LONG);
+        try {
+            MethodHandle producer =
+                    MethodHandles.lookup().findStatic(RowCompressor.class, "produceSequences", used.toMethodType());
+            MethodHandle adapted = MethodHandles.dropArgumentsToMatch(
+                    producer, 0, complete.toMethodType().parameterList(), 1);
+            return Linker.nativeLinker()
+                    .upcallStub(adapted, complete, Arena.global())
+                    .address();
+        } catch (ReflectiveOperationException exception) {
+            throw new LinkageError("cannot find the sequence producer", exception);
+        }
+    }
+
+    /** Called by zstd for each block. An exception must not unwind native frames, since that ends the process. */
+    static long produceSequences(MemorySegment output, long maxSequenceCount, MemorySegment input, long length) {
+        try {
+            RowMatchFinder finder = MATCH_FINDERS.get();
+            MemorySegment.copy(input.reinterpret(length), JAVA_BYTE, 0, finder.getBlock(), 0, (int) length);
+            int sequenceCount = finder.findSequences((int) length);
+            MemorySegment.copy(
+                    finder.getSequences(),
+                    0,
+                    output.reinterpret(maxSequenceCount * RowMatchFinder.SEQUENCE_INT_COUNT * Integer.BYTES),
+                    JAVA_INT,
+                    0,
+                    sequenceCount * RowMatchFinder.SEQUENCE_INT_COUNT);
+            return sequenceCount;
+        } catch (RuntimeException exception) {
+            return PRODUCER_ERROR;
+        }
+    }
+
+    private static final class Producer implements SequenceProducer {
+        @Override
+        public long getFunctionPointer() {
+            return PRODUCER_ADDRESS;
+        }
+
+        @Override
+        public long createState() {
+            return 0;
+        }
+
+        @Override
+        public void freeState(long statePointer) {}
+    }
+}
