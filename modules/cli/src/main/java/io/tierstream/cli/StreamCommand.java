@@ -33,22 +33,29 @@ final class StreamCommand {
             footer = {
                 "%nExamples:",
                 "  tierstream stream create fleet --split-at eu/ --split-at us/ --retention 730d",
-                "  tierstream stream create orders --routing hashed --priority high"
+                "  tierstream stream create orders --routing hashed --priority high",
+                "  tierstream stream create clicks --routing partitioned --partitions 12"
             })
     void createStream(
             @Parameters(paramLabel = "NAME", description = NAME_HELP) String name,
             @Option(
                             names = "--routing",
-                            paramLabel = "ordered|hashed",
+                            paramLabel = "ordered|hashed|partitioned",
                             defaultValue = "ordered",
                             description = "ordered (default) keeps a key prefix in few segments; hashed spreads keys"
-                                    + " that only ever grow.")
+                                    + " that only ever grow; partitioned is a Kafka topic.")
                     Routing routing,
+            @Option(
+                            names = "--partitions",
+                            paramLabel = "N",
+                            description = "The fixed partition count of a partitioned stream.")
+                    @Nullable
+                    Integer partitionCount,
             @Option(names = "--split-at", paramLabel = "KEY", description = "Start a segment at KEY.") @Nullable
                     List<Bytes> splitKeys,
             @Mixin StreamSettingOptions settings,
             @Mixin ConnectionOptions connection) {
-        StreamConfig config = settings.createConfig(routing);
+        StreamConfig config = settings.createConfig(routing, partitionCount);
         printLayout("Created", connection.callAdmin(admin -> admin.createStream(name, config, getKeys(splitKeys))));
     }
 
@@ -123,6 +130,23 @@ final class StreamCommand {
         printLayout(
                 "Scaled",
                 connection.callAdmin(admin -> admin.scaleStream(name, getKeys(splitKeys), getKeys(mergeKeys))));
+    }
+
+    @Command(
+            name = "move",
+            description = "Continue partitions of a partitioned stream on other stores. Their offsets continue too.",
+            footer = {"%nExample:", "  tierstream stream move clicks --partition 0,3"})
+    void movePartitions(
+            @Parameters(paramLabel = "NAME", description = NAME_HELP) String name,
+            @Option(
+                            names = "--partition",
+                            paramLabel = "N",
+                            split = ",",
+                            required = true,
+                            description = "A partition to move.")
+                    List<Integer> partitions,
+            @Mixin ConnectionOptions connection) {
+        printLayout("Moved", connection.callAdmin(admin -> admin.movePartitions(name, partitions)));
     }
 
     @Command(name = "flush", description = "Return when every event acknowledged so far is in object storage.")

@@ -80,6 +80,7 @@ final class StreamReport {
         Map<String, Object> fields = new LinkedHashMap<>();
         fields.put("name", stream.name());
         fields.put("routing", Output.formatConstant(stream.config().routing()));
+        fields.put("partition_count", stream.config().partitionCount());
         fields.put("segment_target_bytes_per_s", stream.config().segmentTargetBytesPerSecond());
         fields.put("retention_ms", stream.config().retentionMillis());
         fields.put("priority", Output.formatConstant(stream.config().priority()));

@@ -3,6 +3,7 @@ package io.tierstream.cli;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tierstream.client.StreamUpdate;
+import io.tierstream.protocol.model.Partitions;
 import io.tierstream.protocol.model.Priority;
 import io.tierstream.protocol.model.Routing;
 import io.tierstream.protocol.model.StreamConfig;
@@ -41,13 +42,21 @@ final class StreamSettingOptions {
         return new StreamUpdate(segmentTargetBytesPerSecond, retention == null ? null : retention.toMillis(), priority);
     }
 
-    StreamConfig createConfig(Routing routing) {
+    StreamConfig createConfig(Routing routing, @Nullable Integer partitionCount) {
+        if ((routing == Routing.PARTITIONED) == (partitionCount == null)) {
+            throw Converters.createUsageError("--routing partitioned and --partitions must be passed together");
+        }
+        if (partitionCount != null && (partitionCount < 1 || partitionCount > Partitions.MAX_COUNT)) {
+            throw Converters.createUsageError(
+                    "--partitions=%d is outside the range [1, %d]".formatted(partitionCount, Partitions.MAX_COUNT));
+        }
         StreamUpdate update = createUpdate();
         StreamConfig defaults = StreamConfig.DEFAULT;
         return new StreamConfig(
                 routing,
                 requireNonNullElse(update.segmentTargetBytesPerSecond(), defaults.segmentTargetBytesPerSecond()),
                 requireNonNullElse(update.retentionMillis(), defaults.retentionMillis()),
-                requireNonNullElse(update.priority(), defaults.priority()));
+                requireNonNullElse(update.priority(), defaults.priority()),
+                requireNonNullElse(partitionCount, 0));
     }
 }

@@ -37,6 +37,9 @@ public interface Admin {
     /** Adds boundaries at {@code splitKeys}, removes those at {@code mergeKeys}, and returns when the epoch is complete. */
     Layout scaleStream(String name, List<Bytes> splitKeys, List<Bytes> mergeKeys);
 
+    /** Continues {@code partitions} of a partitioned stream on other stores, and returns when the epoch is complete. */
+    Layout movePartitions(String name, List<Integer> partitions);
+
     /** Returns when every event acknowledged before this call is in object storage. */
     void flushStream(String name);
 

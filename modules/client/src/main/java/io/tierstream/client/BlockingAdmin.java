@@ -56,6 +56,11 @@ final class BlockingAdmin implements Admin {
     }
 
     @Override
+    public Layout movePartitions(String name, List<Integer> partitions) {
+        return loop.runOperation(() -> operations.movePartitions(name, partitions));
+    }
+
+    @Override
     public void flushStream(String name) {
         loop.runOperation(() -> operations.flushStream(name));
     }

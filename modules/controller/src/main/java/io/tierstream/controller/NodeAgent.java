@@ -104,7 +104,8 @@ public final class NodeAgent {
                 self.address(),
                 self.zone(),
                 List.copyOf(roles),
-                self.containerCapacity());
+                self.containerCapacity(),
+                self.kafkaPort());
         loop.execute(this::sendHeartbeats);
     }
 

@@ -15,12 +15,14 @@ import io.tierstream.protocol.message.ControllerMessage.CreateStream;
 import io.tierstream.protocol.message.ControllerMessage.ScaleStream;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.Partitions;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * Runs the requests that wait for containers, {@link CreateStream} and {@link ScaleStream}, for one leadership. A
@@ -46,7 +48,14 @@ final class StreamRequests {
     void createStream(CreateStream request, Consumer<Message> reply) {
         Validation.checkStreamName(request.name());
         NavigableSet<Bytes> starts = Validation.normalizeBoundaries(request.boundaries());
+        if (request.config().isPartitioned() && !starts.isEmpty()) {
+            throw Validation.createError(
+                    "a partitioned stream takes no split keys, but %d were given".formatted(starts.size()));
+        }
         starts.add(Bytes.EMPTY);
+        IntStream.range(1, request.config().partitionCount())
+                .mapToObj(Partitions::getStart)
+                .forEach(starts::add);
         // The command ignores its segments when the stream exists.
         List<NewSegment> segments = catalog.findStream(request.name()) != null
                 ? List.of()

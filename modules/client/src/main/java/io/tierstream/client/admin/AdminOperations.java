@@ -29,10 +29,13 @@ import io.tierstream.protocol.message.SegmentMessage.GetStreamTotals;
 import io.tierstream.protocol.message.SegmentMessage.ListChunks;
 import io.tierstream.protocol.message.SegmentMessage.StreamTotals;
 import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.KeyRange;
+import io.tierstream.protocol.model.Partitions;
 import io.tierstream.protocol.model.Routing;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.StreamInfo;
+import io.tierstream.protocol.model.TierstreamException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -94,6 +97,23 @@ public final class AdminOperations {
             var request = new ScaleStream(
                     createToken(), name, convertKeys(routing, splitKeys), convertKeys(routing, mergeKeys));
             return cluster.callController(request, Layout.class);
+        });
+    }
+
+    public CompletableFuture<Layout> movePartitions(String name, List<Integer> partitions) {
+        return getLayout(name).thenCompose(layout -> {
+            int partitionCount = layout.stream().config().partitionCount();
+            for (int partition : partitions) {
+                if (partition < 0 || partition >= partitionCount) {
+                    throw new TierstreamException(
+                            ErrorCode.INVALID_ARGUMENT,
+                            "partition=%d does not exist: stream='%s' has %d partitions"
+                                    .formatted(partition, name, partitionCount));
+                }
+            }
+            List<Bytes> starts = partitions.stream().map(Partitions::getStart).toList();
+            return cluster.callController(
+                    new ScaleStream(createToken(), name, List.of(), List.of(), starts), Layout.class);
         });
     }
 
@@ -175,6 +195,11 @@ public final class AdminOperations {
 
     /** Maps event keys to sorted, distinct routing bytes. The controller checks their limits. */
     private static List<Bytes> convertKeys(Routing routing, List<Bytes> keys) {
+        if (routing == Routing.PARTITIONED && !keys.isEmpty()) {
+            throw new TierstreamException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "a partitioned stream neither splits nor merges, but key='%s' was given".formatted(keys.get(0)));
+        }
         return keys.stream()
                 .map(key -> routing.getRoutingBytes(key.getArray()))
                 .sorted()

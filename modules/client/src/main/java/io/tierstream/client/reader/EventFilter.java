@@ -17,7 +17,8 @@ public final class EventFilter {
     public EventFilter(ReaderOptions options, Routing routing) {
         this.keyPrefix = options.keyPrefix().getArray();
         this.exactKey = options.exactKey();
-        this.routingRange = exactKey
+        // A Kafka producer may have put a key in any partition.
+        this.routingRange = exactKey && routing != Routing.PARTITIONED
                 ? KeyRange.ofKey(routing.getRoutingBytes(keyPrefix))
                 : routing.getPrefixRange(options.keyPrefix());
         this.times = TimeBounds.of(options.fromTime(), options.toTime());

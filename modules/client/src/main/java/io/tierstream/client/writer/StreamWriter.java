@@ -12,6 +12,7 @@ import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.SegmentMessage.GetSegmentTails;
 import io.tierstream.protocol.message.SegmentMessage.SegmentTails;
 import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.KeyRouter;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.TierstreamException;
@@ -53,6 +54,7 @@ public final class StreamWriter {
     private final long deliveryTimeoutNanos;
     private final int handle;
     private final EventRouter router;
+    private final KeyRouter keyRouter;
     private final LongObjectMap<SegmentQueue> queues = new LongObjectHashMap<>();
     private final Deque<FlushRequest> flushRequests = new ArrayDeque<>(1);
     private final CompletableFuture<TierstreamException> termination = new CompletableFuture<>();
@@ -90,6 +92,7 @@ public final class StreamWriter {
         this.loop = cluster.getLoop();
         this.channels = channels;
         this.router = router;
+        this.keyRouter = KeyRouter.of(stream.config());
         this.stream = stream;
         this.segments = segments;
         this.session = session;
@@ -260,7 +263,7 @@ public final class StreamWriter {
     }
 
     private void routeEvent(PendingEvent event) {
-        SegmentInfo segment = router.findSegment(segments, stream.config().routing(), event.record);
+        SegmentInfo segment = router.findSegment(segments, keyRouter, event.record);
         SegmentQueue queue = queues.get(segment.segmentId());
         if (queue == null) {
             queue = new SegmentQueue(loop, this, segment, channels.getChannel(segment.containerId()));

@@ -112,6 +112,6 @@ public final class FakeSegment {
 
     SegmentTail getTail() {
         long lastTimeMicros = events.isEmpty() ? 0 : events.get(events.size() - 1).appendTimeMicros;
-        return new SegmentTail(info.segmentId(), events.size(), lastTimeMicros, successors);
+        return new SegmentTail(info.segmentId(), events.size(), lastTimeMicros, successors, 0);
     }
 }

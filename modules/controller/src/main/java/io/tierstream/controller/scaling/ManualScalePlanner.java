@@ -33,6 +33,9 @@ public final class ManualScalePlanner {
      */
     public static @Nullable StartEpoch planEpoch(ScaleStream request, StreamCatalog catalog, Placement placement) {
         StreamState stream = catalog.getStream(request.name());
+        if (!request.movedBoundaries().isEmpty()) {
+            return planMoves(request, stream, catalog, placement);
+        }
         NavigableSet<Bytes> splits = Validation.normalizeBoundaries(request.splitBoundaries());
         NavigableSet<Bytes> merges = Validation.normalizeBoundaries(request.mergeBoundaries());
 
@@ -93,5 +96,31 @@ public final class ManualScalePlanner {
                 stream.getInfo().streamId(),
                 replacements,
                 new UserRequest(request.requestToken(), List.copyOf(splits)));
+    }
+
+    private static @Nullable StartEpoch planMoves(
+            ScaleStream request, StreamState stream, StreamCatalog catalog, Placement placement) {
+        Validation.checkRange(
+                "the count of splits and merges in a move",
+                request.splitBoundaries().size()
+                        + (long) request.mergeBoundaries().size(),
+                0,
+                0);
+        Validation.checkRange(
+                "the count of moves", request.movedBoundaries().size(), 1, Validation.MAX_BOUNDARIES_PER_REQUEST);
+        List<Segment> parents = request.movedBoundaries().stream()
+                .map(stream::getSegmentAt)
+                .distinct()
+                .toList();
+        if (parents.stream().anyMatch(catalog::isPending)) {
+            return null;
+        }
+        double assumedLoad = ScalingPolicy.getPreferredLoad(stream.getInfo().config());
+        List<Replacement> replacements = parents.stream()
+                .map(parent -> new Replacement(
+                        List.of(parent.getId()), List.of(placement.placeSuccessor(parent.info(), assumedLoad))))
+                .toList();
+        return new StartEpoch(
+                stream.getInfo().streamId(), replacements, new UserRequest(request.requestToken(), List.of()));
     }
 }

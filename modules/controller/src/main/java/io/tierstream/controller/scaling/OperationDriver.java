@@ -122,7 +122,7 @@ public final class OperationDriver {
             Handoff page = result.handoff();
             entries.addAll(page.writerEntries());
             if (result.resumeAfterWriterId() == null) {
-                callback.accept(new Handoff(page.segmentId(), page.lastAppendTimeMicros(), entries));
+                callback.accept(page.withWriterEntries(entries));
             } else {
                 var request = new GetHandoffPage(page.segmentId(), result.resumeAfterWriterId());
                 collectHandoff(operation, new Step(step.containerId, request), entries, callback);
@@ -174,7 +174,7 @@ public final class OperationDriver {
                 pages.getLast().add(entry);
                 pageBytes += entry.estimateBytes();
             }
-            firstPages.add(new Handoff(handoff.segmentId(), handoff.lastAppendTimeMicros(), entries));
+            firstPages.add(handoff.withWriterEntries(entries));
         }
         List<Step> steps = new ArrayList<>();
         pages.forEach(page ->
@@ -188,7 +188,7 @@ public final class OperationDriver {
         List<WriterEntry> entries = handoff.writerEntries().stream()
                 .filter(entry -> entry.range().overlaps(range))
                 .toList();
-        return new Handoff(handoff.segmentId(), handoff.lastAppendTimeMicros(), entries);
+        return handoff.withWriterEntries(entries);
     }
 
     private void finishPhase(Operation operation) {

@@ -9,6 +9,7 @@ import io.tierstream.protocol.model.ClusterView.NodeState;
 import io.tierstream.protocol.model.ClusterView.Ownership;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.NodeInfo.Role;
+import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.TierstreamException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -54,6 +55,16 @@ public final class Placement {
             segments.add(new NewSegment(start, assignLoad(store, segmentLoad)));
         }
         return segments;
+    }
+
+    /** Places the successor of {@code parent} on the least loaded other store, or like any segment if there is none. */
+    NewSegment placeSuccessor(SegmentInfo parent, double segmentLoad) {
+        Bytes start = parent.range().start();
+        return getStores().stream()
+                .filter(store -> !store.containerIds.contains(parent.containerId()))
+                .min(Comparator.comparingDouble(this::getUtilization))
+                .map(store -> new NewSegment(start, assignLoad(store, segmentLoad)))
+                .orElseGet(() -> placeSegments(List.of(start), segmentLoad).getFirst());
     }
 
     /** Adds {@code load} to the least loaded container of {@code store}, and returns that container. */

@@ -181,6 +181,7 @@ public final class ScalingPolicy {
         KeyRange range = segment.info().range();
         List<Bytes> sample = keySample.stream().filter(range::contains).sorted().toList();
         if (sample.isEmpty()
+                || catalog.getStream(segment.streamId()).getInfo().config().isPartitioned()
                 || catalog.isPending(segment)
                 || placement.getStores().isEmpty()) {
             return null;

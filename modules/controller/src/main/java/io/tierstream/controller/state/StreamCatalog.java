@@ -149,7 +149,12 @@ public final class StreamCatalog {
         Priority priority =
                 Objects.requireNonNullElse(command.priority(), info.config().priority());
 
-        var config = new StreamConfig(info.config().routing(), target, retentionMillis, priority);
+        var config = new StreamConfig(
+                info.config().routing(),
+                target,
+                retentionMillis,
+                priority,
+                info.config().partitionCount());
         if (!config.equals(info.config())) {
             stream.setInfo(new StreamInfo(info.streamId(), info.name(), config, info.configVersion() + 1));
             startConfigDelivery(stream);
@@ -237,6 +242,12 @@ public final class StreamCatalog {
                 range = new KeyRange(
                         range == null ? parent.getStart() : range.start(),
                         parent.info().range().end());
+            }
+            if (stream.getInfo().config().isPartitioned()
+                    && replacement.parentIds().size() + replacement.successors().size() != 2) {
+                throw Validation.createError(
+                        "stream name='%s' is partitioned: its segments move, but neither split nor merge"
+                                .formatted(stream.getInfo().name()));
             }
             checkSuccessors(replacement.successors(), Objects.requireNonNull(range), containerCount);
             segmentCount +=

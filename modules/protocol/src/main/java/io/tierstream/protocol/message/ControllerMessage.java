@@ -151,10 +151,20 @@ public sealed interface ControllerMessage extends Message {
      * the request is a repeat.
      *
      * @param requestToken a random value that identifies repeats of this request
+     * @param movedBoundaries the starts of segments to replace by successors of the same range, on another store if one is up
      */
     @TypeId(116)
-    record ScaleStream(long requestToken, String name, List<Bytes> splitBoundaries, List<Bytes> mergeBoundaries)
-            implements ControllerMessage {}
+    record ScaleStream(
+            long requestToken,
+            String name,
+            List<Bytes> splitBoundaries,
+            List<Bytes> mergeBoundaries,
+            List<Bytes> movedBoundaries)
+            implements ControllerMessage {
+        public ScaleStream(long requestToken, String name, List<Bytes> splitBoundaries, List<Bytes> mergeBoundaries) {
+            this(requestToken, name, splitBoundaries, mergeBoundaries, List.of());
+        }
+    }
 
     /** Asks for a writer session epoch greater than every one granted before. The result is {@link SessionEpoch}. */
     @TypeId(117)

@@ -113,8 +113,10 @@ public sealed interface SegmentMessage extends Message {
      * The end of a segment. {@code successors} is empty unless the segment is sealed.
      *
      * @param lastAppendTimeMicros exactly the append time of the event before {@code endOffset}; any value if there is none
+     * @param baseOffset the partition offset of the segment's offset 0; 0 unless the stream is partitioned
      */
-    record SegmentTail(long segmentId, long endOffset, long lastAppendTimeMicros, List<SegmentInfo> successors) {}
+    record SegmentTail(
+            long segmentId, long endOffset, long lastAppendTimeMicros, List<SegmentInfo> successors, long baseOffset) {}
 
     /** Asks for this container's share of a stream's totals. The result is {@link StreamTotals}. */
     @TypeId(80)

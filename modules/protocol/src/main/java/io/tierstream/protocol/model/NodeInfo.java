@@ -8,9 +8,22 @@ import java.util.List;
  * @param incarnation a random value, unique to one start of the process
  * @param zone the failure domain; the replicas of an extent are in distinct zones
  * @param containerCapacity the number of event loops that host containers
+ * @param kafkaPort the port of the Kafka listener on the host of {@code address}, or 0 if there is none
  */
 public record NodeInfo(
-        int nodeId, long incarnation, Address address, String zone, List<Role> roles, int containerCapacity) {
+        int nodeId,
+        long incarnation,
+        Address address,
+        String zone,
+        List<Role> roles,
+        int containerCapacity,
+        int kafkaPort) {
+    /** Describes a node without a Kafka listener. */
+    public NodeInfo(
+            int nodeId, long incarnation, Address address, String zone, List<Role> roles, int containerCapacity) {
+        this(nodeId, incarnation, address, zone, roles, containerCapacity, 0);
+    }
+
     /** Encoded by ordinal: add constants only at the end. */
     public enum Role {
         CONTROLLER,

@@ -11,7 +11,9 @@ public enum Routing {
     ORDERED(0),
 
     /** A 32-bit hash of the key, then the key. Spreads keys that only ever grow. */
-    HASHED(Integer.BYTES);
+    HASHED(Integer.BYTES),
+    /** A fixed number of partitions, each a chain of segments that moves but never splits. See {@link KeyRouter}. */
+    PARTITIONED(0);
 
     /** The size of an array that holds any routing bytes. */
     public static final int MAX_ROUTING_BYTES = Limits.MAX_KEY_BYTES + Integer.BYTES;
@@ -42,6 +44,9 @@ public enum Routing {
     }
 
     private int writePrefix(byte[] destination, int keyLength) {
+        if (this == PARTITIONED) {
+            throw new IllegalStateException("routing=PARTITIONED needs the partition count of a KeyRouter");
+        }
         if (this == HASHED) {
             int hash = computeHash(destination, prefixLength, prefixLength + keyLength);
             for (int index = 0; index < prefixLength; index++) {

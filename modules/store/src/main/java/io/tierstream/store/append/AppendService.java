@@ -96,9 +96,7 @@ public final class AppendService {
 
     /** Handles the batches of a request that has been validated. */
     void appendBatches(AppendConnection connection, ByteBuf batches) {
-        nowNanos = context.loop().getNanos();
-        appendTimeMicros =
-                Math.max(clock.getTimeMicros(nowNanos), context.state().getMinAppendTimeMicros());
+        readClocks();
         int endIndex = batches.writerIndex();
         for (int index = batches.readerIndex(); index < endIndex; index = AppendBatch.getEndIndex(batches, index)) {
             appendBatch(connection, batches, index);
@@ -106,6 +104,13 @@ public final class AppendService {
         if (isBacklogFull() && pausedConnections.add(connection)) {
             connection.setReadPaused(true);
         }
+    }
+
+    /** Fixes the times of the events of one request. */
+    void readClocks() {
+        nowNanos = context.loop().getNanos();
+        appendTimeMicros =
+                Math.max(clock.getTimeMicros(nowNanos), context.state().getMinAppendTimeMicros());
     }
 
     private boolean isBacklogFull() {
@@ -198,7 +203,7 @@ public final class AppendService {
      * A container with nothing untiered may exceed its share by one batch, so that a large event cannot starve. That batch
      * must still leave the final reserve, without which its own chunk could not be committed.
      */
-    private boolean hasSpaceFor(Segment segment, int batchBytes) {
+    boolean hasSpaceFor(Segment segment, int batchBytes) {
         long admissibleBytes =
                 context.budget().getAdmissibleBytes(segment.getStream().config().priority());
         long uncommittedBytes = context.writer().getUncommittedBytes();
@@ -256,7 +261,7 @@ public final class AppendService {
         return earlierSessionCount;
     }
 
-    private void appendEvents(LoggedSession session, AcceptedEvents events) {
+    void appendEvents(LoggedSession session, AcceptedEvents events) {
         context.writer().appendEvents(session, events, appendTimeMicros, nowNanos);
         loadMeter.recordEvents(events);
     }

@@ -6,6 +6,7 @@ import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.Message.Request;
 import io.tierstream.protocol.message.Message.Response;
 import io.tierstream.protocol.message.Message.Success;
+import io.tierstream.protocol.message.PartitionMessage.AppendToPartitions;
 import io.tierstream.protocol.message.SegmentMessage;
 import io.tierstream.protocol.message.SegmentMessage.ActivateSegment;
 import io.tierstream.protocol.message.SegmentMessage.AwaitTiered;
@@ -22,15 +23,18 @@ import io.tierstream.protocol.message.SegmentMessage.ListChunks;
 import io.tierstream.protocol.message.SegmentMessage.ReleaseHandoff;
 import io.tierstream.protocol.message.SegmentMessage.SealSegment;
 import io.tierstream.protocol.message.SegmentMessage.UpdateStream;
+import io.tierstream.protocol.message.TableMessage;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.runtime.Connection;
 import io.tierstream.store.append.AppendService;
 import io.tierstream.store.append.LoadMeter;
+import io.tierstream.store.append.PartitionAppender;
 import io.tierstream.store.group.GroupService;
 import io.tierstream.store.log.ContainerContext;
 import io.tierstream.store.log.LogTruncator;
 import io.tierstream.store.read.ReadService;
+import io.tierstream.store.table.TableService;
 import io.tierstream.store.tiering.Tierer;
 import io.tierstream.store.tiering.TieringTarget;
 import java.util.function.Consumer;
@@ -46,6 +50,7 @@ final class ContainerServices {
     private final ContainerContext context;
     private final LoadMeter loadMeter;
     private final AppendService appendService;
+    private final PartitionAppender partitionAppender;
     private final ReadService readService;
     private final Tierer tierer;
     private final LogTruncator truncator;
@@ -57,6 +62,7 @@ final class ContainerServices {
         this.context = context;
         this.loadMeter = new LoadMeter(context.loop());
         this.appendService = new AppendService(context, loadMeter);
+        this.partitionAppender = new PartitionAppender(context, appendService);
         this.readService = new ReadService(context);
         this.tierer = new Tierer(context, target);
         this.truncator = new LogTruncator(context);
@@ -106,6 +112,10 @@ final class ContainerServices {
             switch (request.body()) {
                 // This includes GetLoad: without reports, the controller starts no operation that it cannot finish.
                 case Message _ when isJournalFull() -> sender.accept(JOURNAL_FULL);
+                case AppendToPartitions append -> {
+                    Message results = partitionAppender.appendBatches(append);
+                    context.writer().runAfterCommit(() -> sender.accept(results));
+                }
                 case GetLoad _ ->
                     sender.accept(loadMeter.createReport(context.budget().hasSpaceForSplits()));
                 case AwaitTiered(long endIndex) ->
@@ -151,6 +161,7 @@ final class ContainerServices {
             }
             case GetStreamTotals request -> queries.getTotals(request.streamId());
             case ListChunks request -> queries.listChunks(request);
+            case TableMessage request -> new TableService(context).executeRequest(request);
             case GroupRequest request -> groupService.executeRequest(request);
             case SegmentMessage.WriteCheckpoint _ -> runStep(truncator::writeOptionalCheckpoint);
             case FlushStream request -> {

@@ -5,6 +5,7 @@ import io.tierstream.protocol.message.SegmentMessage.CreateSegments;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Handoff;
 import io.tierstream.protocol.model.KeyRange;
+import io.tierstream.protocol.model.PartitionState;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.TierstreamException;
@@ -73,7 +74,9 @@ final class SegmentLifecycle {
         }
         // Writers need not wait for the commit: their appends follow this record in the log.
         appendService.notifySegmentReady(segmentId);
-        context.writer().appendRecord(new SegmentActivated(segmentId, lastAppendTimeMicros, entries));
+        PartitionState partition =
+                handoffs.isEmpty() ? null : handoffs.getFirst().partition();
+        context.writer().appendRecord(new SegmentActivated(segmentId, lastAppendTimeMicros, entries, partition));
     }
 
     void inheritWriterEntries(long segmentId, List<WriterEntry> entries) {
@@ -128,7 +131,11 @@ final class SegmentLifecycle {
         long lastAppendTimeMicros =
                 Math.max(segment.getLastAppendTimeMicros(), context.state().getMinAppendTimeMicros());
         return new SegmentMessage.SegmentSealed(
-                new Handoff(segmentId, lastAppendTimeMicros, entries.subList(0, entryCount)),
+                new Handoff(
+                        segmentId,
+                        lastAppendTimeMicros,
+                        entries.subList(0, entryCount),
+                        segment.createSuccessorState()),
                 entryCount < entries.size() ? lastWriterId : null);
     }
 

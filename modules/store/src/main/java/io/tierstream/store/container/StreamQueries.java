@@ -33,7 +33,11 @@ final class StreamQueries {
                 throw SegmentLifecycle.createNotReadyException(segmentId);
             }
             tails.add(new SegmentTail(
-                    segmentId, segment.getEndOffset(), segment.getLastAppendTimeMicros(), segment.getSuccessors()));
+                    segmentId,
+                    segment.getEndOffset(),
+                    segment.getLastAppendTimeMicros(),
+                    segment.getSuccessors(),
+                    segment.getBaseOffset()));
         }
         return new SegmentTails(tails);
     }

@@ -10,7 +10,7 @@ import io.tierstream.store.log.ContainerContext;
 import io.tierstream.store.state.StoreRecord.GroupChanged;
 
 /** The groups' access to their container's log and state. */
-record GroupLog(ContainerContext context) {
+public record GroupLog(ContainerContext context) {
     GroupCatalog getCatalog() {
         return context.state().getGroups();
     }
@@ -21,10 +21,10 @@ record GroupLog(ContainerContext context) {
     }
 
     /** Throws a retryable failure unless {@link #hasSpace}. */
-    void checkSpace() {
+    public void checkSpace() {
         if (!hasSpace()) {
             throw new TierstreamException(
-                    ErrorCode.THROTTLED, "the journal is too full to change a reader group until tiering catches up");
+                    ErrorCode.THROTTLED, "the journal is too full to change a group until tiering catches up");
         }
     }
 

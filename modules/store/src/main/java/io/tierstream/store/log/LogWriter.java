@@ -134,8 +134,10 @@ public final class LogWriter {
 
     public void appendRecord(StoreRecord record) {
         int byteCount = addFragments(record);
-        // Group records repeat for as long as members run, and mostly replace state instead of adding to it.
-        if (!(record instanceof GroupChanged changed) || changed.change() instanceof GroupStarted) {
+        // Group and table records repeat for as long as members run, and mostly replace state instead of adding to it.
+        if (record instanceof GroupChanged changed
+                ? changed.change() instanceof GroupStarted
+                : !(record instanceof StoreRecord.TableChanged)) {
             recordBytesSinceCheckpoint += byteCount;
         }
         state.applyRecord(record, openIndex, loop.getNanos());

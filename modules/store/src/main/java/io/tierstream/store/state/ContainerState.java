@@ -5,6 +5,7 @@ import io.tierstream.protocol.codec.RecordCodec;
 import io.tierstream.protocol.event.EventBlock;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.KeyRange;
+import io.tierstream.protocol.model.PartitionState;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.WriterEntry;
@@ -25,6 +26,7 @@ import io.tierstream.store.state.StoreRecord.WindowClosed;
 import io.tierstream.store.state.StoreRecord.WindowSnapshot;
 import io.tierstream.store.state.StoreRecord.WindowTiered;
 import io.tierstream.store.state.StoreRecord.WriterEntriesInherited;
+import io.tierstream.store.table.TableCatalog;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -46,11 +48,16 @@ public final class ContainerState {
     private final Long2ObjectMap<Segment> segments = new Long2ObjectOpenHashMap<>();
     private final Deque<Window> windows = new ArrayDeque<>();
     private final GroupCatalog groups = new GroupCatalog();
+    private final TableCatalog tables = new TableCatalog();
     private int activeSegmentCount;
     private long minAppendTimeMicros;
 
     public GroupCatalog getGroups() {
         return groups;
+    }
+
+    public TableCatalog getTables() {
+        return tables;
     }
 
     public @Nullable StoredStream findStream(long streamId) {
@@ -117,6 +124,7 @@ public final class ContainerState {
             windows.addLast(window);
         }
         segment.addBlock(window, entryIndex, buffer, blockIndex);
+        segment.recordPartitionBlock(writer, buffer, blockIndex);
         writer.recordAppend(extendedRange, EventBlock.getLastSequence(buffer, blockIndex), nowNanos);
     }
 
@@ -128,8 +136,12 @@ public final class ContainerState {
                 StoredStream stream = Objects.requireNonNull(streams.get(streamId));
                 addSegment(stream, new Segment(stream, info));
             }
-            case SegmentActivated(long segmentId, long lastAppendTimeMicros, List<WriterEntry> writerEntries) -> {
-                getSegment(segmentId).activate(lastAppendTimeMicros, writerEntries, nowNanos);
+            case SegmentActivated(
+                    long segmentId,
+                    long lastAppendTimeMicros,
+                    List<WriterEntry> writerEntries,
+                    PartitionState partition) -> {
+                getSegment(segmentId).activate(lastAppendTimeMicros, writerEntries, partition, nowNanos);
                 activeSegmentCount++;
             }
             case SegmentSealed(long segmentId, List<SegmentInfo> successors) -> {
@@ -143,6 +155,7 @@ public final class ContainerState {
             case WriterEntriesInherited(long segmentId, List<WriterEntry> writerEntries) ->
                 getSegment(segmentId).addWriterEntries(writerEntries, nowNanos);
             case GroupChanged changed -> groups.applyRecord(changed.group(), changed.change());
+            case StoreRecord.TableChanged changed -> tables.applyUpdate(changed.update(), nowNanos);
             case Checkpoint checkpoint -> restoreCheckpoint(checkpoint, nowNanos);
         }
     }
@@ -156,6 +169,7 @@ public final class ContainerState {
                 streamSnapshots,
                 windows.stream().map(Window::createSnapshot).toList(),
                 groups.createSnapshot(),
+                tables.createSnapshot(nowNanos),
                 minAppendTimeMicros);
     }
 
@@ -164,6 +178,7 @@ public final class ContainerState {
             throw new IllegalStateException("a checkpoint follows the one that recovery started from");
         }
         groups.restoreSnapshot(checkpoint.groups());
+        tables.restoreSnapshot(checkpoint.tables(), nowNanos);
         minAppendTimeMicros = checkpoint.minAppendTimeMicros();
         for (StreamSnapshot streamSnapshot : checkpoint.streams()) {
             StoredStream stream = putStream(streamSnapshot.stream());

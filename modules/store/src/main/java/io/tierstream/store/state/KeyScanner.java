@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.event.EventRecord;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.KeyRange;
+import io.tierstream.protocol.model.KeyRouter;
 import io.tierstream.protocol.model.Routing;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +15,7 @@ public final class KeyScanner {
     private int length;
 
     /** Makes the record at {@code recordIndex} the subject of the following calls. */
-    public void loadKey(Routing routing, ByteBuf buffer, int recordIndex) {
+    public void loadKey(KeyRouter routing, ByteBuf buffer, int recordIndex) {
         length = routing.copyRoutingBytes(
                 buffer,
                 EventRecord.getKeyIndex(recordIndex),
@@ -35,7 +36,7 @@ public final class KeyScanner {
      * when no key lies outside it.
      */
     public KeyRange extendRange(
-            @Nullable KeyRange range, Routing routing, ByteBuf buffer, int recordsIndex, int endIndex) {
+            @Nullable KeyRange range, KeyRouter routing, ByteBuf buffer, int recordsIndex, int endIndex) {
         KeyRange extended = range;
         for (int index = recordsIndex; index < endIndex; index += EventRecord.getLength(buffer, index)) {
             loadKey(routing, buffer, index);

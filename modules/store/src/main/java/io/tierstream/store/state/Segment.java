@@ -4,7 +4,8 @@ import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.event.EventBlock;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.KeyRange;
-import io.tierstream.protocol.model.Routing;
+import io.tierstream.protocol.model.KeyRouter;
+import io.tierstream.protocol.model.PartitionState;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.WriterEntry;
@@ -16,6 +17,8 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state of one segment, including changes that have not committed yet. Its events are the tiered slices followed by
@@ -27,11 +30,13 @@ import java.util.Map;
 public final class Segment {
     private final StoredStream stream;
     private final SegmentInfo info;
+    private final KeyRouter router;
     private final Map<String, SegmentWriter> writers = new HashMap<>();
     private final SliceIndex sliceIndex = new SliceIndex();
     private final Deque<Run> runs = new ArrayDeque<>(1);
     private Status status = Status.PENDING;
     private List<SegmentInfo> successors = List.of();
+    private @Nullable PartitionOffsets partition;
     private long endOffset;
     private long appendedBytes;
     private long lastAppendTimeMicros;
@@ -47,6 +52,7 @@ public final class Segment {
     Segment(StoredStream stream, SegmentInfo info) {
         this.stream = stream;
         this.info = info;
+        this.router = KeyRouter.ofSegment(stream.getInfo().config(), info);
     }
 
     Segment(StoredStream stream, SegmentSnapshot snapshot, List<WriterSession> sessions, long nowNanos) {
@@ -54,6 +60,7 @@ public final class Segment {
         activate(
                 snapshot.lastAppendTimeMicros(),
                 WriterEntryPacker.unpackEntries(getRange().start(), snapshot.writerEntries(), sessions),
+                snapshot.partition(),
                 nowNanos);
         status = snapshot.status();
         successors = snapshot.successors();
@@ -74,8 +81,23 @@ public final class Segment {
         return stream.getInfo();
     }
 
-    public Routing getRouting() {
-        return getStream().config().routing();
+    public KeyRouter getRouting() {
+        return router;
+    }
+
+    /** Returns the partition offset of this segment's offset 0, or 0 if the stream is not partitioned. */
+    public long getBaseOffset() {
+        return partition == null ? 0 : partition.getBaseOffset();
+    }
+
+    /** Returns the partition offset of a recently stored event, or {@code UNKNOWN_OFFSET}. */
+    public long findPartitionOffset(WriterSession session, long sequence) {
+        return Objects.requireNonNull(partition).findOffset(session, sequence);
+    }
+
+    /** Returns what the successor in a partition inherits, or null if the stream is not partitioned. */
+    public @Nullable PartitionState createSuccessorState() {
+        return partition == null ? null : partition.createState(endOffset, lastAppendTimeMicros);
     }
 
     public Status getStatus() {
@@ -130,7 +152,15 @@ public final class Segment {
         return entries;
     }
 
-    void activate(long inheritedAppendTimeMicros, List<WriterEntry> writerEntries, long nowNanos) {
+    void activate(
+            long inheritedAppendTimeMicros,
+            List<WriterEntry> writerEntries,
+            @Nullable PartitionState partitionState,
+            long nowNanos) {
+        if (getStream().config().isPartitioned()) {
+            partition =
+                    new PartitionOffsets(Objects.requireNonNullElse(partitionState, new PartitionState(0, List.of())));
+        }
         status = Status.ACTIVE;
         lastAppendTimeMicros = inheritedAppendTimeMicros;
         addWriterEntries(writerEntries, nowNanos);
@@ -158,6 +188,12 @@ public final class Segment {
         window.addBlock(entryIndex, recordBytes);
     }
 
+    void recordPartitionBlock(SegmentWriter writer, ByteBuf buffer, int blockIndex) {
+        if (partition != null) {
+            partition.addBlock(writer.getSession(), buffer, blockIndex);
+        }
+    }
+
     void addRun(Run run) {
         runs.addLast(run);
         run.getWindow().addRun(run);
@@ -182,6 +218,9 @@ public final class Segment {
 
     void releaseWriters() {
         writers.clear();
+        if (partition != null) {
+            partition = new PartitionOffsets(new PartitionState(partition.getBaseOffset(), List.of()));
+        }
         stream.archiveIfFinished(this);
     }
 
@@ -199,6 +238,7 @@ public final class Segment {
                 lastAppendTimeMicros,
                 successors,
                 packedWriterEntries,
+                partition == null ? null : partition.createState(0, lastAppendTimeMicros),
                 sliceIndex.encodeSlices());
     }
 }

@@ -71,6 +71,15 @@ public final class SegmentWriter {
         return candidate.epoch() == session.epoch();
     }
 
+    WriterSession getSession() {
+        return session;
+    }
+
+    /** Returns the greatest sequence that the latest session has stored in this lineage, or -1. */
+    public long getMaxStoredSequence() {
+        return maxStoredSequence;
+    }
+
     /** Returns whether a batch continues the current attempt or starts a later one. */
     public boolean isNextBatch(int batchAttempt, int counter) {
         return batchAttempt == attempt ? counter == nextCounter : batchAttempt > attempt && counter == 0;

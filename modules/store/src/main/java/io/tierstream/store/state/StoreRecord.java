@@ -2,7 +2,9 @@ package io.tierstream.store.state;
 
 import io.tierstream.protocol.codec.TypeId;
 import io.tierstream.protocol.message.GroupMessage.GroupKey;
+import io.tierstream.protocol.message.TableMessage.UpdateTable;
 import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.PartitionState;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.Slice;
 import io.tierstream.protocol.model.StreamInfo;
@@ -10,7 +12,9 @@ import io.tierstream.protocol.model.WriterEntry;
 import io.tierstream.protocol.model.WriterSession;
 import io.tierstream.store.group.GroupCatalog;
 import io.tierstream.store.group.GroupRecord;
+import io.tierstream.store.table.TableCatalog;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A change to a container's state other than an append. Live operation and recovery apply the same records. */
 public sealed interface StoreRecord {
@@ -24,7 +28,11 @@ public sealed interface StoreRecord {
 
     /** Activates a segment with what it inherits; {@code writerEntries} are already clipped to its range. */
     @TypeId(3)
-    record SegmentActivated(long segmentId, long lastAppendTimeMicros, List<WriterEntry> writerEntries)
+    record SegmentActivated(
+            long segmentId,
+            long lastAppendTimeMicros,
+            List<WriterEntry> writerEntries,
+            @Nullable PartitionState partition)
             implements StoreRecord {}
 
     @TypeId(4)
@@ -48,6 +56,7 @@ public sealed interface StoreRecord {
             List<StreamSnapshot> streams,
             List<WindowSnapshot> windows,
             GroupCatalog.Snapshot groups,
+            TableCatalog.Snapshot tables,
             long minAppendTimeMicros)
             implements StoreRecord {}
 
@@ -61,6 +70,9 @@ public sealed interface StoreRecord {
 
     @TypeId(30)
     record GroupChanged(GroupKey group, GroupRecord change) implements StoreRecord {}
+
+    @TypeId(40)
+    record TableChanged(UpdateTable update) implements StoreRecord {}
 
     record SegmentSlice(long segmentId, Slice slice) {}
 
@@ -81,6 +93,7 @@ public sealed interface StoreRecord {
             long lastAppendTimeMicros,
             List<SegmentInfo> successors,
             Bytes writerEntries,
+            @Nullable PartitionState partition,
             List<Bytes> slices) {}
 
     record WindowSnapshot(long firstIndex, long endIndex, boolean closed, List<RunSnapshot> runs) {}

@@ -1,0 +1,53 @@
+package io.tierstream.protocol.message;
+
+import io.tierstream.protocol.codec.TypeId;
+import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.model.WriterSession;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Appends with the rules of a Kafka partition: a batch is stored whole and at consecutive offsets, the sequences of a
+ * session have no gaps, and the result names the offset. The request may be repeated, through any node.
+ */
+public sealed interface PartitionMessage extends Message {
+    /** Starts the id of every writer that uses these messages. */
+    String WRITER_ID_PREFIX = "kafka:";
+
+    /** Appends batches in order. The result is {@link PartitionResults}, once all that it reports is committed. */
+    @TypeId(190)
+    record AppendToPartitions(long streamId, List<PartitionBatch> batches) implements PartitionMessage {}
+
+    /** One result for each batch. */
+    @TypeId(191)
+    record PartitionResults(List<PartitionResult> results) implements PartitionMessage {}
+
+    /**
+     * Consecutive {@code EventRecord}s for one segment.
+     *
+     * @param firstSequence the low 31 bits of the first event's sequence. Each session starts at 0.
+     */
+    record PartitionBatch(long segmentId, WriterSession session, int firstSequence, Bytes records) {
+        /** Returns the sequence nearest to {@code nextSequence} whose low 31 bits are {@code wrappedSequence}. */
+        public static long unwrapSequence(int wrappedSequence, long nextSequence) {
+            long sequence = nextSequence + (((wrappedSequence - (int) nextSequence) << 1) >> 1);
+            return sequence < 0 ? wrappedSequence : sequence;
+        }
+    }
+
+    /**
+     * The outcome of a batch.
+     *
+     * @param offset the partition offset of its first event, or {@link #UNKNOWN_OFFSET}
+     * @param failure null if the batch is stored, by this request or an earlier one
+     * @param successor set with {@code SEGMENT_SEALED}
+     */
+    record PartitionResult(
+            long offset,
+            @Nullable Failure failure,
+            @Nullable SegmentInfo successor) {
+        /** The offset of a refused batch, and of a repeated one whose offset has been forgotten. */
+        public static final long UNKNOWN_OFFSET = -1;
+    }
+}

@@ -1,0 +1,46 @@
+package io.tierstream.protocol.message;
+
+import io.tierstream.protocol.codec.TypeId;
+import io.tierstream.protocol.model.Bytes;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Small named maps in a container's state, with compare-and-set. They hold the Kafka listener's groups, offsets and
+ * producer progress. Only nodes send these requests. Each is answered after a journal commit that follows its arrival.
+ */
+public sealed interface TableMessage extends Message {
+    /** The version of a table that does not exist. */
+    long ABSENT_VERSION = 0;
+
+    /** The result is {@link Table}, without entries if the table does not exist. */
+    @TypeId(192)
+    record GetTable(String name) implements TableMessage {}
+
+    @TypeId(193)
+    record Table(long version, List<TableEntry> entries) implements TableMessage {}
+
+    /**
+     * Changes entries. A table without entries ceases to exist. The result is {@link TableUpdated}, or {@code FENCED}
+     * unless the table has {@code expectedVersion}, which is also the answer to a repeat.
+     *
+     * @param timeToLiveMillis the time without an update after which the table may be dropped
+     */
+    @TypeId(194)
+    record UpdateTable(String name, long expectedVersion, long timeToLiveMillis, List<TableEntry> entries)
+            implements TableMessage {}
+
+    @TypeId(195)
+    record TableUpdated(long version) implements TableMessage {}
+
+    /** The result is {@link TableValues}: the value at {@code key} of each table whose name has {@code namePrefix}. */
+    @TypeId(196)
+    record ScanTables(String namePrefix, String key) implements TableMessage {}
+
+    /** The keys of {@code values} are table names. */
+    @TypeId(197)
+    record TableValues(List<TableEntry> values) implements TableMessage {}
+
+    /** A null {@code value} is an absent one; in an update, it removes the entry. */
+    record TableEntry(String key, @Nullable Bytes value) {}
+}

@@ -1,0 +1,155 @@
+package io.tierstream.store.append;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.tierstream.protocol.event.EventRecord;
+import io.tierstream.protocol.message.Message.Failure;
+import io.tierstream.protocol.message.PartitionMessage;
+import io.tierstream.protocol.message.PartitionMessage.AppendToPartitions;
+import io.tierstream.protocol.message.PartitionMessage.PartitionBatch;
+import io.tierstream.protocol.message.PartitionMessage.PartitionResult;
+import io.tierstream.protocol.message.PartitionMessage.PartitionResults;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.KeyRange;
+import io.tierstream.protocol.model.Limits;
+import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.model.WriterSession;
+import io.tierstream.store.log.AcceptedEvents;
+import io.tierstream.store.log.ContainerContext;
+import io.tierstream.store.log.LoggedSession;
+import io.tierstream.store.state.Segment;
+import io.tierstream.store.state.SegmentWriter;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Decides on the batches of {@link AppendToPartitions}. An accepted batch becomes one event block, exactly as a native
+ * one does. Confined to the container's event loop.
+ */
+public final class PartitionAppender {
+    private static final int MAX_CACHED_SESSIONS = 1 << 14;
+
+    private final ContainerContext context;
+    private final AppendService appendService;
+    private final Map<WriterSession, LoggedSession> sessions = new HashMap<>();
+
+    public PartitionAppender(ContainerContext context, AppendService appendService) {
+        this.context = context;
+        this.appendService = appendService;
+    }
+
+    /** Returns the results, which the caller sends once every change so far is committed. */
+    public PartitionResults appendBatches(AppendToPartitions request) {
+        appendService.readClocks();
+        List<PartitionResult> results = new ArrayList<>(request.batches().size());
+        for (PartitionBatch batch : request.batches()) {
+            try {
+                results.add(appendBatch(request.streamId(), batch));
+            } catch (TierstreamException exception) {
+                results.add(new PartitionResult(PartitionResult.UNKNOWN_OFFSET, Failure.of(exception), null));
+            }
+        }
+        return new PartitionResults(results);
+    }
+
+    private PartitionResult appendBatch(long streamId, PartitionBatch batch) {
+        Segment segment = context.state().findSegment(batch.segmentId());
+        if (segment == null || segment.getStatus() == Segment.Status.PENDING) {
+            return refuseBatch(ErrorCode.SEGMENT_NOT_READY, "segmentId=" + batch.segmentId() + " is not active yet");
+        }
+        if (segment.getStream().streamId() != streamId
+                || !segment.getStream().config().isPartitioned()) {
+            return refuseBatch(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "segmentId=%d is not a partition of streamId=%d".formatted(segment.getId(), streamId));
+        }
+        if (segment.getStatus() == Segment.Status.SEALED) {
+            return new PartitionResult(
+                    PartitionResult.UNKNOWN_OFFSET,
+                    new Failure(ErrorCode.SEGMENT_SEALED, "segmentId=" + segment.getId() + " is sealed"),
+                    segment.getSuccessors().getFirst());
+        }
+        ByteBuf records = Unpooled.wrappedBuffer(batch.records().getArray());
+        int eventCount = validateBatch(batch, records);
+        WriterSession session = batch.session();
+        SegmentWriter writer = segment.getWriter(session);
+        if (!writer.selectSession(session)) {
+            return refuseBatch(
+                    ErrorCode.SESSION_SUPERSEDED,
+                    "writerId=%s has a later epoch than %d".formatted(session.writerId(), session.epoch()));
+        }
+        long nextSequence = writer.getMaxStoredSequence() + 1;
+        long firstSequence = PartitionBatch.unwrapSequence(batch.firstSequence(), nextSequence);
+        if (firstSequence + eventCount <= nextSequence) {
+            return new PartitionResult(segment.findPartitionOffset(session, firstSequence), null, null);
+        }
+        if (firstSequence != nextSequence) {
+            return refuseBatch(
+                    ErrorCode.OUT_OF_ORDER,
+                    "writerId=%s sent sequence=%d, expected %d"
+                            .formatted(session.writerId(), firstSequence, nextSequence));
+        }
+        if (!appendService.hasSpaceFor(segment, records.readableBytes())) {
+            return refuseBatch(
+                    ErrorCode.THROTTLED,
+                    "the journal has no space for stream=" + segment.getStream().name());
+        }
+        long offset = segment.getBaseOffset() + segment.getEndOffset();
+        KeyRange ownRange = writer.getOwnRange();
+        appendService.appendEvents(
+                getLoggedSession(session),
+                new AcceptedEvents(
+                        segment,
+                        writer,
+                        ownRange == null ? KeyRange.ofKey(segment.getRange().start()) : ownRange,
+                        records,
+                        0,
+                        records.readableBytes(),
+                        eventCount,
+                        firstSequence + eventCount - 1));
+        return new PartitionResult(offset, null, null);
+    }
+
+    /** A session that is evicted is only defined in the log once more. */
+    private LoggedSession getLoggedSession(WriterSession session) {
+        if (sessions.size() > MAX_CACHED_SESSIONS) {
+            sessions.clear();
+        }
+        return sessions.computeIfAbsent(session, LoggedSession::new);
+    }
+
+    /** Checks an untrusted batch, and returns its event count. */
+    private static int validateBatch(PartitionBatch batch, ByteBuf records) {
+        String writerId = batch.session().writerId();
+        if (!writerId.startsWith(PartitionMessage.WRITER_ID_PREFIX)
+                || writerId.length() > Limits.MAX_WRITER_ID_LENGTH
+                || batch.session().callerSequences()
+                || batch.firstSequence() < 0) {
+            throw new TierstreamException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "a partition batch needs a writerId with prefix '%s' of at most %d characters, callerSequences=false and firstSequence=%d >= 0"
+                            .formatted(
+                                    PartitionMessage.WRITER_ID_PREFIX,
+                                    Limits.MAX_WRITER_ID_LENGTH,
+                                    batch.firstSequence()));
+        }
+        int byteCount = records.readableBytes();
+        if (byteCount == 0 || byteCount > Limits.MAX_APPEND_REQUEST_BYTES) {
+            throw new TierstreamException(
+                    ErrorCode.EVENT_TOO_LARGE,
+                    "batch length=%d is outside the range [1, %d]"
+                            .formatted(byteCount, Limits.MAX_APPEND_REQUEST_BYTES));
+        }
+        int eventCount = 0;
+        for (int index = 0; index < byteCount; index += EventRecord.validate(records, index, byteCount)) {
+            eventCount++;
+        }
+        return eventCount;
+    }
+
+    private static PartitionResult refuseBatch(ErrorCode code, String message) {
+        return new PartitionResult(PartitionResult.UNKNOWN_OFFSET, new Failure(code, message), null);
+    }
+}
