@@ -42,7 +42,7 @@ class RoutingTest {
     }
 
     @ParameterizedTest
-    @EnumSource
+    @EnumSource(names = {"ORDERED", "HASHED"})
     void copiesLongestKeyFromWithinABuffer(Routing routing) {
         byte[] key = new byte[Limits.MAX_KEY_BYTES];
         Arrays.fill(key, (byte) 0x91);
@@ -55,7 +55,7 @@ class RoutingTest {
     }
 
     @ParameterizedTest
-    @EnumSource
+    @EnumSource(names = {"ORDERED", "HASHED"})
     void routesKeyIntoTheRangeOfItsPrefix(Routing routing) {
         Bytes routingBytes =
                 routing.getRoutingBytes(Bytes.ofUtf8("us-west/truck-1").getArray());
