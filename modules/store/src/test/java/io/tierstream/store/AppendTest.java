@@ -146,20 +146,6 @@ class AppendTest extends StoreFixture {
     }
 
     @Test
-    void admitsABatchBeyondItsShareOnlyIfItLeavesTheFinalReserve() {
-        String[] events = IntStream.rangeClosed(1, 100)
-                .mapToObj(sequence -> "a".repeat(1000) + ":" + sequence)
-                .toArray(String[]::new);
-        TestConnection writer = connect().openWriter(SESSION);
-        journal.capacityBytes = 1_000_000;
-
-        journal.freeBytes = 250_000;
-        assertThat(writer.append(ROOT, events)).isEqualTo(ErrorCode.THROTTLED);
-        journal.freeBytes = 350_000;
-        assertThat(writer.append(ROOT, events)).isNull();
-    }
-
-    @Test
     void leavesTheSpaceThatOtherLogsHaveReserved() {
         TestConnection writer = connect().openWriter(SESSION);
         journal.freeBytes = InMemoryJournal.CAPACITY_BYTES * 30 / 100;

@@ -140,6 +140,11 @@ final class InMemoryJournal implements ContainerLog.Factory {
         }
 
         @Override
+        public void confirmOwnership(Runnable task) {
+            runLater(commitsHeld ? () -> confirmOwnership(task) : task);
+        }
+
+        @Override
         public Space getSpace() {
             return new Space(capacityBytes, freeBytes, ownReservedBytes + otherReservedBytes);
         }

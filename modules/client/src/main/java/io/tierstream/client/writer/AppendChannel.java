@@ -6,6 +6,7 @@ import io.tierstream.client.cluster.Failures;
 import io.tierstream.client.cluster.OwnerConnection;
 import io.tierstream.protocol.message.AppendMessage.Append;
 import io.tierstream.protocol.message.AppendMessage.AppendResult;
+import io.tierstream.protocol.message.AppendMessage.BatchPaced;
 import io.tierstream.protocol.message.AppendMessage.CloseWriter;
 import io.tierstream.protocol.message.AppendMessage.Duplicates;
 import io.tierstream.protocol.message.AppendMessage.OpenWriter;
@@ -129,6 +130,11 @@ final class AppendChannel implements OwnerConnection.Listener {
             handleResult(result);
         } else if (message instanceof SegmentReady ready) {
             handleSegmentReady(ready.segmentId());
+        } else if (message instanceof BatchPaced paced && sentBatches.contains(paced.batchNumber())) {
+            SegmentQueue queue = sentBatches.findCurrentQueue(paced.batchNumber());
+            if (queue != null) {
+                queue.onPaced(paced.delayMicros());
+            }
         } else {
             onRejected(Failures.convertResult(message, AppendResult.class));
         }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Confined to its event loop.
  *
  * <pre>
- * OPEN, PROBE_SENT --refusal--> BLOCKED --backoff--> PROBE_DUE --send--> PROBE_SENT --acknowledgement--> OPEN
+ * OPEN, PROBE_SENT --refusal or pacing--> BLOCKED --delay--> PROBE_DUE --send--> PROBE_SENT --acknowledgement--> OPEN
  * BLOCKED, PROBE_DUE --SegmentReady--> OPEN
  * any --a successor is known--> SUPERSEDED (final; never sends)
  * </pre>
@@ -201,10 +201,20 @@ final class SegmentQueue {
         if (backoff == null) {
             backoff = new Backoff(loop, INITIAL_RETRY_DELAY_NANOS, MAX_RETRY_DELAY_NANOS);
         }
-        retryTimer = backoff.scheduleRetry(() -> {
-            state = State.PROBE_DUE;
-            expediteEvents();
-        });
+        cancelRetry();
+        retryTimer = backoff.scheduleRetry(this::startProbe);
+    }
+
+    /** Handles the container's request for a delay. The batches in flight remain valid. */
+    void onPaced(int delayMicros) {
+        state = State.BLOCKED;
+        cancelRetry();
+        retryTimer = loop.schedule(TimeUnit.MICROSECONDS.toNanos(delayMicros), this::startProbe);
+    }
+
+    private void startProbe() {
+        state = State.PROBE_DUE;
+        expediteEvents();
     }
 
     /** Ends a wait or a probe. */

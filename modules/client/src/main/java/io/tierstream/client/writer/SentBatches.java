@@ -24,6 +24,10 @@ final class SentBatches {
         return endNumber;
     }
 
+    boolean contains(long batchNumber) {
+        return batchNumber >= firstNumber && batchNumber < endNumber;
+    }
+
     boolean isEmpty() {
         return firstNumber == endNumber;
     }

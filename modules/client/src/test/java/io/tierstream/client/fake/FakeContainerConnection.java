@@ -8,6 +8,7 @@ import io.tierstream.protocol.event.AppendBatch;
 import io.tierstream.protocol.event.EventRecord;
 import io.tierstream.protocol.message.AppendMessage.Append;
 import io.tierstream.protocol.message.AppendMessage.AppendResult;
+import io.tierstream.protocol.message.AppendMessage.BatchPaced;
 import io.tierstream.protocol.message.AppendMessage.CloseWriter;
 import io.tierstream.protocol.message.AppendMessage.Duplicates;
 import io.tierstream.protocol.message.AppendMessage.OpenWriter;
@@ -143,6 +144,9 @@ final class FakeContainerConnection implements ConnectionHandler {
                 segmentsAwaitingReady.add(segment.info.segmentId());
             }
             return;
+        }
+        if (segment.pacingDelayMicros > 0) {
+            connection.send(new BatchPaced(batchNumber, segment.pacingDelayMicros));
         }
         int duplicateCount = 0;
         int recordIndex = AppendBatch.getRecordsIndex(buffer, index);

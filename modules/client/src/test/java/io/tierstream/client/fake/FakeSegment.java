@@ -32,6 +32,9 @@ public final class FakeSegment {
     public List<SegmentInfo> successors = List.of();
     /** The code with which every batch is refused, or null. */
     public ErrorCode refusalCode;
+
+    /** The delay that each accepted batch is answered with, or 0. */
+    public int pacingDelayMicros;
     /** An offset that subscriptions wrongly skip, or -1. */
     public long omittedOffset = -1;
 

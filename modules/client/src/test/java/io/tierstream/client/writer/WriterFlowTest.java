@@ -136,6 +136,25 @@ class WriterFlowTest {
     }
 
     @Test
+    void delaysAPacedSegmentWithoutResendsWhileOtherRangesContinue() {
+        FakeSegment paced = cluster.createStream("b", "c", "d").get(0);
+        RecordingWriter writer = fixture.openWriter(WriterOptions.DEFAULT);
+        paced.pacingDelayMicros = 100_000;
+        writer.appendKeys("a");
+        fixture.runForMillis(10);
+        appendKilobytes(writer, "a", 500);
+        fixture.runForMillis(1050);
+
+        writer.appendKeys("d");
+        fixture.runForMillis(2);
+        assertThat(writer.acknowledged).hasSize(1 + 10 * 4 + 1).endsWith("d=501");
+        assertThat(paced.batches).hasSize(11).allMatch(batch -> batch.attempt() == 1);
+
+        paced.pacingDelayMicros = 0;
+        fixture.world.runUntil(writer::isFullyAcknowledged, Duration.ofMillis(150));
+    }
+
+    @Test
     void resumesAtOnceOnSegmentReady() {
         List<FakeSegment> parents = cluster.createStream();
         RecordingWriter writer = openConnectedWriter();

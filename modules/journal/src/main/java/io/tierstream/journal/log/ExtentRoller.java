@@ -123,6 +123,7 @@ final class ExtentRoller implements ReplicaStream.Listener {
 
     @Override
     public void onSynced() {
+        writer.runConfirmedTasks();
         if (!writer.advanceCommitIndex()) {
             return;
         }

@@ -20,6 +20,11 @@ final class QuorumWriter {
     private final int majority;
     private final Deque<PendingEntry> pendingEntries = new ArrayDeque<>();
     private final List<ReplicaStream> streams = new ArrayList<>();
+
+    /** One task for each round after {@link #confirmedRound}. */
+    private final Deque<Runnable> confirmationTasks = new ArrayDeque<>();
+
+    private long confirmedRound;
     private Space space;
     private long commitIndex;
     private long appendedBytes;
@@ -75,6 +80,26 @@ final class QuorumWriter {
         stream.sendStart(start);
         stream.sendReservation(reservedBytes);
         pendingEntries.forEach(entry -> stream.sendEntry(entry, commitIndex));
+        if (!confirmationTasks.isEmpty()) {
+            stream.requestConfirmation(confirmedRound + confirmationTasks.size());
+        }
+    }
+
+    void confirmOwnership(Runnable task) {
+        confirmationTasks.add(task);
+        streams.forEach(stream -> stream.requestConfirmation(confirmedRound + confirmationTasks.size()));
+    }
+
+    /** Runs the tasks of the rounds that a majority has confirmed. */
+    void runConfirmedTasks() {
+        while (!confirmationTasks.isEmpty()
+                && streams.stream()
+                                .filter(stream -> stream.getConfirmedRound() > confirmedRound)
+                                .count()
+                        >= majority) {
+            confirmedRound++;
+            confirmationTasks.remove().run();
+        }
     }
 
     /** Rounds the reservation up, so that small changes need no message. */
@@ -99,16 +124,18 @@ final class QuorumWriter {
         return commitIndex > previousIndex;
     }
 
-    /** Returns the space of the attached replica with the least free bytes, or the last such value if there is none. */
+    /** Returns the least free bytes and the greatest reservation of the attached replicas, or the last such value. */
     Space getSpace() {
         SessionStatus fullest = null;
+        long maxReservedBytes = 0;
         for (ReplicaStream stream : streams) {
+            maxReservedBytes = Math.max(maxReservedBytes, stream.getStatus().reservedBytes());
             if (fullest == null || stream.getStatus().freeBytes() < fullest.freeBytes()) {
                 fullest = stream.getStatus();
             }
         }
         if (fullest != null) {
-            space = new Space(fullest.capacityBytes(), fullest.freeBytes(), fullest.reservedBytes());
+            space = new Space(fullest.capacityBytes(), fullest.freeBytes(), maxReservedBytes);
         }
         return space;
     }
@@ -116,6 +143,7 @@ final class QuorumWriter {
     void close() {
         pendingEntries.forEach(entry -> entry.content().release());
         pendingEntries.clear();
+        confirmationTasks.clear();
         streams.clear();
     }
 

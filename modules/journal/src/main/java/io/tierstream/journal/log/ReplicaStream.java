@@ -1,9 +1,11 @@
 package io.tierstream.journal.log;
 
 import io.tierstream.protocol.message.JournalMessage.AppendEntry;
+import io.tierstream.protocol.message.JournalMessage.ConfirmSession;
 import io.tierstream.protocol.message.JournalMessage.LogStart;
 import io.tierstream.protocol.message.JournalMessage.OpenSession;
 import io.tierstream.protocol.message.JournalMessage.ReserveSpace;
+import io.tierstream.protocol.message.JournalMessage.SessionConfirmed;
 import io.tierstream.protocol.message.JournalMessage.SessionStatus;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.model.Extent.Replica;
@@ -28,6 +30,7 @@ final class ReplicaStream implements ConnectionHandler {
     interface Listener {
         void onOpened();
 
+        /** The replica has synced more entries, or has confirmed a round. */
         void onSynced();
 
         void onFailed(ReplicaStream stream, String cause);
@@ -45,6 +48,7 @@ final class ReplicaStream implements ConnectionHandler {
     private @Nullable SessionStatus status;
     private long lastStatusNanos;
     private long lastSyncNanos;
+    private long confirmedRound;
 
     ReplicaStream(LogContext context, NodeInfo node, Listener listener) {
         this.context = context;
@@ -83,6 +87,14 @@ final class ReplicaStream implements ConnectionHandler {
         connection.send(new ReserveSpace(byteCount));
     }
 
+    void requestConfirmation(long round) {
+        connection.send(new ConfirmSession(round));
+    }
+
+    long getConfirmedRound() {
+        return confirmedRound;
+    }
+
     void sendStart(LogStart start) {
         connection.send(start);
     }
@@ -116,6 +128,9 @@ final class ReplicaStream implements ConnectionHandler {
     public void onMessage(Connection source, Message message) {
         if (message instanceof SessionStatus newStatus) {
             handleStatus(newStatus);
+        } else if (message instanceof SessionConfirmed(long round)) {
+            confirmedRound = round;
+            listener.onSynced();
         } else if (!context.closeIfFenced(message)) {
             listener.onFailed(this, message.toString());
             message.release();

@@ -107,6 +107,11 @@ final class ReplicatedLog implements ContainerLog {
     }
 
     @Override
+    public void confirmOwnership(Runnable task) {
+        writer.confirmOwnership(task);
+    }
+
+    @Override
     public Space getSpace() {
         return writer.getSpace();
     }

@@ -6,6 +6,7 @@ import io.tierstream.journal.replica.EntryStore.Purpose;
 import io.tierstream.protocol.log.ContainerLog;
 import io.tierstream.protocol.message.JournalMessage.AppendEntry;
 import io.tierstream.protocol.message.JournalMessage.Origin;
+import io.tierstream.protocol.message.JournalMessage.SessionConfirmed;
 import io.tierstream.protocol.message.JournalMessage.SessionStatus;
 import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.model.ErrorCode;
@@ -92,6 +93,13 @@ final class AppendSession {
                     store.getFreeBytes(),
                     store.getReservedBytes());
             connection.send(sentStatus);
+        }
+    }
+
+    void confirmRound(long round) {
+        if (!closed && sentStatus != null) {
+            refreshStatus(false);
+            connection.send(new SessionConfirmed(round));
         }
     }
 

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.tierstream.journal.Checksums;
 import io.tierstream.journal.replica.EntryStore.Purpose;
 import io.tierstream.protocol.message.JournalMessage.AppendEntry;
+import io.tierstream.protocol.message.JournalMessage.ConfirmSession;
 import io.tierstream.protocol.message.JournalMessage.Entries;
 import io.tierstream.protocol.message.JournalMessage.EntryInfo;
 import io.tierstream.protocol.message.JournalMessage.Fence;
@@ -216,6 +217,8 @@ final class ReplicaServer {
                 store.advanceStart(session.getOrigin().containerId(), start);
             } else if (session != null && message instanceof ReserveSpace(long byteCount)) {
                 session.reserveSpace(byteCount);
+            } else if (session != null && message instanceof ConfirmSession(long round)) {
+                session.confirmRound(round);
             } else if (session == null && message instanceof OpenSession(Origin origin)) {
                 ContainerEntries container = admitOwner(origin);
                 // A session that is not being read cannot see that its owner has abandoned it.

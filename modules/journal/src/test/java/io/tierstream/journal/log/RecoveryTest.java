@@ -10,6 +10,7 @@ import io.tierstream.protocol.model.Extent;
 import io.tierstream.testkit.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -53,6 +54,23 @@ class RecoveryTest {
         owner.process.resume();
         cluster.waitUntil(() -> owner.fenced);
         assertThat(owner.commitIndex).isEqualTo(5);
+    }
+
+    @Test
+    void confirmsOwnershipOnlyWithAMajorityAndOnlyUntilALaterOwnerHasRecovered() {
+        var confirmedCount = new AtomicInteger();
+        isolateFromOwner(1);
+        owner.log.confirmOwnership(confirmedCount::incrementAndGet);
+        cluster.waitUntil(() -> confirmedCount.get() == 1);
+
+        isolateFromOwner(2);
+        owner.log.confirmOwnership(confirmedCount::incrementAndGet);
+        cluster.world.runFor(Duration.ofMillis(100));
+        TestOwner next = cluster.openOwner(1, 0);
+        cluster.waitUntil(() -> next.recovered);
+        cluster.world.runFor(Duration.ofSeconds(5));
+
+        assertThat(confirmedCount).hasValue(1);
     }
 
     @Test

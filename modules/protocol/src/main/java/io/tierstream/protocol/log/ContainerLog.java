@@ -36,6 +36,12 @@ public interface ContainerLog {
     /** Allows the entries below {@code index}, which are all committed, to be discarded. The last entry is never one. */
     void truncate(long index);
 
+    /**
+     * Runs {@code task} once a majority of replicas has confirmed that no later owner had recovered before this call, and
+     * has reported its space. It writes nothing. Valid after {@link Listener#onRecovered}.
+     */
+    void confirmOwnership(Runnable task);
+
     /** Returns the latest known space of the fullest replica that this log writes to. */
     Space getSpace();
 

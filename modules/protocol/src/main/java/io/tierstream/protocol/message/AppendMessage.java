@@ -42,6 +42,13 @@ public sealed interface AppendMessage extends Message {
     record SegmentReady(long segmentId) implements AppendMessage {}
 
     /**
+     * Asks the writer of an accepted batch to send nothing more to its segment for {@code delayMicros}, and then one small
+     * batch. It precedes the batch's result, and acknowledges nothing.
+     */
+    @TypeId(15)
+    record BatchPaced(long batchNumber, int delayMicros) implements AppendMessage {}
+
+    /**
      * A batch of which nothing was stored. Later batches of the same attempt are refused too.
      *
      * @param successors for {@code SEGMENT_SEALED}, all segments created by the scaling operation, which together cover

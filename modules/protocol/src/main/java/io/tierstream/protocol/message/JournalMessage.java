@@ -63,6 +63,14 @@ public sealed interface JournalMessage extends Message {
     @TypeId(50)
     record ReserveSpace(long byteCount) implements JournalMessage {}
 
+    /** Asks whether the session is still open. Rounds increase. The answer follows a current {@link SessionStatus}. */
+    @TypeId(51)
+    record ConfirmSession(long round) implements JournalMessage {}
+
+    /** No later owner had fenced the replica when it received the {@link ConfirmSession} of {@code round}. */
+    @TypeId(52)
+    record SessionConfirmed(long round) implements JournalMessage {}
+
     /**
      * The start of a log. Entries below {@code index}, and all entries of epochs before {@code writerEpoch}, may be
      * discarded. An owner sends it in a session, and a replica returns it for a read of discarded entries.

@@ -5,6 +5,7 @@ import io.tierstream.protocol.event.AppendBatch;
 import io.tierstream.protocol.message.AppendMessage;
 import io.tierstream.protocol.message.AppendMessage.Append;
 import io.tierstream.protocol.message.AppendMessage.AppendResult;
+import io.tierstream.protocol.message.AppendMessage.BatchPaced;
 import io.tierstream.protocol.message.AppendMessage.CloseWriter;
 import io.tierstream.protocol.message.AppendMessage.Duplicates;
 import io.tierstream.protocol.message.AppendMessage.OpenWriter;
@@ -25,6 +26,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The append side of one client connection: its writer handles, and the results that wait for a commit. Requests whose
@@ -66,7 +68,7 @@ public final class AppendConnection {
                 service.appendBatches(this, batches);
                 queueResult();
             }
-            case AppendResult _, SegmentReady _ ->
+            case AppendResult _, SegmentReady _, BatchPaced _ ->
                 throw new TierstreamException(ErrorCode.INVALID_ARGUMENT, "a client must not send " + message);
         }
     }
@@ -82,6 +84,11 @@ public final class AppendConnection {
                     ErrorCode.INVALID_ARGUMENT, "writerHandle=%d is not open".formatted(writerHandle));
         }
         return session;
+    }
+
+    /** Delays the writer of the batch that is accepted next. */
+    void paceBatch(long delayNanos) {
+        connection.send(new BatchPaced(batchCount, (int) TimeUnit.NANOSECONDS.toMicros(delayNanos)));
     }
 
     void acceptBatch(int duplicateCount) {

@@ -7,6 +7,7 @@ import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.Limits;
+import io.tierstream.protocol.model.Priority;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.model.WriterSession;
 import io.tierstream.protocol.runtime.Connection;
@@ -18,6 +19,7 @@ import io.tierstream.store.state.Segment;
 import io.tierstream.store.state.SegmentWriter;
 import io.tierstream.store.state.SegmentWriter.StoredBy;
 import io.tierstream.store.state.StoreRecord.AppendTimeAdvanced;
+import io.tierstream.store.throttle.AppendThrottle;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -31,15 +33,13 @@ public final class AppendService {
     private static final long MAX_BATCH_AGE_SECONDS =
             Limits.DEDUPLICATION_WINDOW.minusHours(1).toSeconds();
 
-    /** Paused connections can still deliver what was already read; this multiple of the limit bounds the sum. */
-    private static final int MAX_UNCOMMITTED_OVERSHOOT = 4;
-
     private static final Failure OUT_OF_ORDER =
             new Failure(ErrorCode.OUT_OF_ORDER, "the batch does not follow the last accepted batch of its attempt");
 
     private final ContainerContext context;
     private final LoadMeter loadMeter;
     private final AppendClock clock;
+    private final AppendThrottle throttle;
     private final KeyScanner scanner = new KeyScanner();
     private final Set<AppendConnection> pausedConnections = new LinkedHashSet<>();
     private final Map<Long, Set<AppendConnection>> connectionsByAwaitedSegment = new TreeMap<>();
@@ -50,6 +50,7 @@ public final class AppendService {
         this.context = context;
         this.loadMeter = loadMeter;
         this.clock = new AppendClock(context.loop());
+        this.throttle = new AppendThrottle(context);
     }
 
     public AppendConnection createConnection(Connection connection) {
@@ -109,6 +110,7 @@ public final class AppendService {
     /** Fixes the times of the events of one request. */
     void readClocks() {
         nowNanos = context.loop().getNanos();
+        throttle.beginRequest(nowNanos);
         appendTimeMicros =
                 Math.max(clock.getTimeMicros(nowNanos), context.state().getMinAppendTimeMicros());
     }
@@ -152,6 +154,10 @@ public final class AppendService {
             connection.refuseBatch(new Failure(ErrorCode.INVALID_ARGUMENT, message), List.of());
             return;
         }
+        long delayNanos = throttle.chargeBatch(segment.getStream().config().priority(), endIndex - index);
+        if (delayNanos > 0) {
+            connection.paceBatch(delayNanos);
+        }
         writer.recordBatch(AppendBatch.getAttempt(batches, index), AppendBatch.getCounter(batches, index));
         if (writer.mayHaveStored(AppendBatch.getSequence(batches, index, 0))) {
             connection.acceptBatch(appendNewEvents(session, segment, writer, batches, index));
@@ -191,7 +197,8 @@ public final class AppendService {
                     "ageSeconds=%d exceeds the deduplication limit of %d; the events may or may not be stored"
                             .formatted(ageSeconds, MAX_BATCH_AGE_SECONDS));
         }
-        if (!hasSpaceFor(segment, AppendBatch.getEndIndex(batches, index) - index)) {
+        if (!throttle.hasSpaceFor(
+                segment.getStream().config().priority(), AppendBatch.getEndIndex(batches, index) - index)) {
             return new Failure(
                     ErrorCode.THROTTLED,
                     "the journal has no space for stream=" + segment.getStream().name());
@@ -199,20 +206,14 @@ public final class AppendService {
         return null;
     }
 
-    /**
-     * A container with nothing untiered may exceed its share by one batch, so that a large event cannot starve. That batch
-     * must still leave the final reserve, without which its own chunk could not be committed.
-     */
-    boolean hasSpaceFor(Segment segment, int batchBytes) {
-        long admissibleBytes =
-                context.budget().getAdmissibleBytes(segment.getStream().config().priority());
-        long uncommittedBytes = context.writer().getUncommittedBytes();
-        return uncommittedBytes <= MAX_UNCOMMITTED_OVERSHOOT * context.config().maxUncommittedBytes()
-                && (uncommittedBytes + batchBytes <= admissibleBytes
-                        || (admissibleBytes > 0
-                                && context.state().getWindows().isEmpty()
-                                && uncommittedBytes + batchBytes
-                                        <= context.budget().getBytesAboveFinalReserve()));
+    /** Admits a batch of a client that cannot be paced. It counts against the paced rate, and is refused beyond it. */
+    boolean admitUnpacedBatch(Segment segment, int batchBytes) {
+        Priority priority = segment.getStream().config().priority();
+        boolean admitted = throttle.hasSpaceFor(priority, batchBytes);
+        if (admitted) {
+            throttle.chargeBatch(priority, batchBytes);
+        }
+        return admitted;
     }
 
     /** Tests each event of a batch, and returns the number that an earlier session had stored. */

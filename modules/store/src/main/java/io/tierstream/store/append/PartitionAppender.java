@@ -91,7 +91,7 @@ public final class PartitionAppender {
                     "writerId=%s sent sequence=%d, expected %d"
                             .formatted(session.writerId(), firstSequence, nextSequence));
         }
-        if (!appendService.hasSpaceFor(segment, records.readableBytes())) {
+        if (!appendService.admitUnpacedBatch(segment, records.readableBytes())) {
             return refuseBatch(
                     ErrorCode.THROTTLED,
                     "the journal has no space for stream=" + segment.getStream().name());

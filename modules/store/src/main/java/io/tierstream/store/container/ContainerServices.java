@@ -110,6 +110,11 @@ final class ContainerServices {
                 result -> context.writer().runAfterOwnershipCheck(() -> sender.accept(result));
         try {
             switch (request.body()) {
+                case Message body
+                when isReadOnly(body) -> {
+                    Message result = executeRequest(body);
+                    context.writer().runAfterCommit(() -> context.log().confirmOwnership(() -> sender.accept(result)));
+                }
                 // This includes GetLoad: without reports, the controller starts no operation that it cannot finish.
                 case Message _ when isJournalFull() -> sender.accept(JOURNAL_FULL);
                 case AppendToPartitions append -> {
@@ -137,6 +142,16 @@ final class ContainerServices {
         tierer.close();
         groupService.close();
         context.writer().close();
+    }
+
+    /** Returns whether a request adds nothing to the log, and is therefore served even when the journal is full. */
+    private boolean isReadOnly(Message body) {
+        return switch (body) {
+            case GetSegmentTails _, GetStreamTotals _, ListChunks _ -> true;
+            case GetTailsAfterTime request ->
+                request.timeMicros() <= context.state().getMinAppendTimeMicros();
+            default -> false;
+        };
     }
 
     private boolean isJournalFull() {

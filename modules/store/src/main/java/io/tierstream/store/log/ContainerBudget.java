@@ -18,6 +18,8 @@ public final class ContainerBudget {
     private final StoreConfig config;
     private final ContainerLog log;
     private int localContainerCount = 1;
+    private long releaseReservationBytes;
+    private long batchReservationBytes;
 
     public ContainerBudget(StoreConfig config, ContainerLog log) {
         this.config = config;
@@ -49,12 +51,26 @@ public final class ContainerBudget {
      * is too full for them. All containers together then leave space for the records that advance truncation.
      */
     public long getAdmissibleBytes(Priority priority) {
+        return getShareOfFreeBytes(getRefusalPercent(priority));
+    }
+
+    /** Returns whether the journal is close enough to refusing appends of {@code priority} that they are paced. */
+    public boolean isPaced(Priority priority) {
         return getShareOfFreeBytes(
-                switch (priority) {
-                    case LOW -> 35;
-                    case NORMAL -> 20;
-                    case HIGH -> 10;
-                });
+                        switch (priority) {
+                            case LOW -> 50;
+                            case NORMAL -> getRefusalPercent(Priority.LOW);
+                            case HIGH -> 15;
+                        })
+                < 0;
+    }
+
+    private static int getRefusalPercent(Priority priority) {
+        return switch (priority) {
+            case LOW -> 35;
+            case NORMAL -> 20;
+            case HIGH -> 10;
+        };
     }
 
     /**
@@ -65,9 +81,22 @@ public final class ContainerBudget {
         return getShareOfFreeBytes(FINAL_RESERVE_PERCENT);
     }
 
-    /** Returns the free bytes that all logs together may use before the final reserve. */
-    public long getBytesAboveFinalReserve() {
-        return getAdmissibleRequestBytes() * log.getSharingLogCount();
+    /** Returns whether the final reserve remains after every log has written all that it has reserved. */
+    public boolean areReservationsCovered() {
+        ContainerLog.Space space = log.getSpace();
+        return space.freeBytes() - space.reservedBytes() >= space.capacityBytes() / 100 * FINAL_RESERVE_PERCENT;
+    }
+
+    /** Reserves the space of the records without which this log cannot be truncated. */
+    public void reserveForRelease(long byteCount) {
+        releaseReservationBytes = byteCount;
+        log.reserveSpace(releaseReservationBytes + batchReservationBytes);
+    }
+
+    /** Reserves the space of one batch that exceeds this log's share. */
+    public void reserveForBatch(long byteCount) {
+        batchReservationBytes = byteCount;
+        log.reserveSpace(releaseReservationBytes + batchReservationBytes);
     }
 
     /** Returns whether checkpoints may grow. Each successor of a split inherits the entries of the writers of its keys. */

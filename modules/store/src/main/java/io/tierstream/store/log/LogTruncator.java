@@ -54,7 +54,7 @@ public final class LogTruncator {
     /** Writes a checkpoint if one is due, and truncates when the changes that allow it have committed. */
     public void advanceTruncation() {
         long firstUntieredIndex = state.getFirstUntieredIndex();
-        log.reserveSpace(estimateReleaseBytes());
+        budget.reserveForRelease(estimateReleaseBytes());
         if (isCheckpointDue()) {
             writer.appendCheckpoint();
         }
