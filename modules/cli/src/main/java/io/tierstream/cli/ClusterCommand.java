@@ -43,7 +43,8 @@ final class ClusterCommand {
             @Mixin DirectoryOption directory,
             @Mixin ConnectionOptions connection)
             throws IOException {
-        // The client cannot connect while no node has a view, which is when voters wait for this command.
+        // The client waits for its connect timeout while no node has a view, which is when voters wait for this
+        // command.
         try (var probe = new ClusterProbe(
                 ClusterTarget.resolveOptions(directory, connection).endpoints())) {
             probe.declareNodeLost(

@@ -52,7 +52,7 @@ final class NetworkClient implements TierstreamClient {
         try {
             ClientLoop firstLoop = client.loops.get(0);
             ClusterView view =
-                    firstLoop.runOperation(() -> firstLoop.getCluster().fetchView(options.connectTimeout()));
+                    firstLoop.runOperation(() -> firstLoop.getCluster().connect(options.connectTimeout()));
             for (ClientLoop loop : client.loops) {
                 loop.getLoop().execute(() -> loop.getCluster().getViewTracker().offerView(view));
             }

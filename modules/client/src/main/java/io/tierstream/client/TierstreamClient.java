@@ -16,7 +16,8 @@ public interface TierstreamClient extends AutoCloseable {
     }
 
     /**
-     * Connects to a cluster, and blocks until one of its nodes has answered.
+     * Connects to a cluster, and blocks until one of its nodes has answered. While the nodes run but none knows
+     * the cluster's members, it returns after the connect timeout, so that {@link Admin#declareNodeLost} can be called.
      *
      * @param endpoints {@code host:port,host:port,...} of any nodes of the cluster
      */

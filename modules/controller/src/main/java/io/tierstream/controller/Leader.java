@@ -3,6 +3,7 @@ package io.tierstream.controller;
 import io.tierstream.controller.membership.FailureDetector;
 import io.tierstream.controller.membership.MembershipManager;
 import io.tierstream.controller.membership.MovePreparer;
+import io.tierstream.controller.membership.UnreachableContainers;
 import io.tierstream.controller.membership.VoterManager;
 import io.tierstream.controller.scaling.AutoScaler;
 import io.tierstream.controller.scaling.Placement;
@@ -41,6 +42,7 @@ import io.tierstream.protocol.rpc.ContainerClient;
 import io.tierstream.protocol.runtime.ConsensusLog;
 import io.tierstream.protocol.runtime.EventLoop;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -119,7 +121,11 @@ final class Leader {
 
     static ClusterStatus createStatus(MetadataState state, FailureDetector detector, int leaderNodeId, String awaited) {
         ClusterView view = state.getView();
-        List<ContainerStatus> statuses = detector.getContainerStatuses(view);
+        List<ContainerStatus> statuses = new ArrayList<>(detector.getContainerStatuses(view));
+        if (leaderNodeId != ConsensusLog.NO_LEADER) { // Otherwise this voter may be the one that is cut off.
+            statuses.addAll(new UnreachableContainers(state.getCluster(), detector).createStatuses());
+            statuses.sort(Comparator.comparingInt(ContainerStatus::containerId));
+        }
         return new ClusterStatus(
                 view,
                 leaderNodeId,

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tierstream.client.Admin;
 import io.tierstream.client.Event;
 import io.tierstream.client.EventReader;
 import io.tierstream.client.EventWriter;
@@ -133,6 +134,21 @@ class NodeProcessTest {
             cluster.startNode(2);
 
             assertThat(cluster.fatalErrors.take()).hasMessageContainingAll("refused", "other-cluster");
+        }
+    }
+
+    @Test
+    void acceptsDeclareNodeLostFromAClientThatConnectsWhileNoNodeHasAView() throws IOException {
+        try (var cluster = new InProcessCluster(directory, 3)) {
+            List.of(1, 2, 3).forEach(cluster::startNode);
+            cluster.connectClient(1).getAdmin().createStream("kept");
+            List.of(1, 2, 3).forEach(nodeId -> cluster.removeNode(nodeId).close());
+            List.of(1, 2).forEach(cluster::startNode);
+
+            Admin admin = cluster.connectClient(1).getAdmin();
+            admin.declareNodeLost(3);
+
+            assertThat(admin.describeStream("kept").eventCount()).isZero();
         }
     }
 

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
@@ -83,22 +84,27 @@ final class FailoverPhases {
         this.bandwidthCap = new ObjectStoreFaults(Duration.ZERO, Duration.ZERO, rate * CAPPED_BYTES_PER_EVENT, 0);
     }
 
-    /** Runs all phases, and leaves one node down. A victim with too few segments is a violation in {@code report}. */
-    void runPhases(Report report) throws IOException, InterruptedException {
+    /** Runs the phases of {@code selected}. A victim with too few segments is a violation in {@code report}. */
+    void runPhases(Set<FailoverFault> selected, Report report) throws IOException, InterruptedException {
         faults.setObjectStoreFaults(bandwidthCap);
-        for (int nodeId : faults.getNodeIds()) {
-            removeNode(Kind.GRACEFUL_STOP, nodeId, faults::stopNode);
-            returnNode(nodeId, faults::startNode);
+        if (selected.contains(FailoverFault.GRACEFUL_STOP)) {
+            for (int nodeId : faults.getNodeIds()) {
+                removeNode(Kind.GRACEFUL_STOP, nodeId, faults::stopNode);
+                returnNode(nodeId, faults::startNode);
+            }
         }
-
-        int killedId = failNode(Kind.KILL, this::findFollowerWithMostBacklog, faults::killNode, report);
-        returnNode(killedId, faults::startNode);
-
-        // The leader is the worst victim of a pause, which then needs both the failure timeout and an election.
-        int pausedId = failNode(Kind.PAUSE, ClusterSnapshot::getLeaderId, faults::pauseNode, report);
-        returnNode(pausedId, faults::resumeNode);
-
-        failNode(Kind.LEADER_KILL, ClusterSnapshot::getLeaderId, faults::killNode, report);
+        if (selected.contains(FailoverFault.KILL)) {
+            int killedId = failNode(Kind.KILL, this::findFollowerWithMostBacklog, faults::killNode, report);
+            returnNode(killedId, faults::startNode);
+        }
+        if (selected.contains(FailoverFault.PAUSE)) {
+            // The leader is the worst victim of a pause, which then needs both the failure timeout and an election.
+            int pausedId = failNode(Kind.PAUSE, ClusterSnapshot::getLeaderId, faults::pauseNode, report);
+            returnNode(pausedId, faults::resumeNode);
+        }
+        if (selected.contains(FailoverFault.LEADER_KILL)) {
+            failNode(Kind.LEADER_KILL, ClusterSnapshot::getLeaderId, faults::killNode, report);
+        }
         drainBacklog();
     }
 

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -45,7 +46,7 @@ public final class FailoverScenario {
 
     private FailoverScenario() {}
 
-    public static Report runScenario(BenchOptions options, BenchCluster.Launcher launcher)
+    public static Report runScenario(BenchOptions options, Set<FailoverFault> selected, BenchCluster.Launcher launcher)
             throws IOException, InterruptedException {
         FailoverScale scale = FailoverScale.forRate(options.rate());
         if (!scale.equals(FailoverScale.FULL)) {
@@ -71,11 +72,16 @@ public final class FailoverScenario {
                             ErrorCode.INVALID_ARGUMENT,
                             "the failover scenario starts its own cluster: omit --endpoints, and use --nodes %d or more"
                                     .formatted(MIN_NODE_COUNT)));
-            return runLoad(options, scale, cluster, faults);
+            return runLoad(options, selected, scale, cluster, faults);
         }
     }
 
-    private static Report runLoad(BenchOptions options, FailoverScale scale, BenchCluster cluster, FaultControl faults)
+    private static Report runLoad(
+            BenchOptions options,
+            Set<FailoverFault> selected,
+            FailoverScale scale,
+            BenchCluster cluster,
+            FaultControl faults)
             throws IOException, InterruptedException {
         var keySpace = new KeySpace(options.keyCount(), options.skew(), options.seed());
         int segmentCount =
@@ -98,7 +104,7 @@ public final class FailoverScenario {
             run.getClock().sleepUntil(options.warmup());
             history.start(scale.historyReaderCount(), options.rate() * HISTORY_RATE_FACTOR);
             var phases = new FailoverPhases(faults, run.getClock(), scale, options.rate());
-            phases.runPhases(run.getReport());
+            phases.runPhases(selected, run.getReport());
             run.getClock().sleepUntil(options.warmup().plus(options.duration()));
             long endSecond = run.stopLoad();
             history.finish();

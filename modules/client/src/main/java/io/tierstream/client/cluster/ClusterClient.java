@@ -68,6 +68,17 @@ public final class ClusterClient {
         });
     }
 
+    /**
+     * Fetches the first view. If nodes answer but none has a view within {@code timeout}, the result is the empty view, so
+     * that an operator can still send the request that restores the controller's quorum.
+     */
+    public CompletableFuture<ClusterView> connect(Duration timeout) {
+        return fetchView(timeout)
+                .exceptionallyCompose(error -> controllerClient.wasRedirected()
+                        ? CompletableFuture.completedFuture(viewTracker.getView())
+                        : CompletableFuture.failedFuture(error));
+    }
+
     /** Returns the latest segments of a stream, or with {@code initial} those with which it was created. */
     public CompletableFuture<Layout> fetchLayout(String streamName, boolean initial) {
         return callController(new GetLayout(streamName, initial), Layout.class);

@@ -49,7 +49,7 @@ final class ContainerPlanner {
      * Assigns the containers that are new or have lost their owner. A store that restarted before its failure was noticed
      * keeps its containers, under new epochs. With no store up nothing changes, since the last owner may still run.
      */
-    List<Assignment> planRequiredAssignments() {
+    List<Assignment> planRequiredAssignments(Predicate<Ownership> isUnreachable) {
         int totalCapacity = members.stream()
                 .filter(member -> member.state() != NodeState.LOST
                         && member.node().roles().contains(Role.STORE))
@@ -62,6 +62,9 @@ final class ContainerPlanner {
                     ? stores.get(containers.get(containerId).nodeId())
                     : null;
             if (owner == null) {
+                if (containerId < containers.size() && isUnreachable.test(containers.get(containerId))) {
+                    continue;
+                }
                 owner = Collections.min(stores.values(), Comparator.comparingDouble(store -> store.getUtilization(1)));
                 owner.containerIds.add(containerId);
             } else if (owner.node.incarnation() == containers.get(containerId).incarnation()) {

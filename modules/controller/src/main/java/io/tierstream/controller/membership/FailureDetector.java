@@ -141,6 +141,20 @@ public final class FailureDetector {
         return selectLiveSessions(view).containsKey(nodeId);
     }
 
+    /** Returns whether a node has missed at most one heartbeat. */
+    boolean wasHeardRecently(int nodeId) {
+        long maxSilenceNanos = 2 * config.heartbeatInterval().toNanos();
+        return sessions.values().stream()
+                .anyMatch(session ->
+                        session.getNode().nodeId() == nodeId && clockNanos - session.lastHeardNanos <= maxSilenceNanos);
+    }
+
+    /** Returns whether a majority of the voters is punctual. If not, this voter may be the one that is slow or cut off. */
+    boolean hearsVoterMajority(ClusterView view) {
+        List<Integer> voterIds = view.voterIds().isEmpty() ? config.getVoterIds() : view.voterIds();
+        return voterIds.stream().filter(this::wasHeardRecently).count() > voterIds.size() / 2;
+    }
+
     public long getClockNanos() {
         return clockNanos;
     }

@@ -71,7 +71,8 @@ public final class MembershipManager {
         }
 
         var planner = new ContainerPlanner(members.values(), view.containers());
-        List<Assignment> assignments = planner.planRequiredAssignments();
+        List<Assignment> assignments =
+                planner.planRequiredAssignments(new UnreachableContainers(cluster, detector)::contains);
         if (changedMembers.isEmpty() && assignments.isEmpty()) {
             Assignment move = planner.planBalancingMove(this::isStable);
             if (move == null || !areAllContainersReady(view)) {
@@ -111,7 +112,7 @@ public final class MembershipManager {
             }
         });
         members.forEach((nodeId, member) -> {
-            if (member.isRunning() && !sessions.containsKey(nodeId)) {
+            if (member.isRunning() && !sessions.containsKey(nodeId) && detector.hearsVoterMajority(cluster.getView())) {
                 changedMembers.add(new Member(member.node(), NodeState.DOWN));
             }
         });

@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -104,6 +105,25 @@ public final class ClusterState {
             }
         }
         return extentCount;
+    }
+
+    /**
+     * Returns the replicas that satisfy {@code isSelected} if they are a majority of an unsealed extent of the container,
+     * and otherwise an empty list. No owner can recover the container without one of them.
+     */
+    public List<Integer> findReplicaMajority(int containerId, Predicate<Member> isSelected) {
+        for (Extent extent : extentsByContainer.get(containerId).extents()) {
+            List<Integer> nodeIds = extent.getNodeIds().stream()
+                    .filter(nodeId -> {
+                        Member member = view.findMember(nodeId);
+                        return member != null && isSelected.test(member);
+                    })
+                    .toList();
+            if (!extent.isSealed() && nodeIds.size() > extent.replicationFactor() / 2) {
+                return nodeIds;
+            }
+        }
+        return List.of();
     }
 
     /** Returns whether an operator has requested the drain of a node. */

@@ -31,6 +31,25 @@ class AdaptiveTimeoutTest {
     }
 
     @Test
+    void outgrowsRepeatedPausesUpToEightTimesTheFailureTimeoutAndThenDecays() {
+        AdaptiveTimeout timeout = createSettledTimeout(CONFIG);
+
+        timeout.recordGap(MILLISECONDS.toNanos(700));
+        timeout.recordGap(MILLISECONDS.toNanos(700));
+        assertThat(getMillis(timeout)).isGreaterThan(1_000);
+
+        for (int count = 0; count < 100; count++) {
+            timeout.recordGap(MILLISECONDS.toNanos(700));
+        }
+        assertThat(getMillis(timeout)).isEqualTo(8 * 550);
+
+        for (int count = 0; count < 2_000; count++) {
+            timeout.recordGap(CONFIG.heartbeatInterval().toNanos());
+        }
+        assertThat(getMillis(timeout)).isEqualTo(200);
+    }
+
+    @Test
     void keepsAThirdOfALongFailureTimeout() {
         assertThat(getMillis(createSettledTimeout(CONFIG.withFailureTimeout(Duration.ofSeconds(3)))))
                 .isEqualTo(1_000);

@@ -19,8 +19,6 @@ import java.util.function.Consumer;
  */
 public final class ContainerClient {
     private static final long MAX_ATTEMPT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
-    private static final long INITIAL_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
-    private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private final EventLoop loop;
     private final Map<Integer, RequestChannel> channels = new TreeMap<>();
@@ -56,7 +54,7 @@ public final class ContainerClient {
      * result, a failure that is not retryable, or a {@code TIMEOUT} after {@code timeoutNanos}.
      */
     public void sendRequest(int containerId, Message request, long timeoutNanos, Consumer<Message> callback) {
-        new Call(containerId, request, timeoutNanos, callback).sendAttempt();
+        new Call(containerId, request, timeoutNanos, callback).startAttempt();
     }
 
     public void close() {
@@ -64,28 +62,19 @@ public final class ContainerClient {
         channels.values().forEach(RequestChannel::close);
     }
 
-    private final class Call {
+    private final class Call extends RetryingCall {
         private final int containerId;
-        private final Message request;
-        private final long timeoutNanos;
-        private final Consumer<Message> callback;
-        private final long startNanos = loop.getNanos();
-        private final Backoff backoff = new Backoff(loop, INITIAL_RETRY_DELAY_NANOS, MAX_RETRY_DELAY_NANOS);
 
         Call(int containerId, Message request, long timeoutNanos, Consumer<Message> callback) {
+            super(loop, request, timeoutNanos, callback);
             this.containerId = containerId;
-            this.request = request;
-            this.timeoutNanos = timeoutNanos;
-            this.callback = callback;
         }
 
+        @Override
         void sendAttempt() {
-            if (closed) {
-                return;
-            }
             Address owner = view.findOwnerAddress(containerId);
             if (owner == null) {
-                backoff.scheduleRetry(() -> handleResult(new Failure(ErrorCode.UNAVAILABLE, "it has no owner")));
+                loop.execute(() -> handleResult(new Failure(ErrorCode.UNAVAILABLE, "it has no owner")));
                 return;
             }
             RequestChannel channel = channels.computeIfAbsent(
@@ -94,24 +83,14 @@ public final class ContainerClient {
             channel.sendRequest(request, Math.min(timeoutNanos, MAX_ATTEMPT_TIMEOUT_NANOS), this::handleResult);
         }
 
-        private void handleResult(Message result) {
-            if (closed) {
-                return;
-            }
-            if (!(result instanceof Failure failure && failure.code().isRetryable())) {
-                callback.accept(result);
-            } else if (loop.getNanos() - startNanos < timeoutNanos) {
-                backoff.scheduleRetry(this::sendAttempt);
-            } else {
-                callback.accept(new Failure(
-                        ErrorCode.TIMEOUT,
-                        "%s to containerId=%d did not complete within %d ms: %s"
-                                .formatted(
-                                        request.getClass().getSimpleName(),
-                                        containerId,
-                                        timeoutNanos / 1_000_000,
-                                        failure.message())));
-            }
+        @Override
+        boolean isCancelled() {
+            return closed;
+        }
+
+        @Override
+        String describeDestination() {
+            return "containerId=" + containerId;
         }
     }
 }

@@ -25,14 +25,13 @@ public final class ControllerClient {
 
     private static final long INITIAL_ATTEMPT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final long MAX_ATTEMPT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
-    private static final long INITIAL_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
-    private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private final EventLoop loop;
     private final List<Address> candidates = new ArrayList<>();
     private final Map<Address, RequestChannel> channels = new LinkedHashMap<>();
     private Address target;
     private String clusterId = "";
+    private boolean redirected;
     private boolean closed;
 
     /** Creates a client that starts from {@code endpoints}, which may be any nodes of the cluster. */
@@ -58,7 +57,12 @@ public final class ControllerClient {
      * result, a failure that is not retryable, or a {@code TIMEOUT} after {@code timeoutNanos}.
      */
     public void sendRequest(Message request, long timeoutNanos, Consumer<Message> callback) {
-        new Call(request, timeoutNanos, callback).sendAttempt();
+        new Call(request, timeoutNanos, callback).startAttempt();
+    }
+
+    /** Returns whether any node has answered with a redirect, which shows that it runs even if no request completes. */
+    public boolean wasRedirected() {
+        return redirected;
     }
 
     public void close() {
@@ -66,61 +70,47 @@ public final class ControllerClient {
         channels.values().forEach(RequestChannel::close);
     }
 
-    private final class Call {
-        private final Message request;
-        private final long timeoutNanos;
-        private final Consumer<Message> callback;
-        private final long startNanos = loop.getNanos();
-        private final Backoff backoff = new Backoff(loop, INITIAL_RETRY_DELAY_NANOS, MAX_RETRY_DELAY_NANOS);
-
+    private final class Call extends RetryingCall {
         Call(Message request, long timeoutNanos, Consumer<Message> callback) {
-            this.request = request;
-            this.timeoutNanos = timeoutNanos;
-            this.callback = callback;
+            super(loop, request, timeoutNanos, callback);
         }
 
+        @Override
         void sendAttempt() {
-            if (closed) {
-                return;
-            }
             // A silent leader is left quickly, and a slow request gets longer attempts as it ages.
-            long attemptTimeoutNanos = Math.min(
-                    Math.max(INITIAL_ATTEMPT_TIMEOUT_NANOS, (loop.getNanos() - startNanos) / 4),
-                    MAX_ATTEMPT_TIMEOUT_NANOS);
+            long attemptTimeoutNanos =
+                    Math.min(Math.max(INITIAL_ATTEMPT_TIMEOUT_NANOS, getElapsedNanos() / 4), MAX_ATTEMPT_TIMEOUT_NANOS);
             Address address = target;
             RequestChannel channel =
                     channels.computeIfAbsent(address, key -> new RequestChannel(loop, key, Service.CONTROLLER));
             channel.setClusterId(clusterId);
-            channel.sendRequest(request, attemptTimeoutNanos, result -> handleResult(address, result));
+            channel.sendRequest(request, attemptTimeoutNanos, result -> handleResponse(address, result));
         }
 
-        private void handleResult(Address address, Message result) {
-            if (result instanceof Redirect redirect) {
+        @Override
+        boolean isCancelled() {
+            return closed;
+        }
+
+        @Override
+        String describeDestination() {
+            return "endpoints=" + candidates;
+        }
+
+        private void handleResponse(Address address, Message response) {
+            Message result = response;
+            if (response instanceof Redirect redirect) {
+                redirected = true;
                 addEndpoints(redirect.voters());
                 if (redirect.leaderIndex() >= 0) {
                     target = redirect.voters().get(redirect.leaderIndex());
                 }
-                retry(address, "the controller has no leader");
-            } else if (result instanceof Failure failure && failure.code().isRetryable()) {
-                retry(address, failure.message());
-            } else {
-                callback.accept(result);
+                result = new Failure(ErrorCode.UNAVAILABLE, "the controller has no leader");
             }
-        }
-
-        private void retry(Address failedAddress, String cause) {
-            if (target.equals(failedAddress)) {
+            if (isRetryable(result) && target.equals(address)) {
                 target = candidates.get((candidates.indexOf(target) + 1) % candidates.size());
             }
-            if (loop.getNanos() - startNanos < timeoutNanos) {
-                backoff.scheduleRetry(this::sendAttempt);
-                return;
-            }
-            callback.accept(new Failure(
-                    ErrorCode.TIMEOUT,
-                    "%s to endpoints=%s did not complete within %d ms: %s"
-                            .formatted(
-                                    request.getClass().getSimpleName(), candidates, timeoutNanos / 1_000_000, cause)));
+            handleResult(result);
         }
     }
 }
