@@ -29,8 +29,11 @@ final class Converters {
         return convertText(text, new TimeParser(Clock.system(ZoneId.systemDefault()))::parseTime);
     }
 
-    /** Converts {@code start}, {@code tail} or a time, or throws a usage error that names {@code optionName}. */
+    /** Converts {@code start}, {@code tail}, a cut or a time, or throws a usage error that names {@code optionName}. */
     static GroupStart convertStart(String optionName, String text) {
+        if (GroupStart.Cut.hasTextPrefix(text.strip())) {
+            return GroupStart.Cut.decodeText(text.strip());
+        }
         try {
             return switch (text.strip().toLowerCase(Locale.ROOT)) {
                 case "start" -> GroupStart.Boundary.START;

@@ -1,13 +1,9 @@
 package io.tierstream.cli;
 
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonProcessingException;
 import io.tierstream.client.GroupDescription;
 import io.tierstream.client.GroupStart;
 import io.tierstream.client.TierstreamClient;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Objects;
@@ -78,8 +74,9 @@ final class GroupCommand {
         if ((position == null) == (cutFile == null)) {
             throw Converters.createUsageError("pass exactly one of --to and --cut");
         }
-        GroupStart start =
-                position != null ? Converters.convertStart("--to", position) : readCut(Objects.requireNonNull(cutFile));
+        GroupStart start = position != null
+                ? Converters.convertStart("--to", position)
+                : CutFile.readCut(Objects.requireNonNull(cutFile));
         GroupDescription description = connection.callAdmin(admin -> {
             admin.resetGroup(streamName, groupName, start);
             return admin.describeGroup(streamName, groupName);
@@ -102,20 +99,5 @@ final class GroupCommand {
         } else {
             System.out.printf("Deleted group %s of stream %s.%n", groupName, streamName);
         }
-    }
-
-    private static GroupStart readCut(Path file) throws IOException {
-        try (JsonParser parser = new JsonFactory().createParser(Files.newInputStream(file))) {
-            while (parser.nextToken() != null) {
-                if (GroupReport.CUT_FIELD.equals(parser.currentName())
-                        && parser.currentToken().isScalarValue()) {
-                    return GroupStart.Cut.decodeText(parser.getText());
-                }
-            }
-        } catch (JsonProcessingException exception) {
-            throw Converters.createUsageError(
-                    "--cut=%s is not JSON: %s".formatted(file, exception.getOriginalMessage()));
-        }
-        throw Converters.createUsageError("--cut=%s has no field '%s'".formatted(file, GroupReport.CUT_FIELD));
     }
 }

@@ -2,20 +2,22 @@ package io.tierstream.cli;
 
 import io.tierstream.cli.read.EventPrinter;
 import io.tierstream.cli.read.GroupPrinter;
-import io.tierstream.cli.read.PacedReader;
 import io.tierstream.client.Event;
-import io.tierstream.client.EventReader;
 import io.tierstream.client.GroupOptions;
 import io.tierstream.client.GroupStart;
 import io.tierstream.client.ReaderOptions;
+import io.tierstream.client.ResumableReader;
 import io.tierstream.client.TierstreamClient;
 import io.tierstream.protocol.model.Bytes;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -31,20 +33,37 @@ import picocli.CommandLine.Parameters;
             "%nExamples:",
             "  tierstream read fleet --key us-west/truck-7",
             "  tierstream read fleet --from tail --follow --format json",
+            "  tierstream read fleet --cut yesterday.json --save-cut today.json",
             "  tierstream read fleet --group dispatch --follow",
             "  tierstream read fleet --key-prefix us-west/ --from 2027-01-07T08:00Z --to 2027-01-07T09:00Z --speed 5"
         })
 final class ReadCommand implements Callable<Integer> {
     private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
+    private static final long SAVE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     @Parameters(paramLabel = "NAME", description = StreamCommand.NAME_HELP)
     String streamName;
 
     @Option(
             names = "--from",
-            paramLabel = "start|tail|TIME",
+            paramLabel = "start|tail|TIME|CUT",
             description = "Default: start. TIME is an inclusive append time: " + TimeParser.FORMS + ".")
-    String startPosition = "start";
+    @Nullable
+    String startPosition;
+
+    @Option(
+            names = "--cut",
+            paramLabel = "FILE",
+            description = "Start at the cut in FILE, from --save-cut or `group describe --json`, instead of at --from.")
+    @Nullable
+    Path cutFile;
+
+    @Option(
+            names = "--save-cut",
+            paramLabel = "FILE",
+            description = "Write the cut after the printed events to FILE, every second and at the end.")
+    @Nullable
+    Path savedCutFile;
 
     @Option(names = "--to", paramLabel = "TIME", description = "The exclusive end.")
     @Nullable
@@ -90,12 +109,16 @@ final class ReadCommand implements Callable<Integer> {
         if (speed != null && !(speed > 0 && Double.isFinite(speed))) {
             throw Converters.createUsageError("--speed=%s must be a number greater than 0".formatted(speed));
         }
+        if (key != null && keyPrefix != null) {
+            throw Converters.createUsageError("--key and --key-prefix exclude each other");
+        }
+        GroupStart start = resolveStart();
         var printer = new EventPrinter(new FileOutputStream(FileDescriptor.out), format);
         try {
             if (groupName == null) {
-                readStream(printer);
+                readStream(start, printer);
             } else {
-                readGroup(groupName, printer);
+                readGroup(groupName, start, printer);
             }
         } catch (IOException exception) {
             // The JDK exposes EPIPE only through the message. A consumer such as `head` has read all that it needs.
@@ -106,57 +129,70 @@ final class ReadCommand implements Callable<Integer> {
         return ExitCode.OK;
     }
 
-    private void readStream(EventPrinter printer) throws IOException {
-        ReaderOptions options = createReaderOptions();
+    private GroupStart resolveStart() throws IOException {
+        if (cutFile != null && startPosition != null) {
+            throw Converters.createUsageError("--from and --cut exclude each other");
+        }
+        GroupStart start = cutFile != null
+                ? CutFile.readCut(cutFile)
+                : Converters.convertStart("--from", Objects.requireNonNullElse(startPosition, "start"));
+        Converters.checkTimeOrder(start instanceof GroupStart.Time(Instant time) ? time : null, toTime);
+        return start;
+    }
+
+    private void readStream(GroupStart start, EventPrinter printer) throws IOException {
+        ReaderOptions options = createReaderOptions(start);
         try (TierstreamClient client = connection.connectClient();
-                EventReader reader = client.createReader(streamName, options)) {
-            printEvents(speed == null ? reader : new PacedReader(reader, speed, System::nanoTime), printer);
+                ResumableReader reader = client.createReader(streamName, options)) {
+            saveCut(reader);
+            long savedNanos = System.nanoTime();
+            while (!reader.isEndOfStream()) {
+                for (Event event : reader.poll(POLL_TIMEOUT)) {
+                    printer.printEvent(event);
+                }
+                printer.flush();
+                if (System.nanoTime() - savedNanos >= SAVE_INTERVAL_NANOS) {
+                    saveCut(reader);
+                    savedNanos = System.nanoTime();
+                }
+            }
+            saveCut(reader);
         }
     }
 
-    private void readGroup(String group, EventPrinter printer) throws IOException {
-        if (toTime != null || key != null || keyPrefix != null || speed != null) {
-            throw Converters.createUsageError(
-                    "--group reads every event, and excludes --to, --key, --key-prefix and --speed");
+    private void saveCut(ResumableReader reader) {
+        if (savedCutFile != null) {
+            CutFile.writeCut(savedCutFile, reader.getCut());
+        }
+    }
+
+    private void readGroup(String group, GroupStart start, EventPrinter printer) throws IOException {
+        if (savedCutFile != null) {
+            throw Converters.createUsageError("--group excludes --save-cut; `group describe --json` prints its cut");
+        }
+        if (toTime != null && follow) {
+            throw Converters.createUsageError("with --group, --to and --follow exclude each other");
         }
         GroupOptions options = GroupOptions.DEFAULT
-                .withStart(Converters.convertStart("--from", startPosition))
+                .withStart(start)
                 .withMemberName("read-" + ProcessHandle.current().pid())
-                .withFollow(follow);
+                .withFollow(follow)
+                .withSelection(createReaderOptions(GroupStart.Boundary.START).withFollow(false));
         try (TierstreamClient client = connection.connectClient()) {
             new GroupPrinter(client.joinReaderGroup(streamName, group, options)).printEvents(printer);
         }
     }
 
-    private static void printEvents(EventReader reader, EventPrinter printer) throws IOException {
-        while (!reader.isEndOfStream()) {
-            for (Event event : reader.poll(POLL_TIMEOUT)) {
-                printer.printEvent(event);
-            }
-            printer.flush();
-        }
-    }
-
-    private ReaderOptions createReaderOptions() {
-        ReaderOptions options = createStartOptions().withFollow(follow);
-        Converters.checkTimeOrder(options.fromTime(), toTime);
-        if (toTime != null) {
-            options = options.withToTime(toTime);
-        }
-        if (key != null && keyPrefix != null) {
-            throw Converters.createUsageError("--key and --key-prefix exclude each other");
-        }
-        if (key != null) {
-            return options.withKey(key);
-        }
-        return keyPrefix == null ? options : options.withKeyPrefix(keyPrefix);
-    }
-
-    private ReaderOptions createStartOptions() {
-        GroupStart start = Converters.convertStart("--from", startPosition);
-        if (start instanceof GroupStart.Time(Instant time)) {
-            return ReaderOptions.DEFAULT.withFromTime(time);
-        }
-        return start == GroupStart.Boundary.TAIL ? ReaderOptions.DEFAULT.withFromTail() : ReaderOptions.DEFAULT;
+    private ReaderOptions createReaderOptions(GroupStart start) {
+        ReaderOptions options = switch (start) {
+            case GroupStart.Time(Instant time) -> ReaderOptions.DEFAULT.withFromTime(time);
+            case GroupStart.Cut cut -> ReaderOptions.DEFAULT.withFromCut(cut);
+            case GroupStart.Boundary boundary ->
+                boundary == GroupStart.Boundary.TAIL ? ReaderOptions.DEFAULT.withFromTail() : ReaderOptions.DEFAULT;
+        };
+        options = toTime == null ? options : options.withToTime(toTime);
+        options = speed == null ? options : options.withSpeed(speed);
+        options = key == null ? options : options.withKey(key);
+        return (keyPrefix == null ? options : options.withKeyPrefix(keyPrefix)).withFollow(follow);
     }
 }

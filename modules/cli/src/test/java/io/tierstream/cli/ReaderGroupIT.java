@@ -61,7 +61,8 @@ class ReaderGroupIT {
         assertThat(groups.findValuesAsText("name")).containsExactly("other");
         assertThat(commands.runFailingCommand(1, "group describe runs g")).contains("group='g' does not exist");
         assertThat(commands.runFailingCommand(2, "read runs --group a/b")).contains("a/b");
-        assertThat(commands.runFailingCommand(2, "read runs --group g --key a")).contains("--key");
+        assertThat(commands.runFailingCommand(2, "read runs --group g --to 1h --follow"))
+                .contains("--to");
     }
 
     @Test

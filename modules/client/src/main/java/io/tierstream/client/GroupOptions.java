@@ -16,6 +16,7 @@ import java.time.Duration;
  * @param processingTimeout how long the application may leave events waiting or uncommitted without a poll or a commit; the
  *     member then lets its session expire
  * @param bufferBytes the approximate limit on events that are requested or received, but not yet polled
+ * @param selection see {@link #withSelection}
  */
 public record GroupOptions(
         GroupStart start,
@@ -24,9 +25,17 @@ public record GroupOptions(
         boolean manualCommit,
         Duration sessionTimeout,
         Duration processingTimeout,
-        long bufferBytes) {
+        long bufferBytes,
+        ReaderOptions selection) {
     public static final GroupOptions DEFAULT = new GroupOptions(
-            GroupStart.Boundary.START, "", true, false, Duration.ofSeconds(10), Duration.ofMinutes(5), 128 << 20);
+            GroupStart.Boundary.START,
+            "",
+            true,
+            false,
+            Duration.ofSeconds(10),
+            Duration.ofMinutes(5),
+            128 << 20,
+            ReaderOptions.DEFAULT);
 
     public GroupOptions {
         OptionChecks.checkRange("memberName length", memberName.length(), 0, Limits.MAX_GROUP_NAME_LENGTH);
@@ -34,35 +43,56 @@ public record GroupOptions(
                 "sessionTimeout", sessionTimeout, Limits.MIN_SESSION_TIMEOUT, Limits.MAX_SESSION_TIMEOUT);
         OptionChecks.checkTimeout("processingTimeout", processingTimeout, Duration.ofMillis(1));
         OptionChecks.checkRange("bufferBytes", bufferBytes, 1, 1L << 40);
+        if (selection.fromTail() || selection.fromTime() != null || selection.fromCut() != null) {
+            throw OptionChecks.createError("selection must not set fromTail, fromTime or fromCut; set start instead");
+        }
+        if (follow && selection.toTime() != null) {
+            throw OptionChecks.createError("follow=true excludes toTime=%s in a group".formatted(selection.toTime()));
+        }
     }
 
     public GroupOptions withStart(GroupStart newStart) {
         return new GroupOptions(
-                newStart, memberName, follow, manualCommit, sessionTimeout, processingTimeout, bufferBytes);
+                newStart, memberName, follow, manualCommit, sessionTimeout, processingTimeout, bufferBytes, selection);
     }
 
     public GroupOptions withMemberName(String name) {
-        return new GroupOptions(start, name, follow, manualCommit, sessionTimeout, processingTimeout, bufferBytes);
+        return new GroupOptions(
+                start, name, follow, manualCommit, sessionTimeout, processingTimeout, bufferBytes, selection);
     }
 
     public GroupOptions withFollow(boolean enabled) {
         return new GroupOptions(
-                start, memberName, enabled, manualCommit, sessionTimeout, processingTimeout, bufferBytes);
+                start, memberName, enabled, manualCommit, sessionTimeout, processingTimeout, bufferBytes, selection);
     }
 
     public GroupOptions withManualCommit(boolean enabled) {
-        return new GroupOptions(start, memberName, follow, enabled, sessionTimeout, processingTimeout, bufferBytes);
+        return new GroupOptions(
+                start, memberName, follow, enabled, sessionTimeout, processingTimeout, bufferBytes, selection);
     }
 
     public GroupOptions withSessionTimeout(Duration timeout) {
-        return new GroupOptions(start, memberName, follow, manualCommit, timeout, processingTimeout, bufferBytes);
+        return new GroupOptions(
+                start, memberName, follow, manualCommit, timeout, processingTimeout, bufferBytes, selection);
     }
 
     public GroupOptions withProcessingTimeout(Duration timeout) {
-        return new GroupOptions(start, memberName, follow, manualCommit, sessionTimeout, timeout, bufferBytes);
+        return new GroupOptions(
+                start, memberName, follow, manualCommit, sessionTimeout, timeout, bufferBytes, selection);
     }
 
     public GroupOptions withBufferBytes(long byteCount) {
-        return new GroupOptions(start, memberName, follow, manualCommit, sessionTimeout, processingTimeout, byteCount);
+        return new GroupOptions(
+                start, memberName, follow, manualCommit, sessionTimeout, processingTimeout, byteCount, selection);
+    }
+
+    /**
+     * Applies the key filter, the end time and the speed of {@code newSelection}. Other keys count as processed for the whole
+     * group, so give every member the same filter. An end time needs {@code follow=false}, and leaves later events unread.
+     * Each member is paced from its own oldest event.
+     */
+    public GroupOptions withSelection(ReaderOptions newSelection) {
+        return new GroupOptions(
+                start, memberName, follow, manualCommit, sessionTimeout, processingTimeout, bufferBytes, newSelection);
     }
 }

@@ -70,7 +70,7 @@ final class NetworkClient implements TierstreamClient {
     }
 
     @Override
-    public EventReader createReader(String streamName, ReaderOptions options) {
+    public ResumableReader createReader(String streamName, ReaderOptions options) {
         return QueuedEventReader.open(selectReaderLoop(), decoders, streamName, options);
     }
 

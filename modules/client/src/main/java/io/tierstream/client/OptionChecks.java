@@ -3,6 +3,7 @@ package io.tierstream.client;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /** Range checks shared by the option records. A failed check throws {@code INVALID_ARGUMENT}. */
 final class OptionChecks {
@@ -28,5 +29,11 @@ final class OptionChecks {
 
     static TierstreamException createError(String message) {
         return new TierstreamException(ErrorCode.INVALID_ARGUMENT, message);
+    }
+
+    static void checkSpeed(@Nullable Double speed) {
+        if (speed != null && !(speed > 0 && Double.isFinite(speed))) {
+            throw createError("speed=%s must be a number greater than 0".formatted(speed));
+        }
     }
 }

@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * The {@link EventReader} that queues the batches of a {@link StreamReader} for a polling thread. The queue is bounded by
  * the reader's flow control, since a batch is released only when it is polled.
  */
-final class QueuedEventReader implements EventReader, StreamReader.Listener {
+final class QueuedEventReader implements ResumableReader, StreamReader.Listener {
     /** One poll merges queued batches until it has this many bytes. */
     private static final int POLL_TARGET_BYTES = 1 << 20;
 
@@ -29,6 +30,9 @@ final class QueuedEventReader implements EventReader, StreamReader.Listener {
     private final CompletableFuture<Void> termination = new CompletableFuture<>();
     private final ReentrantLock lock = new ReentrantLock();
     private final Condition stateChanged = lock.newCondition();
+
+    /** Set before {@link #open} returns, and used on the loop. */
+    private @Nullable StreamReader streamReader;
 
     // Guarded by the lock.
     private final Deque<EventBatch> batches = new ArrayDeque<>();
@@ -39,11 +43,12 @@ final class QueuedEventReader implements EventReader, StreamReader.Listener {
         this.loop = loop;
     }
 
-    static EventReader open(ClientLoop loop, Executor decoders, String streamName, ReaderOptions options) {
+    static ResumableReader open(ClientLoop loop, Executor decoders, String streamName, ReaderOptions options) {
         var queue = new QueuedEventReader(loop);
         return loop.runOperation(
                 () -> StreamReader.open(loop.getCluster(), decoders, streamName, options, queue)
                         .thenApply(reader -> {
+                            queue.streamReader = reader;
                             queue.termination.thenRun(reader::close);
                             loop.registerResource(queue::abort, queue.termination);
                             return queue;
@@ -69,6 +74,13 @@ final class QueuedEventReader implements EventReader, StreamReader.Listener {
         List<Event> events = new ArrayList<>();
         polledBatches.forEach(batch -> events.addAll(batch.events()));
         return events;
+    }
+
+    /** Runs on the loop after the release of every polled batch. */
+    @Override
+    public GroupStart.Cut getCut() {
+        return loop.runOperation(() -> CompletableFuture.completedFuture(
+                Objects.requireNonNull(streamReader).getCut()));
     }
 
     @Override

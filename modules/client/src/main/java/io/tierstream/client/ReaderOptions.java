@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param keyPrefix only keys that start with these bytes are read. A null key counts as the empty key.
  * @param exactKey whether {@code keyPrefix} must be the whole key
  * @param bufferBytes the approximate limit on events that are requested or received, but not yet polled
+ * @param fromCut the positions to start at, or null. It excludes {@code fromTail} and {@code fromTime}.
+ * @param speed the seconds of append time that are returned in one second, or null to read as fast as possible
  */
 public record ReaderOptions(
         boolean fromTail,
@@ -24,9 +26,11 @@ public record ReaderOptions(
         boolean follow,
         Bytes keyPrefix,
         boolean exactKey,
-        long bufferBytes) {
+        long bufferBytes,
+        GroupStart.@Nullable Cut fromCut,
+        @Nullable Double speed) {
     public static final ReaderOptions DEFAULT =
-            new ReaderOptions(false, null, null, false, Bytes.EMPTY, false, 128 << 20);
+            new ReaderOptions(false, null, null, false, Bytes.EMPTY, false, 128 << 20, null, null);
 
     public ReaderOptions {
         if (fromTime != null && toTime != null && fromTime.isAfter(toTime)) {
@@ -34,27 +38,42 @@ public record ReaderOptions(
         }
         OptionChecks.checkRange("keyPrefix length", keyPrefix.getLength(), 0, Limits.MAX_KEY_BYTES);
         OptionChecks.checkRange("bufferBytes", bufferBytes, 1, 1L << 40);
+        if (fromCut != null && (fromTail || fromTime != null)) {
+            throw OptionChecks.createError(
+                    "fromCut excludes fromTail=%s and fromTime=%s".formatted(fromTail, fromTime));
+        }
+        OptionChecks.checkSpeed(speed);
     }
 
     /** Starts at the tail. Useful together with {@link #withFollow}. */
     public ReaderOptions withFromTail() {
-        return new ReaderOptions(true, null, toTime, follow, keyPrefix, exactKey, bufferBytes);
+        return new ReaderOptions(true, null, toTime, follow, keyPrefix, exactKey, bufferBytes, null, speed);
     }
 
     public ReaderOptions withFromTime(Instant time) {
-        return new ReaderOptions(false, time, toTime, follow, keyPrefix, exactKey, bufferBytes);
+        return new ReaderOptions(false, time, toTime, follow, keyPrefix, exactKey, bufferBytes, null, speed);
+    }
+
+    /** Starts at a cut from {@link ResumableReader#getCut} or {@link GroupDescription#getCut} that covers the selected keys. */
+    public ReaderOptions withFromCut(GroupStart.Cut cut) {
+        return new ReaderOptions(false, null, toTime, follow, keyPrefix, exactKey, bufferBytes, cut, speed);
+    }
+
+    /** Paces the events by their append times, beginning with the oldest one. */
+    public ReaderOptions withSpeed(double factor) {
+        return new ReaderOptions(fromTail, fromTime, toTime, follow, keyPrefix, exactKey, bufferBytes, fromCut, factor);
     }
 
     public ReaderOptions withToTime(Instant time) {
-        return new ReaderOptions(fromTail, fromTime, time, follow, keyPrefix, exactKey, bufferBytes);
+        return new ReaderOptions(fromTail, fromTime, time, follow, keyPrefix, exactKey, bufferBytes, fromCut, speed);
     }
 
     public ReaderOptions withFollow(boolean enabled) {
-        return new ReaderOptions(fromTail, fromTime, toTime, enabled, keyPrefix, exactKey, bufferBytes);
+        return new ReaderOptions(fromTail, fromTime, toTime, enabled, keyPrefix, exactKey, bufferBytes, fromCut, speed);
     }
 
     public ReaderOptions withKeyPrefix(Bytes prefix) {
-        return new ReaderOptions(fromTail, fromTime, toTime, follow, prefix, false, bufferBytes);
+        return new ReaderOptions(fromTail, fromTime, toTime, follow, prefix, false, bufferBytes, fromCut, speed);
     }
 
     public ReaderOptions withKeyPrefix(String prefix) {
@@ -62,7 +81,7 @@ public record ReaderOptions(
     }
 
     public ReaderOptions withKey(Bytes key) {
-        return new ReaderOptions(fromTail, fromTime, toTime, follow, key, true, bufferBytes);
+        return new ReaderOptions(fromTail, fromTime, toTime, follow, key, true, bufferBytes, fromCut, speed);
     }
 
     public ReaderOptions withKey(String key) {
@@ -70,6 +89,6 @@ public record ReaderOptions(
     }
 
     public ReaderOptions withBufferBytes(long byteCount) {
-        return new ReaderOptions(fromTail, fromTime, toTime, follow, keyPrefix, exactKey, byteCount);
+        return new ReaderOptions(fromTail, fromTime, toTime, follow, keyPrefix, exactKey, byteCount, fromCut, speed);
     }
 }

@@ -34,7 +34,7 @@ public interface TierstreamClient extends AutoCloseable {
     EventWriter createWriter(String streamName, WriterOptions options);
 
     /** Opens a reader, and blocks until its start and end are resolved. */
-    EventReader createReader(String streamName, ReaderOptions options);
+    ResumableReader createReader(String streamName, ReaderOptions options);
 
     /** Joins a reader group with {@link GroupOptions#DEFAULT}. */
     default GroupReader joinReaderGroup(String streamName, String groupName) {

@@ -1,7 +1,7 @@
 package io.tierstream.cli.cluster;
 
 import java.io.IOException;
-import java.io.Writer;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -40,10 +40,14 @@ public final class Directories {
         var properties = new Properties();
         properties.putAll(values);
         Files.createDirectories(file.getParent());
-        Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
-        try (Writer writer = Files.newBufferedWriter(temporaryFile)) {
-            properties.store(writer, comment);
-        }
+        var text = new StringWriter();
+        properties.store(text, comment);
+        writeAtomically(file, text.toString());
+    }
+
+    /** Replaces {@code file} atomically with {@code text} in UTF-8. */
+    public static void writeAtomically(Path file, String text) throws IOException {
+        Path temporaryFile = Files.writeString(file.resolveSibling(file.getFileName() + ".tmp"), text);
         Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
     }
 }

@@ -19,6 +19,8 @@ final class AssignedSegment {
     long processedOffset;
     long savedOffset;
     boolean revoked;
+    /** Whether the next event is at or after the member's end time. The segment stays assigned. */
+    boolean atEndTime;
     /** Empty until every event of the sealed segment has been polled. */
     List<SegmentInfo> successors = List.of();
 
@@ -29,6 +31,10 @@ final class AssignedSegment {
         this.polledOffset = grant.position().offset();
         this.processedOffset = polledOffset;
         this.savedOffset = polledOffset;
+    }
+
+    boolean isReading() {
+        return !revoked && !atEndTime;
     }
 
     boolean isReleasable() {

@@ -5,10 +5,10 @@ import io.tierstream.client.GroupOptions;
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.cluster.Failures;
 import io.tierstream.client.cluster.Futures;
-import io.tierstream.client.reader.StreamCut;
 import io.tierstream.protocol.message.GroupMessage.GroupKey;
 import io.tierstream.protocol.message.GroupMessage.LeaveGroup;
 import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.SegmentPosition;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.Timer;
@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +41,9 @@ public final class GroupMember {
     private final GroupOptions options;
     private final MemberAssignment assignment;
     private final MemberSession session;
-    private final @Nullable StreamCut endCut;
+    /** Whether a committed position is at or after the member's end. Null for a follower. */
+    private final @Nullable Predicate<SegmentPosition> endTest;
+
     private final CompletableFuture<Void> termination = new CompletableFuture<>();
     private CompletableFuture<List<Event>> lastPoll = CompletableFuture.completedFuture(List.of());
     private @Nullable Timer pollTimer;
@@ -53,15 +56,19 @@ public final class GroupMember {
     private boolean ended;
 
     private GroupMember(
-            StreamGroups stream, Executor workers, String groupName, GroupOptions options, @Nullable StreamCut endCut) {
+            StreamGroups stream,
+            Executor workers,
+            String groupName,
+            GroupOptions options,
+            @Nullable Predicate<SegmentPosition> endTest) {
         this.loop = stream.cluster().getLoop();
         this.stream = stream;
         this.key = stream.createKey(groupName);
         this.options = options;
-        this.endCut = endCut;
+        this.endTest = endTest;
         this.lastActivityNanos = loop.getNanos();
         var listener = new PartListener();
-        this.assignment = new MemberAssignment(stream, workers, options.bufferBytes(), listener);
+        this.assignment = new MemberAssignment(stream, workers, options, listener);
         this.session = new MemberSession(stream, key, options, assignment, listener);
     }
 
@@ -72,9 +79,9 @@ public final class GroupMember {
                 .ensureGroup(streamName, groupName, options.start())
                 .thenCompose(stream -> options.follow()
                         ? new GroupMember(stream, workers, groupName, options, null).start()
-                        : StreamCut.resolveTail(cluster, streamName)
-                                .thenCompose(
-                                        tail -> new GroupMember(stream, workers, groupName, options, tail).start()));
+                        : EndResolver.resolveEnd(
+                                        stream, workers, options.selection().toTime())
+                                .thenCompose(end -> new GroupMember(stream, workers, groupName, options, end).start()));
     }
 
     public CompletableFuture<List<Event>> poll(long timeoutNanos) {
@@ -221,8 +228,8 @@ public final class GroupMember {
 
     /** The end depends on the whole group: the segments of a dead member, for example, come here after its expiry. */
     private void checkEnd() {
-        StreamCut cut = endCut;
-        if (cut == null || ended || checkingEnd || failure != null) {
+        Predicate<SegmentPosition> isAtEnd = endTest;
+        if (isAtEnd == null || ended || checkingEnd || failure != null) {
             return;
         }
         checkingEnd = true;
@@ -231,7 +238,7 @@ public final class GroupMember {
                 stream.fetchSnapshot(key.name()),
                 snapshot -> {
                     checkingEnd = false;
-                    ended = snapshot.segments().stream().allMatch(state -> cut.isReachedBy(state.position()));
+                    ended = snapshot.segments().stream().allMatch(state -> isAtEnd.test(state.position()));
                     scheduleDelivery();
                 },
                 error -> checkingEnd = false); // The session reports a permanent failure.

@@ -3,7 +3,9 @@ package io.tierstream.client.group;
 import io.netty.util.collection.LongObjectHashMap;
 import io.netty.util.collection.LongObjectMap;
 import io.tierstream.client.Event;
+import io.tierstream.client.GroupOptions;
 import io.tierstream.client.ReaderOptions;
+import io.tierstream.client.cluster.TimeBounds;
 import io.tierstream.client.reader.EventBatch;
 import io.tierstream.client.reader.EventFilter;
 import io.tierstream.client.reader.SegmentReader;
@@ -11,6 +13,7 @@ import io.tierstream.protocol.message.GroupMessage.Assignment;
 import io.tierstream.protocol.message.GroupMessage.Grant;
 import io.tierstream.protocol.message.GroupMessage.Progress;
 import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.model.SegmentPosition;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.runtime.EventLoop;
 import java.util.ArrayDeque;
@@ -37,6 +40,8 @@ final class MemberAssignment implements SegmentReader.Listener {
     private final EventLoop loop;
     private final SegmentReader reader;
     private final Listener listener;
+    private final TimeBounds times;
+    private final boolean filtered;
     private final LongObjectMap<AssignedSegment> segments = new LongObjectHashMap<>();
     private final Deque<Entry> queue = new ArrayDeque<>();
     /** The segments with polled events that are not processed. */
@@ -60,14 +65,24 @@ final class MemberAssignment implements SegmentReader.Listener {
 
     private record EventsEntry(long number, long arrivalNanos, EventBatch batch) implements Entry {}
 
+    /** The events before {@code offset} that are not in an earlier entry are outside the key filter. */
+    private record SkipEntry(AssignedSegment segment, long offset) implements Entry {}
+
     private record EndEntry(AssignedSegment segment, List<SegmentInfo> successors) implements Entry {}
 
-    MemberAssignment(StreamGroups stream, Executor workers, long bufferBytes, Listener listener) {
+    MemberAssignment(StreamGroups stream, Executor workers, GroupOptions options, Listener listener) {
         this.loop = stream.cluster().getLoop();
         this.listener = listener;
-        var filter = new EventFilter(
-                ReaderOptions.DEFAULT, stream.getStream().config().routing());
-        this.reader = new SegmentReader(stream.cluster(), workers, filter, bufferBytes, this);
+        ReaderOptions selection = options.selection();
+        this.times = TimeBounds.of(null, selection.toTime());
+        // The end time is applied to polled events, since a cursor passes it by up to a slice.
+        ReaderOptions keys = selection.exactKey()
+                ? ReaderOptions.DEFAULT.withKey(selection.keyPrefix())
+                : ReaderOptions.DEFAULT.withKeyPrefix(selection.keyPrefix());
+        this.filtered = !keys.equals(ReaderOptions.DEFAULT);
+        var filter = new EventFilter(keys, stream.getStream().config().routing());
+        this.reader = new SegmentReader(stream.cluster(), workers, filter, options.bufferBytes(), this);
+        reader.setSpeed(selection.speed());
     }
 
     /** Starts new assignments, and continues those whose generation is unchanged. */
@@ -108,7 +123,7 @@ final class MemberAssignment implements SegmentReader.Listener {
             selectEvents(entry, events);
             byteCount += events.size() > previousCount ? entry.batch().byteCount() : 0;
             entry.batch().releaseAction().run();
-            applyLeadingEnds();
+            applyLeadingMarkers();
         }
         return events;
     }
@@ -134,6 +149,9 @@ final class MemberAssignment implements SegmentReader.Listener {
 
     /** Returns the progress since the last call. The caller passes it to {@link #finishReport}. */
     List<Progress> startReport() {
+        if (filtered) {
+            reader.reportPositions(this::queueSkip);
+        }
         List<Progress> report = changedSegments.stream()
                 .filter(this::isCurrent)
                 .map(AssignedSegment::createProgress)
@@ -174,7 +192,7 @@ final class MemberAssignment implements SegmentReader.Listener {
     @Override
     public void onSegmentEnd(SegmentInfo segment, List<SegmentInfo> successors) {
         queue.add(new EndEntry(Objects.requireNonNull(segments.get(segment.segmentId())), successors));
-        applyLeadingEnds();
+        applyLeadingMarkers();
     }
 
     @Override
@@ -201,7 +219,13 @@ final class MemberAssignment implements SegmentReader.Listener {
     private void selectEvents(EventsEntry entry, List<Event> selected) {
         for (Event event : entry.batch().events()) {
             AssignedSegment segment = segments.get(event.segmentId());
-            if (segment != null && !segment.revoked && entry.number() >= segment.firstEntryNumber) {
+            if (segment != null && segment.isReading() && entry.number() >= segment.firstEntryNumber) {
+                if (!times.contains(event.appendTimeMicros())) {
+                    segment.atEndTime = true;
+                    reader.stopSegment(segment.segmentId);
+                    skipEvents(segment, event.offset());
+                    continue;
+                }
                 if (segment.polledOffset == segment.processedOffset) {
                     unprocessedSegments.add(segment);
                 }
@@ -211,11 +235,29 @@ final class MemberAssignment implements SegmentReader.Listener {
         }
     }
 
-    /** A revoked segment does not end here, since some of its events may have been dropped. */
-    private void applyLeadingEnds() {
-        while (queue.peek() instanceof EndEntry end) {
-            queue.remove();
-            if (!end.segment().revoked) {
+    private void queueSkip(SegmentPosition position) {
+        queue.add(new SkipEntry(Objects.requireNonNull(segments.get(position.getSegmentId())), position.offset()));
+        applyLeadingMarkers();
+    }
+
+    /** Skipped events count as processed together with the polled events before them. */
+    private void skipEvents(AssignedSegment segment, long offset) {
+        if (offset > segment.polledOffset) {
+            if (segment.processedOffset == segment.polledOffset) {
+                segment.processedOffset = offset;
+                changedSegments.add(segment);
+            }
+            segment.polledOffset = offset;
+        }
+    }
+
+    /** A segment that is no longer read neither advances nor ends here, since some of its events may have been dropped. */
+    private void applyLeadingMarkers() {
+        while (!queue.isEmpty() && !(queue.element() instanceof EventsEntry)) {
+            Entry entry = queue.remove();
+            if (entry instanceof SkipEntry skip && skip.segment().isReading()) {
+                skipEvents(skip.segment(), skip.offset());
+            } else if (entry instanceof EndEntry end && end.segment().isReading()) {
                 end.segment().successors = end.successors();
                 reportIfReleasable(end.segment());
             }

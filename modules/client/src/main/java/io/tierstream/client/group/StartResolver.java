@@ -1,17 +1,12 @@
 package io.tierstream.client.group;
 
 import io.tierstream.client.GroupStart;
+import io.tierstream.client.cluster.TimeBounds;
+import io.tierstream.client.reader.CutVerifier;
 import io.tierstream.client.reader.StreamCut;
-import io.tierstream.protocol.message.SegmentMessage.SegmentTail;
-import io.tierstream.protocol.model.ErrorCode;
-import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.SegmentPosition;
-import io.tierstream.protocol.model.StreamInfo;
-import io.tierstream.protocol.model.TierstreamException;
-import java.util.HashMap;
+import java.time.Instant;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
@@ -22,7 +17,7 @@ final class StartResolver {
     static CompletableFuture<List<SegmentPosition>> resolveStart(
             StreamGroups stream, Executor workers, GroupStart start) {
         if (start instanceof GroupStart.Cut cut) {
-            return verifyCut(stream, cut);
+            return resolveCut(stream, workers, cut);
         }
         if (start == GroupStart.Boundary.START) {
             return CompletableFuture.completedFuture(stream.initialLayout().segments().stream()
@@ -31,41 +26,24 @@ final class StartResolver {
         }
         return StreamCut.resolveTail(stream.cluster(), stream.getStream().name())
                 .thenCompose(tail -> start instanceof GroupStart.Time time
-                        ? new TimeSeeker(stream, workers, time.time(), tail).findPositions()
-                        : CompletableFuture.completedFuture(getPositions(tail)));
-    }
-
-    private static List<SegmentPosition> getPositions(StreamCut tail) {
-        return tail.getMembers().stream()
-                .map(segment -> new SegmentPosition(
-                        segment, Objects.requireNonNull(tail.findTail(segment)).endOffset()))
-                .toList();
+                        ? new TimeSeeker(stream, workers, createTimeCut(stream, time.time()), tail).findPositions()
+                        : CompletableFuture.completedFuture(tail.getPositions()));
     }
 
     /** The coordinator checks the structure of the positions, but does not know the segments of other containers. */
-    private static CompletableFuture<List<SegmentPosition>> verifyCut(StreamGroups stream, GroupStart.Cut cut) {
-        StreamInfo info = stream.getStream();
-        if (cut.streamId() != info.streamId()) {
-            throw new TierstreamException(
-                    ErrorCode.INVALID_ARGUMENT,
-                    "the cut belongs to streamId=%d, but stream='%s' has streamId=%d"
-                            .formatted(cut.streamId(), info.name(), info.streamId()));
+    private static CompletableFuture<List<SegmentPosition>> resolveCut(
+            StreamGroups stream, Executor workers, GroupStart.Cut cut) {
+        CompletableFuture<Void> verified = CutVerifier.verifyCut(stream.cluster(), stream.getStream(), cut);
+        if (cut.fromMicros() == Long.MIN_VALUE) {
+            return verified.thenApply(ignored -> cut.positions());
         }
-        Map<Long, Long> offsets = new HashMap<>();
-        cut.positions().forEach(position -> offsets.put(position.getSegmentId(), position.offset()));
-        List<SegmentInfo> segments =
-                cut.positions().stream().map(SegmentPosition::segment).toList();
-        return StreamCut.fetchTails(stream.cluster(), segments).thenApply(tails -> {
-            for (SegmentTail tail : tails) {
-                long offset = offsets.getOrDefault(tail.segmentId(), 0L);
-                if (offset > tail.endOffset()) {
-                    throw new TierstreamException(
-                            ErrorCode.INVALID_ARGUMENT,
-                            "the cut has offset=%d in segmentId=%d, beyond its endOffset=%d"
-                                    .formatted(offset, tail.segmentId(), tail.endOffset()));
-                }
-            }
-            return cut.positions();
-        });
+        return verified.thenCompose(ignored -> StreamCut.resolveTail(
+                        stream.cluster(), stream.getStream().name()))
+                .thenCompose(tail -> new TimeSeeker(stream, workers, cut, tail).findPositions());
+    }
+
+    private static GroupStart.Cut createTimeCut(StreamGroups stream, Instant time) {
+        return GroupStart.Cut.ofLayout(
+                stream.initialLayout(), TimeBounds.of(time, null).fromMicros());
     }
 }

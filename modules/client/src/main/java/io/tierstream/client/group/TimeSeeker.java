@@ -1,6 +1,7 @@
 package io.tierstream.client.group;
 
 import io.tierstream.client.Event;
+import io.tierstream.client.GroupStart;
 import io.tierstream.client.ReaderOptions;
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.reader.EventBatch;
@@ -14,8 +15,6 @@ import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.SegmentPosition;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.runtime.Timer;
-import java.time.Instant;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -34,23 +33,26 @@ final class TimeSeeker implements SegmentReader.Listener {
     private final StreamCut tail;
     private final SegmentFrontier frontier;
     private final SegmentReader reader;
-    private final Map<Long, Long> offsets = new HashMap<>();
+    private final Map<Long, Long> offsets;
     private final CompletableFuture<List<SegmentPosition>> result = new CompletableFuture<>();
     private @Nullable Timer stallTimer;
 
-    TimeSeeker(StreamGroups stream, Executor workers, Instant time, StreamCut tail) {
+    TimeSeeker(StreamGroups stream, Executor workers, GroupStart.Cut start, StreamCut tail) {
         this.cluster = stream.cluster();
         this.tail = tail;
-        this.frontier = new SegmentFrontier(KeyRange.ALL, stream.initialLayout().segments());
+        this.frontier = new SegmentFrontier(KeyRange.ALL, start.getSegments());
+        this.offsets = start.getOffsets();
         var filter = new EventFilter(
-                ReaderOptions.DEFAULT.withFromTime(time),
+                ReaderOptions.DEFAULT.withFromCut(start),
                 stream.getStream().config().routing());
         this.reader = new SegmentReader(stream.cluster(), workers, filter, BUFFER_BYTES, this);
     }
 
     CompletableFuture<List<SegmentPosition>> findPositions() {
         reader.limitTo(tail);
-        frontier.getSegments().forEach(segment -> reader.startSegment(segment, 0));
+        frontier.getSegments().stream()
+                .filter(frontier::isReadable)
+                .forEach(segment -> reader.startSegment(segment, offsets.getOrDefault(segment.segmentId(), 0L)));
         restartStallTimer();
         return result.whenComplete((positions, error) -> {
             reader.close();

@@ -1,9 +1,11 @@
 package io.tierstream.client.reader;
 
+import io.tierstream.client.GroupStart;
 import io.tierstream.client.ReaderOptions;
 import io.tierstream.client.cluster.TimeBounds;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.Routing;
+import io.tierstream.protocol.model.SegmentInfo;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +14,8 @@ public final class EventFilter {
     private final byte[] keyPrefix;
     private final boolean exactKey;
     private final KeyRange routingRange;
+    private final KeyRange keyRange;
+    private final boolean ordered;
     private final TimeBounds times;
 
     public EventFilter(ReaderOptions options, Routing routing) {
@@ -21,12 +25,22 @@ public final class EventFilter {
         this.routingRange = exactKey && routing != Routing.PARTITIONED
                 ? KeyRange.ofKey(routing.getRoutingBytes(keyPrefix))
                 : routing.getPrefixRange(options.keyPrefix());
-        this.times = TimeBounds.of(options.fromTime(), options.toTime());
+        this.keyRange = exactKey ? KeyRange.ofKey(options.keyPrefix()) : KeyRange.ofPrefix(options.keyPrefix());
+        this.ordered = routing == Routing.ORDERED;
+        TimeBounds bounds = TimeBounds.of(options.fromTime(), options.toTime());
+        GroupStart.Cut cut = options.fromCut();
+        this.times = cut == null ? bounds : new TimeBounds(cut.fromMicros(), bounds.toMicros());
     }
 
     /** Returns a range that holds the routing bytes of every selected key. */
     KeyRange getRoutingRange() {
         return routingRange;
+    }
+
+    /** Returns the selected keys, or null if they include every key of {@code segment}. */
+    @Nullable
+    KeyRange findPartialKeyRange(SegmentInfo segment) {
+        return keyRange.encloses(ordered ? segment.range() : KeyRange.ALL) ? null : keyRange;
     }
 
     TimeBounds getTimes() {

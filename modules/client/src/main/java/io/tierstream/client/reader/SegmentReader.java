@@ -5,12 +5,16 @@ import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.protocol.message.ReadMessage.SegmentEnd;
 import io.tierstream.protocol.model.SegmentFrontier;
 import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.model.SegmentPosition;
 import io.tierstream.protocol.model.Slice;
 import io.tierstream.protocol.model.TierstreamException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +33,10 @@ public final class SegmentReader {
     private final SlicePipeline slices;
     private final Map<Integer, TailChannel> channels = new TreeMap<>();
     private final Map<Long, SegmentCursor> cursors = new TreeMap<>();
+    /** The segments whose end waits for their delayed events. */
+    private final Set<Long> endingSegmentIds = new HashSet<>();
+
+    private @Nullable Pacer pacer;
     private @Nullable StreamCut endCut;
     private boolean closed;
 
@@ -57,9 +65,25 @@ public final class SegmentReader {
         this.slices = new SlicePipeline(cluster, workers, this, filter, bufferBytes - tailBudgetBytes);
     }
 
+    /** Paces the events by their append times, unless {@code speed} is null. Call it before any segment is started. */
+    public void setSpeed(@Nullable Double speed) {
+        pacer = speed == null ? null : new Pacer(cluster.getLoop(), speed, listener::onEvents);
+    }
+
+    /**
+     * Passes {@code consumer} the position of each segment, once the listener has received all selected events before it,
+     * which may be inside this call. With an end time, a position can be beyond it.
+     */
+    public void reportPositions(Consumer<SegmentPosition> consumer) {
+        for (SegmentCursor cursor : List.copyOf(cursors.values())) {
+            var position = new SegmentPosition(cursor.getSegment(), cursor.getOffset());
+            runAfterEvents(cursor, () -> consumer.accept(position));
+        }
+    }
+
     /** Returns whether any segment has been started, and has neither ended nor been stopped. */
     public boolean isReading() {
-        return !cursors.isEmpty();
+        return !cursors.isEmpty() || !endingSegmentIds.isEmpty();
     }
 
     /** Subscribes in a later task, when the channels that share the memory budget all exist. */
@@ -83,7 +107,10 @@ public final class SegmentReader {
             cursor.stop();
             getChannel(cursor.getSegment()).unsubscribe(cursor);
         }
-        return cursor != null;
+        if (pacer != null) {
+            pacer.discardSegment(segmentId);
+        }
+        return endingSegmentIds.remove(segmentId) || cursor != null;
     }
 
     /** Ends present and future segments at {@code cut}. */
@@ -99,6 +126,13 @@ public final class SegmentReader {
 
     /** Stops reading. The listener receives no further callback. */
     public void close() {
+        stopReading();
+        if (pacer != null) {
+            pacer.close();
+        }
+    }
+
+    private void stopReading() {
         closed = true;
         cursors.clear();
         channels.values().forEach(TailChannel::close);
@@ -114,7 +148,12 @@ public final class SegmentReader {
         if (events.isEmpty()) {
             releaseAction.run();
         } else if (!closed) {
-            listener.onEvents(new EventBatch(events, byteCount, releaseAction));
+            var batch = new EventBatch(events, byteCount, releaseAction);
+            if (pacer == null) {
+                listener.onEvents(batch);
+            } else {
+                pacer.addBatch(batch);
+            }
         }
     }
 
@@ -144,15 +183,33 @@ public final class SegmentReader {
 
     void fail(TierstreamException error) {
         if (!closed) {
-            close();
-            listener.onFailure(error);
+            stopReading();
+            if (pacer == null) {
+                listener.onFailure(error);
+            } else {
+                pacer.runAfterAll(() -> listener.onFailure(error));
+            }
         }
     }
 
     private void finishSegment(SegmentCursor cursor, List<SegmentInfo> successors) {
         if (cursors.remove(cursor.getSegmentId(), cursor)) {
             getChannel(cursor.getSegment()).unsubscribe(cursor);
-            listener.onSegmentEnd(cursor.getSegment(), successors);
+            endingSegmentIds.add(cursor.getSegmentId());
+            runAfterEvents(cursor, () -> {
+                endingSegmentIds.remove(cursor.getSegmentId());
+                if (!closed) {
+                    listener.onSegmentEnd(cursor.getSegment(), successors);
+                }
+            });
+        }
+    }
+
+    private void runAfterEvents(SegmentCursor cursor, Runnable task) {
+        if (pacer == null) {
+            task.run();
+        } else {
+            pacer.runAfterSegment(cursor.getSegmentId(), task);
         }
     }
 

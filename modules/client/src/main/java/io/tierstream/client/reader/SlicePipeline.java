@@ -1,9 +1,7 @@
 package io.tierstream.client.reader;
 
 import io.tierstream.client.cluster.ClusterClient;
-import io.tierstream.client.cluster.Failures;
 import io.tierstream.client.cluster.Futures;
-import io.tierstream.protocol.message.ReadMessage.SliceData;
 import io.tierstream.protocol.message.ReadMessage.TieredSlices;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Slice;
@@ -16,7 +14,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -30,24 +27,19 @@ import org.jspecify.annotations.Nullable;
  */
 final class SlicePipeline {
     private static final int MAX_FETCH_COUNT = 32;
-    private static final long MAX_SLICE_BYTES = 16 << 20;
     private static final int MAX_MISSING_SLICE_COUNT = 20;
     private static final long MISSING_SLICE_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private final EventLoop loop;
-    private final Executor workers;
     private final SegmentReader reader;
     private final EventFilter filter;
     private final long budgetBytes;
-    private final HistoryClient history;
+    private final SliceFetcher fetcher;
     private final Queue<Run> runsByTime = new PriorityQueue<>(
             Comparator.comparingLong((Run run) -> run.unrequested.element().firstAppendTimeMicros())
                     .thenComparingLong(run -> run.cursor.getSegmentId()));
     private long reservedBytes;
     private int fetchCount;
-    /** A slowly decaying maximum of decoded event sizes, or 0 before the first slice. */
-    private long peakEventBytes;
-
     private boolean closed;
 
     /** The consecutive slices of one {@link TieredSlices} message. */
@@ -87,11 +79,10 @@ final class SlicePipeline {
 
     SlicePipeline(ClusterClient cluster, Executor workers, SegmentReader reader, EventFilter filter, long budgetBytes) {
         this.loop = cluster.getLoop();
-        this.workers = workers;
         this.reader = reader;
         this.filter = filter;
         this.budgetBytes = budgetBytes;
-        this.history = new HistoryClient(cluster);
+        this.fetcher = new SliceFetcher(cluster, workers);
     }
 
     /** Delivers {@code slices} as far as the cursor needs them, and then calls {@link SegmentReader#continueSegment}. */
@@ -107,13 +98,14 @@ final class SlicePipeline {
     void close() {
         closed = true;
         runsByTime.clear();
-        history.close();
+        fetcher.close();
     }
 
     private void requestSlices() {
         for (Run run = runsByTime.peek(); run != null && fetchCount < MAX_FETCH_COUNT; run = runsByTime.peek()) {
             Slice slice = run.unrequested.element();
             boolean needed = !run.abandoned
+                    && run.cursor.getSegment().range().overlaps(filter.getRoutingRange())
                     && slice.firstOffset() < run.cursor.getEndOffset()
                     && slice.firstAppendTimeMicros() < filter.getTimes().toMicros();
             long estimatedBytes = estimateBytes(slice);
@@ -137,11 +129,8 @@ final class SlicePipeline {
         }
     }
 
-    /** The decoded size is unknown before the fetch, and can be a thousand times the stored size. */
-    private long estimateBytes(Slice slice) {
-        long maxBytes = MAX_SLICE_BYTES + (long) slice.eventCount() * EventBatch.EVENT_OVERHEAD_BYTES;
-        long decodedBytes = peakEventBytes == 0 ? maxBytes : Math.min(slice.eventCount() * peakEventBytes, maxBytes);
-        return Math.max(decodedBytes, slice.byteLength());
+    private static long estimateBytes(Slice slice) {
+        return slice.recordBytes() + (long) slice.eventCount() * EventBatch.EVENT_OVERHEAD_BYTES;
     }
 
     private void resizeReservation(Read read, long byteCount) {
@@ -151,27 +140,21 @@ final class SlicePipeline {
 
     private void fetchSlice(Run run, Read read) {
         fetchCount++;
-        var decoder = new SliceDecoder(
-                filter, run.cursor.getSegmentId(), read.slice, run.requestedOffset, run.cursor.getEndOffset());
+        var decoder =
+                new SliceDecoder(filter, run.cursor.getSegmentId(), run.requestedOffset, run.cursor.getEndOffset());
         run.requestedOffset = Math.max(run.requestedOffset, read.slice.getEndOffset());
-        history.fetchSlice(read.slice, message -> {
-            CompletableFuture<SliceDecoder.Result> decoding = message instanceof SliceData data
-                    ? CompletableFuture.supplyAsync(() -> decoder.decodeAndRelease(data.bytes()), workers)
-                    : CompletableFuture.failedFuture(Failures.convertResult(message, SliceData.class));
-            Futures.handleOutcome(
-                    loop,
-                    decoding,
-                    result -> {
-                        read.result = result;
-                        peakEventBytes = Math.max(result.meanEventBytes(), peakEventBytes - peakEventBytes / 8);
-                        resizeReservation(read, result.byteCount());
-                        completeFetch(run);
-                    },
-                    error -> {
-                        read.failure = error;
-                        completeFetch(run);
-                    });
-        });
+        Futures.handleOutcome(
+                loop,
+                fetcher.fetchEvents(read.slice, filter.findPartialKeyRange(run.cursor.getSegment()), decoder),
+                result -> {
+                    read.result = result;
+                    resizeReservation(read, result.byteCount());
+                    completeFetch(run);
+                },
+                error -> {
+                    read.failure = error;
+                    completeFetch(run);
+                });
     }
 
     private void completeFetch(Run run) {

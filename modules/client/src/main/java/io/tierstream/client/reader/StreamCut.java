@@ -81,6 +81,13 @@ public record StreamCut(SegmentMap segments, KeyRange range, Map<Long, SegmentTa
         return segments.findSegments(range);
     }
 
+    public List<SegmentPosition> getPositions() {
+        return getMembers().stream()
+                .map(segment -> new SegmentPosition(
+                        segment, Objects.requireNonNull(findTail(segment)).endOffset()))
+                .toList();
+    }
+
     /** Returns the position of a member, or null for any other segment. */
     public @Nullable SegmentTail findTail(SegmentInfo segment) {
         return segments.isCurrent(segment) ? tails.get(segment.segmentId()) : null;

@@ -1,20 +1,20 @@
 package io.tierstream.client.reader;
 
+import io.tierstream.client.GroupStart;
 import io.tierstream.client.ReaderOptions;
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.cluster.Futures;
 import io.tierstream.client.cluster.SegmentMap;
-import io.tierstream.protocol.message.SegmentMessage.SegmentTail;
-import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.SegmentFrontier;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.runtime.EventLoop;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +29,10 @@ public final class StreamReader {
     private final EventLoop loop;
     private final EventFilter filter;
     private final Listener listener;
-    private final SegmentMap startSegments;
+    /** A layout that covers all keys, and may be stale. */
+    private final SegmentMap knownSegments;
+
+    private final CutTracker cutTracker;
     private final SegmentFrontier frontier;
     private final SegmentReader segments;
     private boolean closed;
@@ -48,17 +51,19 @@ public final class StreamReader {
             ClusterClient cluster,
             Executor workers,
             EventFilter filter,
-            long bufferBytes,
-            SegmentMap startSegments,
+            ReaderOptions options,
+            SegmentMap knownSegments,
+            GroupStart.Cut start,
             Listener listener) {
         this.cluster = cluster;
         this.loop = cluster.getLoop();
         this.filter = filter;
         this.listener = listener;
-        this.startSegments = startSegments;
-        KeyRange range = filter.getRoutingRange();
-        this.frontier = new SegmentFrontier(range, startSegments.findSegments(range));
-        this.segments = new SegmentReader(cluster, workers, filter, bufferBytes, new SegmentListener());
+        this.knownSegments = knownSegments;
+        this.frontier = new SegmentFrontier(filter.getRoutingRange(), start.getSegments());
+        this.cutTracker = new CutTracker(start, filter.getRoutingRange());
+        this.segments = new SegmentReader(cluster, workers, filter, options.bufferBytes(), new SegmentListener());
+        segments.setSpeed(options.speed());
     }
 
     /**
@@ -68,28 +73,38 @@ public final class StreamReader {
      */
     public static CompletableFuture<StreamReader> open(
             ClusterClient cluster, Executor workers, String streamName, ReaderOptions options, Listener listener) {
-        return cluster.fetchLayout(streamName, !options.fromTail()).thenCompose(layout -> {
+        boolean fromStart = !options.fromTail() && options.fromCut() == null;
+        return cluster.fetchLayout(streamName, fromStart).thenCompose(layout -> {
             var filter = new EventFilter(options, layout.stream().config().routing());
             SegmentMap segments = SegmentMap.of(layout.segments());
-            Function<@Nullable StreamCut, StreamReader> startReader = tail -> {
-                StreamCut startCut = options.fromTail() ? tail : null;
-                SegmentMap startSegments = startCut == null ? segments : startCut.segments();
-                var reader = new StreamReader(cluster, workers, filter, options.bufferBytes(), startSegments, listener);
-                reader.start(startCut, options.follow() ? null : tail);
+            BiFunction<GroupStart.Cut, @Nullable StreamCut, StreamReader> startReader = (start, tail) -> {
+                var reader = new StreamReader(cluster, workers, filter, options, segments, start, listener);
+                reader.start(start, options.follow() ? null : tail);
                 return reader;
             };
+            long fromMicros = filter.getTimes().fromMicros();
             if (options.fromTail()) {
                 return StreamCut.resolveTail(cluster, segments, filter.getRoutingRange())
-                        .thenApply(startReader);
+                        .thenApply(tail -> startReader.apply(
+                                new GroupStart.Cut(layout.stream().streamId(), tail.getPositions(), fromMicros), tail));
             }
+            GroupStart.Cut cut = options.fromCut();
+            CompletableFuture<GroupStart.Cut> verifiedStart = cut == null
+                    ? CompletableFuture.completedFuture(GroupStart.Cut.ofLayout(layout, fromMicros))
+                    : CutVerifier.verifyCut(cluster, layout.stream(), cut).thenApply(ignored -> cut);
             if (options.follow()) {
-                return CompletableFuture.completedFuture(startReader.apply(null));
+                return verifiedStart.thenApply(start -> startReader.apply(start, null));
             }
-            return cluster.fetchLayout(streamName, false)
+            return verifiedStart.thenCompose(start -> cluster.fetchLayout(streamName, false)
                     .thenCompose(latest ->
                             StreamCut.resolveTail(cluster, SegmentMap.of(latest.segments()), filter.getRoutingRange()))
-                    .thenApply(startReader);
+                    .thenApply(tail -> startReader.apply(start, tail)));
         });
+    }
+
+    /** Returns the cut that follows the batches that the listener has released. */
+    public GroupStart.Cut getCut() {
+        return cutTracker.getCut();
     }
 
     /** Stops reading. The listener receives no further callback. */
@@ -98,14 +113,14 @@ public final class StreamReader {
         segments.close();
     }
 
-    private void start(@Nullable StreamCut startCut, @Nullable StreamCut endCut) {
+    private void start(GroupStart.Cut start, @Nullable StreamCut endCut) {
         if (endCut != null) {
             segments.limitTo(endCut);
         }
-        for (SegmentInfo segment : frontier.getSegments()) {
-            SegmentTail tail = startCut == null ? null : startCut.findTail(segment);
-            segments.startSegment(segment, tail == null ? 0 : tail.endOffset());
-        }
+        Map<Long, Long> offsets = start.getOffsets();
+        frontier.getSegments().stream()
+                .filter(frontier::isReadable)
+                .forEach(segment -> segments.startSegment(segment, offsets.getOrDefault(segment.segmentId(), 0L)));
         if (endCut == null && filter.getTimes().toMicros() != Long.MAX_VALUE) {
             awaitEndTime();
         }
@@ -132,7 +147,7 @@ public final class StreamReader {
         }
         CompletableFuture<StreamCut> tail = StreamCut.resolveTailAfterTime(
                 cluster,
-                startSegments,
+                knownSegments,
                 filter.getRoutingRange(),
                 filter.getTimes().toMicros());
         Futures.handleOutcome(loop, tail, segments::limitTo, error -> {
@@ -147,13 +162,14 @@ public final class StreamReader {
     private final class SegmentListener implements SegmentReader.Listener {
         @Override
         public void onEvents(EventBatch batch) {
-            listener.onEvents(batch);
+            listener.onEvents(cutTracker.trackBatch(batch));
         }
 
         /** A segment that ends before its seal stays unfinished, since all its descendants are beyond the reader's end. */
         @Override
         public void onSegmentEnd(SegmentInfo segment, List<SegmentInfo> successors) {
             if (!successors.isEmpty()) {
+                cutTracker.finishSegment(segment, successors);
                 frontier.finishSegment(segment, successors).stream()
                         .filter(frontier::isReadable)
                         .forEach(successor -> segments.startSegment(successor, 0));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tierstream.client.Event;
+import io.tierstream.client.GroupOptions;
 import io.tierstream.client.GroupStart;
 import io.tierstream.client.fake.ClientFixture;
 import io.tierstream.client.fake.FakeCluster;
@@ -29,7 +30,7 @@ class MemberAssignmentTest implements MemberAssignment.Listener {
     private final MemberAssignment assignment = new MemberAssignment(
             fixture.awaitResult(StreamGroups.locate(fixture.client, FakeCluster.STREAM_NAME)),
             fixture.clientProcess.getWorkers(),
-            1 << 20,
+            GroupOptions.DEFAULT.withBufferBytes(1 << 20),
             this);
 
     @Test

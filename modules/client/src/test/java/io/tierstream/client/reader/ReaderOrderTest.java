@@ -95,7 +95,7 @@ class ReaderOrderTest {
     }
 
     @ParameterizedTest
-    @EnumSource(Routing.class)
+    @EnumSource(names = {"ORDERED", "HASHED"})
     void filtersByPrefixAndByExactKeyInBothTiers(Routing routing) {
         cluster.routing = routing;
         List<FakeSegment> segments = cluster.createStream("z");

@@ -1,0 +1,37 @@
+package io.tierstream.client.reader;
+
+import io.tierstream.client.GroupStart;
+import io.tierstream.client.cluster.ClusterClient;
+import io.tierstream.protocol.message.SegmentMessage.SegmentTail;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.StreamInfo;
+import io.tierstream.protocol.model.TierstreamException;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Checks a cut that an application has supplied against the stream. */
+public final class CutVerifier {
+    private CutVerifier() {}
+
+    /** Fails with {@code INVALID_ARGUMENT} if {@code cut} is of another stream, or beyond the end of a segment. */
+    public static CompletableFuture<Void> verifyCut(ClusterClient cluster, StreamInfo stream, GroupStart.Cut cut) {
+        if (cut.streamId() != stream.streamId()) {
+            throw new TierstreamException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "the cut belongs to streamId=%d, but stream='%s' has streamId=%d"
+                            .formatted(cut.streamId(), stream.name(), stream.streamId()));
+        }
+        Map<Long, Long> offsets = cut.getOffsets();
+        return StreamCut.fetchTails(cluster, cut.getSegments()).thenAccept(tails -> {
+            for (SegmentTail tail : tails) {
+                long offset = offsets.getOrDefault(tail.segmentId(), 0L);
+                if (offset > tail.endOffset()) {
+                    throw new TierstreamException(
+                            ErrorCode.INVALID_ARGUMENT,
+                            "the cut has offset=%d in segmentId=%d, beyond its endOffset=%d"
+                                    .formatted(offset, tail.segmentId(), tail.endOffset()));
+                }
+            }
+        });
+    }
+}

@@ -1,0 +1,157 @@
+package io.tierstream.client.reader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tierstream.client.GroupStart;
+import io.tierstream.client.ReaderOptions;
+import io.tierstream.client.fake.ClientFixture;
+import io.tierstream.client.fake.FakeCluster;
+import io.tierstream.client.fake.FakeSegment;
+import io.tierstream.client.fake.RecordingReader;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.Slice;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Saved cuts, pacing and reads of a few keys. */
+class ReplayTest {
+    private final ClientFixture fixture = new ClientFixture(1);
+    private final FakeCluster cluster = fixture.cluster;
+    private final Random random = new Random(1);
+
+    @AfterEach
+    void checkNoLeaks() {
+        fixture.checkNoLeaks();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, '', 0", "25, '', 0", "0, m, 0", "25, '', 200"})
+    void readsEachEventOnceWhenResumedFromACutAfterEveryBatch(int fromSecond, String keyPrefix, double speed) {
+        List<FakeSegment> segments = cluster.createStream("h", "p");
+        storeRandomEvents(0, 20);
+        segments.forEach(segment -> cluster.tierSegment(segment, 2));
+        List<FakeSegment> merged = cluster.scaleSegments(segments.subList(0, 2));
+        storeRandomEvents(20, 40);
+        cluster.tierSegment(merged.get(0), 3);
+        cluster.scaleSegments(List.of(merged.get(0), segments.get(2)), "c", "n");
+        storeRandomEvents(40, 60);
+        ReaderOptions options =
+                ReaderOptions.DEFAULT.withKeyPrefix(keyPrefix).withFromTime(Instant.ofEpochSecond(fromSecond));
+        List<String> expected = fixture.readAll(options);
+        options = speed == 0 ? options : options.withSpeed(speed);
+
+        List<String> events = new ArrayList<>();
+        for (boolean first = true; events.size() < expected.size(); first = false) {
+            RecordingReader reader = fixture.openReader(options);
+            reader.holdsBatches = true;
+            fixture.runForMillis(1000);
+            if (!first) {
+                EventBatch batch = reader.heldBatches.get(0);
+                batch.events().forEach(event -> events.add(RecordingReader.formatEvent(event)));
+                batch.releaseAction().run();
+            }
+            options = options.withFromCut(
+                    GroupStart.Cut.decodeText(reader.reader.getCut().encodeText()));
+            reader.reader.close();
+        }
+
+        assertThat(groupByKey(events)).isNotEmpty().isEqualTo(groupByKey(expected));
+        assertThat(fixture.readAll(options)).isEmpty();
+    }
+
+    @Test
+    void refusesACutThatDoesNotCoverItsKeys() {
+        cluster.createStream("m");
+        GroupStart.Cut cut = fixture.openReader(ReaderOptions.DEFAULT.withKeyPrefix("a"))
+                .reader
+                .getCut();
+
+        assertThatThrownBy(() -> fixture.openReader(ReaderOptions.DEFAULT.withFromCut(cut)))
+                .hasMessageContaining("no segment covers key='m'");
+    }
+
+    @Test
+    void pacesSegmentsTogetherAcrossTiersAndScalingAndThenFollowsTheTail() {
+        List<FakeSegment> segments = cluster.createStream("m");
+        storeEventAt(1000, "a");
+        storeEventAt(1500, "z");
+        storeEventAt(2000, "a");
+        cluster.tierSegment(segments.get(0), 2);
+        cluster.scaleSegments(segments);
+        storeEventAt(3000, "z");
+        RecordingReader reader =
+                fixture.openReader(ReaderOptions.DEFAULT.withSpeed(5).withFollow(true));
+
+        fixture.runForMillis(290);
+        assertThat(reader.events).containsExactly("a=1000");
+        fixture.runForMillis(100);
+        assertThat(reader.events).containsExactly("a=1000", "z=1500");
+        fixture.runForMillis(200);
+        assertThat(reader.events).containsExactly("a=1000", "z=1500", "a=2000");
+        fixture.runForMillis(100);
+        storeEventAt(3100, "a");
+        fixture.runForMillis(20);
+        assertThat(reader.events).containsExactly("a=1000", "z=1500", "a=2000", "z=3000", "a=3100");
+        reader.reader.close();
+    }
+
+    @Test
+    void reportsAFailureAfterThePacedEventsThatPrecedeIt() {
+        FakeSegment segment = cluster.createStream().get(0);
+        storeEventAt(0, "a");
+        storeEventAt(10_000, "a");
+        storeEventAt(20_000, "a");
+        cluster.tierSegment(segment, 1);
+        Slice slice = segment.slices.get(2);
+        cluster.objects.get(slice.objectKey())[(int) slice.byteOffset()] ^= 1;
+
+        RecordingReader reader = fixture.openReader(ReaderOptions.DEFAULT.withSpeed(5));
+        fixture.runForMillis(3000);
+
+        assertThat(reader.events).containsExactly("a=0", "a=10000");
+        assertThat(reader.failure.getCode()).isEqualTo(ErrorCode.DATA_CORRUPT);
+        assertThat(reader.failure).hasMessageContaining(slice.objectKey());
+    }
+
+    @Test
+    void fetchesOnlyThePagesOfOneKey() {
+        FakeSegment segment = cluster.createStream().get(0);
+        byte[] value = new byte[1000];
+        for (int index = 0; index < 2500; index++) {
+            random.nextBytes(value);
+            cluster.storeEvent("truck-" + random.nextInt(100), HexFormat.of().formatHex(value));
+        }
+        cluster.tierSegment(segment, 2500);
+
+        List<String> events = fixture.readAll(ReaderOptions.DEFAULT.withKey("truck-42"));
+
+        assertThat(events).isEqualTo(groupByKey(cluster.getStoredEvents()).get("truck-42"));
+        assertThat(cluster.fetchedSlices.stream().mapToInt(Slice::byteLength).sum())
+                .isLessThan(segment.slices.get(0).byteLength() / 8);
+    }
+
+    private void storeRandomEvents(int startSecond, int endSecond) {
+        for (int second = startSecond; second < endSecond; second++) {
+            storeEventAt(second * 1000L, List.of("a", "d", "m", "m2", "o", "z").get(random.nextInt(6)));
+        }
+    }
+
+    private void storeEventAt(long timeMillis, String key) {
+        cluster.appendTimeMicros = timeMillis * 1000;
+        cluster.storeEvent(key, Long.toString(timeMillis));
+    }
+
+    private static Map<String, List<String>> groupByKey(List<String> events) {
+        return events.stream().collect(Collectors.groupingBy(event -> event.substring(0, event.indexOf('='))));
+    }
+}
