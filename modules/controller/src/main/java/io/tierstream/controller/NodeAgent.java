@@ -279,7 +279,7 @@ public final class NodeAgent {
             }
             if (message instanceof View(ClusterView newView)) {
                 acceptView(newView, address);
-            } else if (message instanceof Failure failure) {
+            } else if (message instanceof Failure failure && !failure.code().isRetryable()) {
                 close();
                 listener.onRefused(failure.toException());
             }

@@ -9,9 +9,12 @@ final class Decoder {
 
     private final ByteBuf input;
     private @Nullable ByteBuf payload;
+    private final int maxListElements;
+    private int listElementCount;
     private int depth;
 
-    Decoder(ByteBuf input) {
+    Decoder(ByteBuf input, int maxListElements) {
+        this.maxListElements = maxListElements;
         this.input = input;
     }
 
@@ -39,6 +42,17 @@ final class Decoder {
                     "length=%d is outside the remaining %d bytes".formatted(length, input.readableBytes()));
         }
         return length;
+    }
+
+    /** Reads the size of a list. An element of one byte can decode to an object, so all lists share a limit. */
+    int readListSize() {
+        int size = readLength();
+        if (size > maxListElements - listElementCount) {
+            throw new IllegalArgumentException(
+                    "list size=%d exceeds the limit of %d elements in one value".formatted(size, maxListElements));
+        }
+        listElementCount += size;
+        return size;
     }
 
     byte[] readArray() {

@@ -47,7 +47,12 @@ public final class RecordCodec {
      * @throws TierstreamException when the input is malformed; no reference is then retained
      */
     public static <T> T decode(Class<T> type, ByteBuf input) {
-        var decoder = new Decoder(input);
+        return decode(type, input, Integer.MAX_VALUE);
+    }
+
+    /** Like {@link #decode(Class, ByteBuf)}, but refuses a value whose lists together exceed {@code maxListElements}. */
+    public static <T> T decode(Class<T> type, ByteBuf input, int maxListElements) {
+        var decoder = new Decoder(input, maxListElements);
         try {
             T value = type.cast(ValueCodecs.getCodec(type).read(decoder));
             decoder.finish();

@@ -91,7 +91,7 @@ final class ValueCodecs {
                     }
                 },
                 decoder -> {
-                    int size = decoder.readLength();
+                    int size = decoder.readListSize();
                     if (size == 0) {
                         return List.of();
                     }

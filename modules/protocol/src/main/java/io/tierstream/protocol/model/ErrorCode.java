@@ -37,7 +37,13 @@ public enum ErrorCode {
     /** The session of a reader group member has ended, and its segments belong to others. */
     MEMBER_EXPIRED(false),
     /** Another cluster runs at the addresses of the one that the client connected to. Raised only by the client. */
-    CLUSTER_REPLACED(false);
+    CLUSTER_REPLACED(false),
+    /** The credential is missing, wrong or revoked. */
+    UNAUTHENTICATED(false),
+    /** The credential is valid, but lacks the right for the operation. */
+    PERMISSION_DENIED(false),
+    /** The client and the node have no protocol version in common. */
+    UNSUPPORTED_VERSION(false);
 
     private final boolean retryable;
 

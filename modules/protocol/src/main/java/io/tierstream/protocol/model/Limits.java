@@ -15,6 +15,15 @@ public final class Limits {
     /** The limit on the payload of one append request. It holds at least one event of the maximum size. */
     public static final int MAX_APPEND_REQUEST_BYTES = MAX_EVENT_BYTES + (1 << 20);
 
+    /** The limit on a frame from a client of a secured node. It exceeds the largest append request. */
+    public static final int MAX_CLIENT_FRAME_BYTES = 16 << 20;
+
+    /** The limit on the list elements of one message from a client, which bounds the heap that it decodes to. */
+    public static final int MAX_CLIENT_LIST_ELEMENTS = 1 << 18;
+
+    /** The limit on the frame that precedes authentication. */
+    public static final int MAX_FIRST_FRAME_BYTES = 1 << 10;
+
     public static final int MAX_STREAM_NAME_LENGTH = 249;
     public static final int MAX_WRITER_ID_LENGTH = 249;
 

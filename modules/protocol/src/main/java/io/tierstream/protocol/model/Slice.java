@@ -38,4 +38,19 @@ public record Slice(
                 0,
                 0);
     }
+
+    public Slice withObjectKey(String key) {
+        return new Slice(
+                key,
+                byteOffset,
+                byteLength,
+                checksum,
+                firstOffset,
+                eventCount,
+                firstAppendTimeMicros,
+                lastAppendTimeMicros,
+                recordBytes,
+                pageIndexLength,
+                pageIndexChecksum);
+    }
 }

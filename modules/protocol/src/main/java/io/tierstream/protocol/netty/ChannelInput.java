@@ -2,17 +2,21 @@ package io.tierstream.protocol.netty;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
 import java.io.IOException;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The only pipeline handler of a socket. It lets a replaceable {@link Receiver} choose the buffer of each read, and closes
+ * The last pipeline handler of a socket. It lets a replaceable {@link Receiver} choose the buffer of each read, and closes
  * the socket on any error. Confined to the loop with which the channel is registered.
  */
 final class ChannelInput extends ChannelInboundHandlerAdapter {
@@ -20,6 +24,8 @@ final class ChannelInput extends ChannelInboundHandlerAdapter {
 
     /** Bounds the share of one iteration that a busy connection can take. */
     private static final int MAX_READS_PER_ITERATION = 16;
+
+    private static final int MAX_TLS_READ_BYTES = 256 << 10;
 
     /** Consumes the input of a socket. */
     interface Receiver {
@@ -38,11 +44,22 @@ final class ChannelInput extends ChannelInboundHandlerAdapter {
         this.receiver = receiver;
     }
 
-    /** Sets the socket options of {@code channel} and directs its input to {@code receiver}. */
-    static void install(Channel channel, Receiver receiver) {
+    /**
+     * Sets the socket options of {@code channel} and directs its input to {@code receiver}.
+     *
+     * @param tlsHandler null for plaintext. It keeps the buffers that it reads, so they cannot be the receiver's.
+     */
+    static void install(Channel channel, Receiver receiver, @Nullable ChannelHandler tlsHandler) {
         var input = new ChannelInput(receiver);
         channel.config().setAllocator(NettyRuntime.getAllocator());
-        channel.config().setRecvByteBufAllocator(input.new ReadBufferSource());
+        if (tlsHandler == null) {
+            channel.config().setRecvByteBufAllocator(input.new ReadBufferSource());
+        } else {
+            channel.config()
+                    .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(1 << 10, 2 << 10, MAX_TLS_READ_BYTES)
+                            .maxMessagesPerRead(MAX_READS_PER_ITERATION));
+            channel.pipeline().addLast(tlsHandler);
+        }
         channel.config().setOption(ChannelOption.TCP_NODELAY, true);
         channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
         channel.pipeline().addLast(input);
@@ -69,7 +86,7 @@ final class ChannelInput extends ChannelInboundHandlerAdapter {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
-        if (error instanceof IOException) {
+        if (error instanceof IOException || error.getCause() instanceof SSLException) {
             LOG.debug("Lost the connection with peer={}", context.channel().remoteAddress(), error);
         } else {
             LOG.error("Closing the connection with peer={}", context.channel().remoteAddress(), error);

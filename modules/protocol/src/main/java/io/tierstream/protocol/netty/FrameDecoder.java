@@ -24,9 +24,29 @@ final class FrameDecoder {
     private @Nullable ByteBuf frame;
     private int reservedBytes;
     private boolean largeFrameExpected;
+    private int maxFrameBytes = Limits.MAX_FRAME_BYTES;
+    private int maxLaterFrameBytes = Limits.MAX_FRAME_BYTES;
+    private int maxListElements = Integer.MAX_VALUE;
 
     FrameDecoder(LoopBuffers buffers) {
         this.buffers = buffers;
+    }
+
+    /** Lowers the limits, before the first frame. */
+    void setLimits(int firstFrameBytes, int laterFrameBytes, int listElements) {
+        maxFrameBytes = firstFrameBytes;
+        maxLaterFrameBytes = laterFrameBytes;
+        maxListElements = listElements;
+    }
+
+    /** Returns the memory that an incomplete frame holds. */
+    int getHeldBytes() {
+        return frame == null ? 0 : frame.capacity();
+    }
+
+    /** Returns the bytes of an incomplete frame that have arrived. */
+    int getReceivedBytes() {
+        return frame == null ? 0 : frame.writerIndex();
     }
 
     /** Returns a new reference to the buffer into which the socket reads next. */
@@ -62,8 +82,9 @@ final class FrameDecoder {
             return null;
         }
         largeFrameExpected = frameBytes >= 2 * LARGE_FRAME_BYTES;
+        maxFrameBytes = maxLaterFrameBytes;
         try {
-            return RecordCodec.decode(Message.class, frame);
+            return RecordCodec.decode(Message.class, frame, maxListElements);
         } finally {
             releaseFrame();
         }
@@ -87,11 +108,11 @@ final class FrameDecoder {
             }
             frameBytes = frameBytes << Byte.SIZE | input.readUnsignedByte();
         }
-        if (frameBytes < 1 || frameBytes > Limits.MAX_FRAME_BYTES) {
+        if (frameBytes < 1 || frameBytes > maxFrameBytes) {
             throw new TierstreamException(
                     ErrorCode.INVALID_ARGUMENT,
                     "frame length=%d is outside the range [1, %d]"
-                            .formatted(Integer.toUnsignedLong(frameBytes), Limits.MAX_FRAME_BYTES));
+                            .formatted(Integer.toUnsignedLong(frameBytes), maxFrameBytes));
         }
         return true;
     }

@@ -3,11 +3,16 @@ package io.tierstream.protocol.netty;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.handler.ssl.SslHandler;
+import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.netty.SocketConnection.PeerKind;
 import io.tierstream.protocol.runtime.Service;
 import io.tierstream.protocol.runtime.Timer;
+import io.tierstream.protocol.security.AccessRules;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,9 +28,16 @@ final class Handshake implements ChannelInput.Receiver {
     private final Function<Service, @Nullable ServiceBinding> bindingFinder;
     private final ByteBuf input = Unpooled.buffer(Preamble.BYTES);
     private final Timer timeoutTimer;
+    private final ConnectionLimiter limiter;
     private boolean moving;
 
-    Handshake(NettyEventLoop acceptLoop, Channel channel, Function<Service, @Nullable ServiceBinding> bindingFinder) {
+    Handshake(
+            NettyEventLoop acceptLoop,
+            Channel channel,
+            Function<Service, @Nullable ServiceBinding> bindingFinder,
+            ConnectionLimiter limiter) {
+        this.limiter = limiter;
+        limiter.startHandshake(channel);
         this.acceptLoop = acceptLoop;
         this.channel = channel;
         this.bindingFinder = bindingFinder;
@@ -46,11 +58,11 @@ final class Handshake implements ChannelInput.Receiver {
         try {
             Service service = Preamble.read(input);
             if (service != null) {
-                timeoutTimer.cancel();
-                routeChannel(bindingFinder.apply(service));
+                endHandshake();
+                routeChannel(bindingFinder.apply(service), identifyPeer(service));
             }
         } catch (TierstreamException exception) {
-            timeoutTimer.cancel();
+            endHandshake();
             var connection = new SocketConnection(acceptLoop);
             connection.adoptChannel(channel);
             connection.refuseInput(exception);
@@ -59,10 +71,40 @@ final class Handshake implements ChannelInput.Receiver {
 
     @Override
     public void onChannelClosed() {
-        timeoutTimer.cancel();
+        endHandshake();
     }
 
-    private void routeChannel(@Nullable ServiceBinding binding) {
+    private void endHandshake() {
+        timeoutTimer.cancel();
+        limiter.endHandshake(channel);
+    }
+
+    /** Throws when the peer is refused. */
+    private PeerKind identifyPeer(Service service) {
+        SslHandler tlsHandler = channel.pipeline().get(SslHandler.class);
+        if (tlsHandler == null && acceptLoop.getRuntime().getTls() != null) {
+            throw new TierstreamException(
+                    ErrorCode.UNAUTHENTICATED, "this cluster requires TLS, with its CA certificate and a token");
+        }
+        if (tlsHandler != null && hasPeerCertificate(tlsHandler)) {
+            return PeerKind.NODE;
+        }
+        if (tlsHandler != null || AccessRules.isOpenToClients(service.kind())) {
+            limiter.admitClient(channel);
+        }
+        return tlsHandler == null ? PeerKind.UNKNOWN : PeerKind.CLIENT;
+    }
+
+    /** The TLS handshake has failed if the peer presented a certificate that the CA did not sign. */
+    private static boolean hasPeerCertificate(SslHandler tlsHandler) {
+        try {
+            return tlsHandler.engine().getSession().getPeerCertificates().length > 0;
+        } catch (SSLPeerUnverifiedException exception) {
+            return false;
+        }
+    }
+
+    private void routeChannel(@Nullable ServiceBinding binding, PeerKind peerKind) {
         if (binding == null) {
             channel.close();
             return;
@@ -73,12 +115,13 @@ final class Handshake implements ChannelInput.Receiver {
         channel.deregister()
                 .addListener(deregistration -> acceptLoop.execute(() -> {
                     boolean channelOpen = channel.isOpen();
-                    binding.getLoop().execute(() -> startConnection(binding, channelOpen));
+                    binding.getLoop().execute(() -> startConnection(binding, peerKind, channelOpen));
                 }));
     }
 
-    private void startConnection(ServiceBinding binding, boolean channelOpen) {
+    private void startConnection(ServiceBinding binding, PeerKind peerKind, boolean channelOpen) {
         var connection = new SocketConnection(binding.getLoop());
+        connection.setPeerKind(peerKind);
         binding.acceptConnection(connection);
         if (channelOpen) {
             connection.adoptChannel(channel);

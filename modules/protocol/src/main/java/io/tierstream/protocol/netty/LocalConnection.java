@@ -49,6 +49,11 @@ final class LocalConnection extends AbstractConnection {
     }
 
     @Override
+    public boolean isFromNode() {
+        return true;
+    }
+
+    @Override
     public long getQueuedBytes() {
         return queuedBytes.get();
     }

@@ -24,6 +24,8 @@ final class NettyEventLoop implements EventLoop {
     private final RandomGenerator random = new SplittableRandom(SEED_SOURCE.nextLong());
     private final LoopBuffers buffers = new LoopBuffers(NettyRuntime.getAllocator());
 
+    private final StallMonitor stallMonitor = new StallMonitor(this);
+
     NettyEventLoop(NettyRuntime runtime, String threadName) {
         this.runtime = runtime;
         this.executor = new LoopExecutor(
@@ -92,6 +94,10 @@ final class NettyEventLoop implements EventLoop {
 
     LoopBuffers getBuffers() {
         return buffers;
+    }
+
+    StallMonitor getStallMonitor() {
+        return stallMonitor;
     }
 
     void stop() {

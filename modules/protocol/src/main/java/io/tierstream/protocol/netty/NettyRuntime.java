@@ -28,10 +28,16 @@ public final class NettyRuntime implements AutoCloseable {
     private final HostResolver hostResolver;
     private final Duration connectTimeout;
     private final List<NettyEventLoop> loops = new CopyOnWriteArrayList<>();
+    private final @Nullable Tls tls;
     private volatile @Nullable NettyServer server;
 
     public NettyRuntime(Consumer<Throwable> fatalErrorHandler) {
-        this(fatalErrorHandler, SocketProvider.getDefault(), InetAddress::getByName, CONNECT_TIMEOUT);
+        this(fatalErrorHandler, null);
+    }
+
+    /** Creates a runtime whose sockets all use {@code tls}, or plaintext if it is null. */
+    public NettyRuntime(Consumer<Throwable> fatalErrorHandler, @Nullable Tls tls) {
+        this(fatalErrorHandler, SocketProvider.getDefault(), InetAddress::getByName, CONNECT_TIMEOUT, tls);
     }
 
     NettyRuntime(
@@ -39,6 +45,16 @@ public final class NettyRuntime implements AutoCloseable {
             SocketProvider socketProvider,
             HostResolver.Lookup hostLookup,
             Duration connectTimeout) {
+        this(fatalErrorHandler, socketProvider, hostLookup, connectTimeout, null);
+    }
+
+    private NettyRuntime(
+            Consumer<Throwable> fatalErrorHandler,
+            SocketProvider socketProvider,
+            HostResolver.Lookup hostLookup,
+            Duration connectTimeout,
+            @Nullable Tls tls) {
+        this.tls = tls;
         this.fatalErrorHandler = fatalErrorHandler;
         this.socketProvider = socketProvider;
         this.hostResolver = new HostResolver(hostLookup);
@@ -102,6 +118,11 @@ public final class NettyRuntime implements AutoCloseable {
 
     SocketProvider getSocketProvider() {
         return socketProvider;
+    }
+
+    @Nullable
+    Tls getTls() {
+        return tls;
     }
 
     HostResolver getHostResolver() {

@@ -7,16 +7,19 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ServerChannel;
+import io.netty.handler.ssl.OptionalSslHandler;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.runtime.Connection;
 import io.tierstream.protocol.runtime.ConnectionHandler;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.Service;
 import io.tierstream.protocol.runtime.ServiceRegistry;
+import io.tierstream.protocol.runtime.ServiceRegistry.Registration;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** The listening socket of a node and its registered services. It closes with its {@link NettyRuntime}. Thread-safe. */
 public final class NettyServer implements ServiceRegistry {
     private final Map<Service, ServiceBinding> bindings = new ConcurrentHashMap<>();
+    private final ConnectionLimiter limiter = new ConnectionLimiter();
     private final Address address;
 
     NettyServer(NettyEventLoop acceptLoop, String listenHost, int port, String advertisedHost) throws IOException {
@@ -35,7 +39,13 @@ public final class NettyServer implements ServiceRegistry {
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
-                        ChannelInput.install(channel, new Handshake(acceptLoop, channel, bindings::get));
+                        Tls tls = acceptLoop.getRuntime().getTls();
+                        ChannelInput.install(
+                                channel,
+                                new Handshake(acceptLoop, channel, bindings::get, limiter),
+                                tls == null
+                                        ? null
+                                        : new OptionalSslHandler(Objects.requireNonNull(tls.serverContext())));
                     }
                 })
                 .bind(InetAddress.getByName(listenHost), port)
@@ -53,6 +63,11 @@ public final class NettyServer implements ServiceRegistry {
     /** Returns the advertised host and the bound port. */
     public Address getAddress() {
         return address;
+    }
+
+    /** Limits the open connections of clients. Without TLS, nodes count too, except on the services that only they use. */
+    public void setMaxClientConnections(int count) {
+        limiter.setMaxClientCount(count);
     }
 
     /** {@inheritDoc} {@code loop} is one that {@link NettyRuntime#createLoop} returned. */

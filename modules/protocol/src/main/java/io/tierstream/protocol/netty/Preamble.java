@@ -11,10 +11,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * 0 i32 magic            "TSTM"
- * 4 u16 protocolVersion  of the frames and of every message in them
+ * 4 u8  maxVersion       the newest protocol version that the sender supports
+ * 5 u8  minVersion       the oldest one, in which it encodes its frames
  * 6 u16 serviceKind      the ordinal of {@link Service.Kind}
  * 8 i32 serviceId
  * </pre>
+ *
+ * <p>A node accepts any range that starts at a version it supports, so a newer peer needs no round trip to reach an older
+ * node. Otherwise it answers {@code UNSUPPORTED_VERSION} with its own version.
  */
 final class Preamble {
     static final int BYTES = 12;
@@ -24,7 +28,7 @@ final class Preamble {
     private Preamble() {}
 
     static void write(ByteBuf output, Service service) {
-        output.writeInt(MAGIC).writeShort(PROTOCOL_VERSION);
+        output.writeInt(MAGIC).writeByte(PROTOCOL_VERSION).writeByte(PROTOCOL_VERSION);
         output.writeShort(service.kind().ordinal()).writeInt(service.id());
     }
 
@@ -41,10 +45,13 @@ final class Preamble {
         if (input.readableBytes() < BYTES) {
             return null;
         }
-        int version = input.skipBytes(Integer.BYTES).readUnsignedShort();
-        if (version != PROTOCOL_VERSION) {
-            throw createRefusal("protocolVersion=%d is not supported: this node supports version %d"
-                    .formatted(version, PROTOCOL_VERSION));
+        int maxVersion = input.skipBytes(Integer.BYTES).readUnsignedByte();
+        int minVersion = input.readUnsignedByte();
+        if (minVersion != PROTOCOL_VERSION || maxVersion < minVersion) {
+            throw new TierstreamException(
+                    ErrorCode.UNSUPPORTED_VERSION,
+                    "protocolVersion=%d to %d is not supported: this node supports version %d"
+                            .formatted(minVersion, maxVersion, PROTOCOL_VERSION));
         }
         Service.Kind[] kinds = Service.Kind.values();
         int kindIndex = input.readUnsignedShort();

@@ -6,18 +6,25 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.socket.DuplexChannel;
+import io.netty.handler.ssl.SslHandler;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.model.Address;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.Limits;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.runtime.ConnectionHandler;
 import io.tierstream.protocol.runtime.Service;
 import io.tierstream.protocol.runtime.Timer;
 import java.net.InetSocketAddress;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * One end of a TCP connection. Confined to its loop.
@@ -29,11 +36,24 @@ final class SocketConnection extends AbstractConnection implements ChannelInput.
     private static final Logger LOG = LoggerFactory.getLogger(SocketConnection.class);
     private static final long LINGER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+    /** Such a peer may be a node, whose largest messages hold about a million elements. */
+    private static final int MAX_UNKNOWN_PEER_LIST_ELEMENTS = 1 << 22;
+
+    private static final AtomicLong LAST_WARNING_SECOND = new AtomicLong(Long.MIN_VALUE);
+
     private enum SocketState {
         CONNECTING,
         CONNECTED,
         LINGERING,
         CLOSED
+    }
+
+    /** What the TLS handshake has shown of the peer of an accepted socket. */
+    enum PeerKind {
+        NODE,
+        CLIENT,
+        /** The listener has no TLS. */
+        UNKNOWN
     }
 
     private final FrameEncoder encoder;
@@ -42,6 +62,11 @@ final class SocketConnection extends AbstractConnection implements ChannelInput.
     private @Nullable Channel channel;
     private @Nullable Timer timeoutTimer;
     private boolean readPaused;
+    private @Nullable PeerKind peerKind;
+    private boolean watched;
+    private boolean outputBacklogged;
+    private long flushedBytes;
+    private long receivedFrameCount;
 
     SocketConnection(NettyEventLoop loop) {
         super(loop);
@@ -61,7 +86,7 @@ final class SocketConnection extends AbstractConnection implements ChannelInput.
                 .whenCompleteAsync(
                         (host, error) -> loop.getExecutor().runTaskGuarded(() -> {
                             if (error == null) {
-                                connection.openChannel(new InetSocketAddress(host, address.port()));
+                                connection.openChannel(address.host(), new InetSocketAddress(host, address.port()));
                             } else {
                                 connection.failConnect(address, error);
                             }
@@ -89,12 +114,91 @@ final class SocketConnection extends AbstractConnection implements ChannelInput.
 
     /** Tells the peer why its input is refused, and closes the connection. */
     void refuseInput(TierstreamException cause) {
-        LOG.warn(
-                "Closing the connection with peer={}: {}",
-                channel == null ? "closed" : channel.remoteAddress(),
-                cause.getMessage());
+        logRefusal(cause.getMessage());
         send(Failure.of(cause));
         reportClosed();
+    }
+
+    /** Sets the limits of an accepted socket, before its first frame. */
+    void setPeerKind(PeerKind kind) {
+        peerKind = kind;
+        if (kind == PeerKind.CLIENT) {
+            decoder.setLimits(
+                    Limits.MAX_FIRST_FRAME_BYTES, Limits.MAX_CLIENT_FRAME_BYTES, Limits.MAX_CLIENT_LIST_ELEMENTS);
+        } else if (kind == PeerKind.UNKNOWN) {
+            decoder.setLimits(Limits.MAX_FRAME_BYTES, Limits.MAX_FRAME_BYTES, MAX_UNKNOWN_PEER_LIST_ELEMENTS);
+        }
+    }
+
+    @Override
+    public boolean isFromNode() {
+        return peerKind == PeerKind.NODE;
+    }
+
+    /** Closes the socket at once, and discards its output. */
+    void abortConnection(String reason) {
+        logRefusal(reason);
+        if (channel != null) {
+            channel.pipeline().firstContext().close(); // Bypasses the TLS handler, which would wait for its output.
+        }
+        onChannelClosed();
+    }
+
+    /** Returns the memory held by an incomplete frame and by considerable unread output. */
+    long getBacklogBytes() {
+        long queuedBytes = getQueuedBytes();
+        return decoder.getHeldBytes() + (queuedBytes < StallMonitor.MIN_WATCHED_OUTPUT_BYTES ? 0 : queuedBytes);
+    }
+
+    /** Pauses or resumes the input by the unread output, and returns {@link #getBacklogBytes}. */
+    long refreshBacklog() {
+        boolean backlogged = getQueuedBytes() > StallMonitor.PAUSE_OUTPUT_BYTES;
+        if (backlogged != outputBacklogged) {
+            outputBacklogged = backlogged;
+            setReadPaused(readPaused);
+        }
+        long backlogBytes = getBacklogBytes();
+        watched = backlogBytes > 0;
+        return backlogBytes;
+    }
+
+    /** Returns a number that changes while the peer reads its unread output or, without any, continues its input. */
+    long getTransferredBytes() {
+        long queuedBytes = getQueuedBytes();
+        return queuedBytes >= StallMonitor.MIN_WATCHED_OUTPUT_BYTES
+                ? flushedBytes + encoder.getQueuedBytes() - queuedBytes
+                : receivedFrameCount + decoder.getReceivedBytes();
+    }
+
+    /** Returns whether the input waits for the service, and not for the peer. */
+    boolean isWaitingForService() {
+        return readPaused && getQueuedBytes() < StallMonitor.MIN_WATCHED_OUTPUT_BYTES;
+    }
+
+    private boolean mayBeClient() {
+        return peerKind != null && peerKind != PeerKind.NODE;
+    }
+
+    private void watchBacklog() {
+        if (mayBeClient()) {
+            boolean wasWatched = watched;
+            if (refreshBacklog() > 0 && !wasWatched) {
+                loop.getStallMonitor().watchConnection(this);
+            }
+            watched |= wasWatched; // Only the monitor ends a watch.
+        }
+    }
+
+    private void logRefusal(@Nullable String reason) {
+        logWarning("Closing the connection with peer=%s: %s"
+                .formatted(channel == null ? "closed" : channel.remoteAddress(), reason));
+    }
+
+    /** Peers cause these warnings, so the log gets at most one a second. */
+    private void logWarning(String text) {
+        long second = TimeUnit.NANOSECONDS.toSeconds(loop.getNanos());
+        LOG.atLevel(LAST_WARNING_SECOND.getAndSet(second) == second ? Level.DEBUG : Level.WARN)
+                .log(text);
     }
 
     @Override
@@ -110,7 +214,7 @@ final class SocketConnection extends AbstractConnection implements ChannelInput.
         loop.checkThread();
         readPaused = paused;
         if (channel != null && state == SocketState.CONNECTED) {
-            channel.config().setAutoRead(!paused);
+            channel.config().setAutoRead(!paused && !outputBacklogged);
         }
     }
 
@@ -125,8 +229,12 @@ final class SocketConnection extends AbstractConnection implements ChannelInput.
             while (isOpen()) {
                 Message message = decoder.readMessage(input);
                 if (message == null) {
+                    if (!watched && decoder.getHeldBytes() > 0) {
+                        watchBacklog();
+                    }
                     return;
                 }
+                receivedFrameCount++;
                 deliverMessage(message);
             }
         } catch (TierstreamException exception) {
@@ -151,6 +259,9 @@ final class SocketConnection extends AbstractConnection implements ChannelInput.
     @Override
     void queueMessage(Message message) {
         encoder.addMessage(message);
+        if (mayBeClient() && getQueuedBytes() > StallMonitor.MAX_OUTPUT_BYTES) {
+            abortConnection("its unread output exceeds %d bytes".formatted(StallMonitor.MAX_OUTPUT_BYTES));
+        }
     }
 
     @Override
@@ -159,9 +270,11 @@ final class SocketConnection extends AbstractConnection implements ChannelInput.
         if (socket == null || state != SocketState.CONNECTED) {
             return;
         }
+        flushedBytes += encoder.getQueuedBytes();
         encoder.drainBuffers(buffer -> socket.write(buffer, socket.voidPromise()));
         if (isOpen()) {
             socket.flush();
+            watchBacklog();
             return;
         }
         state = SocketState.LINGERING;
@@ -171,7 +284,7 @@ final class SocketConnection extends AbstractConnection implements ChannelInput.
         socket.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(write -> ((DuplexChannel) socket).shutdownOutput());
     }
 
-    private void openChannel(InetSocketAddress address) {
+    private void openChannel(String hostName, InetSocketAddress address) {
         if (state != SocketState.CONNECTING) {
             return;
         }
@@ -184,7 +297,7 @@ final class SocketConnection extends AbstractConnection implements ChannelInput.
             return;
         }
         channel = socket;
-        ChannelInput.install(socket, this);
+        ChannelInput.install(socket, this, createTlsHandler(hostName, address.getPort()));
         socket.config().setConnectTimeoutMillis(0); // The connection's own timeout also covers name resolution.
         loop.getExecutor()
                 .register(socket)
@@ -195,6 +308,30 @@ final class SocketConnection extends AbstractConnection implements ChannelInput.
                         failConnect(address, attempt.cause());
                     }
                 }));
+    }
+
+    /** The handler holds all output, and so any token, until it has verified the node. */
+    private @Nullable SslHandler createTlsHandler(String hostName, int port) {
+        Tls tls = loop.getRuntime().getTls();
+        if (tls == null) {
+            return null;
+        }
+        SslHandler handler = tls.clientContext().newHandler(loop.getAllocator(), hostName, port);
+        handler.handshakeFuture().addListener(handshake -> {
+            if (handshake.cause() instanceof SSLException cause && isOpen()) {
+                String reason = "the TLS handshake with address=%s:%d failed: %s"
+                        .formatted(
+                                hostName,
+                                port,
+                                Objects.requireNonNullElse(cause.getCause(), cause)
+                                        .getMessage());
+                logWarning(reason);
+                if (tls.serverContext() == null) { // A client reports the reason if no other node answers.
+                    deliverMessage(new Failure(ErrorCode.UNAVAILABLE, reason));
+                }
+            }
+        });
+        return handler;
     }
 
     private void onConnected(Channel socket) {

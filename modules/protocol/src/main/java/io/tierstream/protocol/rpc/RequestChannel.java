@@ -28,6 +28,10 @@ import org.jspecify.annotations.Nullable;
  * It may also be only slow, so it stays open until its other requests have ended.
  */
 public final class RequestChannel {
+    /** The reasons for refusing a connection that another attempt cannot remove. */
+    private static final Set<ErrorCode> FINAL_REFUSALS =
+            Set.of(ErrorCode.UNAUTHENTICATED, ErrorCode.PERMISSION_DENIED, ErrorCode.UNSUPPORTED_VERSION);
+
     private final EventLoop loop;
     private final Address address;
     private final Service service;
@@ -111,7 +115,9 @@ public final class RequestChannel {
             if (message instanceof Response response) {
                 completeRequest(response.requestId(), response.body());
             } else if (message instanceof Failure refusal) {
-                failPendingRequests("address=%s refused the connection: %s".formatted(address, refusal.message()));
+                failPendingRequests(
+                        FINAL_REFUSALS.contains(refusal.code()) ? refusal.code() : ErrorCode.UNAVAILABLE,
+                        "address=%s refused the connection: %s".formatted(address, refusal.message()));
             } else {
                 message.release();
             }
@@ -119,13 +125,13 @@ public final class RequestChannel {
 
         @Override
         public void onClosed(Connection source) {
-            failPendingRequests("no connection to address=" + address);
+            failPendingRequests(ErrorCode.UNAVAILABLE, "no connection to address=" + address);
         }
 
-        private void failPendingRequests(String cause) {
+        private void failPendingRequests(ErrorCode code, String cause) {
             retireLink();
             closeIfUnused();
-            var failure = new Failure(ErrorCode.UNAVAILABLE, cause);
+            var failure = new Failure(code, cause);
             List.copyOf(pendingRequests.keySet()).forEach(requestId -> completeRequest(requestId, failure));
         }
 

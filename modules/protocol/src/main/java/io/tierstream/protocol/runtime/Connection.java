@@ -23,4 +23,9 @@ public interface Connection {
 
     /** Closes the connection after a best-effort flush. The local handler receives no further callback. */
     void close();
+
+    /** Returns whether the peer of an accepted connection is this process, or has presented a node's certificate. */
+    default boolean isFromNode() {
+        return false;
+    }
 }

@@ -1,0 +1,63 @@
+package io.tierstream.protocol.netty;
+
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.TierstreamException;
+import java.nio.file.Path;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The TLS 1.3 contexts of a {@link NettyRuntime}, from PEM files. Netty uses BoringSSL where its native library loads, and
+ * the JDK otherwise. The connecting side verifies the host name. A peer with a certificate of the CA is a node.
+ *
+ * @param serverContext null for a client
+ */
+public record Tls(SslContext clientContext, @Nullable SslContext serverContext) {
+    private static final String PROTOCOL = "TLSv1.3";
+
+    /** Returns the contexts of a client, which has no certificate. */
+    public static Tls createForClient(Path caFile) {
+        return new Tls(buildContext(caFile, () -> createClientBuilder(caFile)), null);
+    }
+
+    /**
+     * Returns the contexts of a node.
+     *
+     * @param clientAuth {@code OPTIONAL} for a port that also serves clients, {@code REQUIRE} for one that serves only nodes
+     */
+    public static Tls createForNode(Path caFile, Path certificateFile, Path keyFile, ClientAuth clientAuth) {
+        return new Tls(
+                buildContext(
+                        certificateFile,
+                        () -> createClientBuilder(caFile).keyManager(certificateFile.toFile(), keyFile.toFile())),
+                createServerContext(caFile, certificateFile, keyFile, clientAuth));
+    }
+
+    public static SslContext createServerContext(
+            Path caFile, Path certificateFile, Path keyFile, ClientAuth clientAuth) {
+        return buildContext(
+                certificateFile,
+                () -> SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile())
+                        .trustManager(caFile.toFile())
+                        .clientAuth(clientAuth));
+    }
+
+    private static SslContextBuilder createClientBuilder(Path caFile) {
+        return SslContextBuilder.forClient().trustManager(caFile.toFile()).endpointIdentificationAlgorithm("HTTPS");
+    }
+
+    private static SslContext buildContext(Path file, Supplier<SslContextBuilder> builder) {
+        try {
+            return builder.get().protocols(PROTOCOL).build();
+        } catch (SSLException | IllegalArgumentException exception) {
+            throw new TierstreamException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "cannot set up TLS with file=%s: %s".formatted(file, exception.getMessage()),
+                    exception);
+        }
+    }
+}

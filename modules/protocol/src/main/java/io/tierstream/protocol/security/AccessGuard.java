@@ -1,0 +1,223 @@
+package io.tierstream.protocol.security;
+
+import io.tierstream.protocol.message.ControllerMessage.ListStreams;
+import io.tierstream.protocol.message.ControllerMessage.Streams;
+import io.tierstream.protocol.message.GroupMessage.GroupSummary;
+import io.tierstream.protocol.message.GroupMessage.Groups;
+import io.tierstream.protocol.message.GroupMessage.ListGroups;
+import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.message.Message.Failure;
+import io.tierstream.protocol.message.Message.Request;
+import io.tierstream.protocol.message.Message.Response;
+import io.tierstream.protocol.message.ReadMessage.TieredSlices;
+import io.tierstream.protocol.message.TableMessage.TableEntry;
+import io.tierstream.protocol.message.TableMessage.TableValues;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.StreamInfo;
+import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.runtime.Connection;
+import io.tierstream.protocol.runtime.ConnectionHandler;
+import io.tierstream.protocol.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/**
+ * Stands between an authenticated client and a service: the service sees it as the connection, and the transport as the
+ * handler. It applies {@link AccessRules} to the input, and removes from the output what the client may not see. Confined
+ * to the connection's loop.
+ */
+final class AccessGuard implements Connection, ConnectionHandler {
+    private static final int MAX_PENDING_REQUESTS = 1 << 15;
+
+    private final EventLoop loop;
+    private final Connection connection;
+    private final TokenInfo token;
+    private final AccessControl accessControl;
+    private final Map<Long, Message> pendingRequests = new HashMap<>();
+    private final Deque<Message> heldMessages = new ArrayDeque<>(0);
+    private final ConnectionHandler service;
+    private final Authorizer authorizer;
+    private boolean ready;
+    private boolean closed;
+
+    AccessGuard(
+            EventLoop loop,
+            Connection connection,
+            TokenInfo token,
+            AccessControl accessControl,
+            Function<Connection, ConnectionHandler> acceptor) {
+        this.loop = loop;
+        this.connection = connection;
+        this.token = token;
+        this.accessControl = accessControl;
+        accessControl.addGuard(this);
+        this.service = acceptor.apply(this);
+        StreamResolver resolver = service instanceof StreamResolver streamResolver ? streamResolver : null;
+        this.authorizer = new Authorizer(token, accessControl.getSliceSigner(), resolver);
+        if (resolver == null) {
+            ready = true;
+        } else {
+            resolver.runWhenReady(this::releaseHeldMessages);
+        }
+    }
+
+    long getTokenId() {
+        return token.tokenId();
+    }
+
+    /** Ends the connection of a revoked token. Safe to call from any thread. */
+    void revokeAccess() {
+        loop.execute(() -> refuseConnection(AccessControl.createInvalidTokenException(token.tokenId())));
+    }
+
+    @Override
+    public void onMessage(Connection source, Message message) {
+        if (closed) {
+            message.release();
+        } else if (!ready) {
+            heldMessages.addLast(message);
+            connection.setReadPaused(true);
+        } else if (message instanceof Request request) {
+            forwardRequest(request);
+        } else {
+            Message authorized;
+            try {
+                authorized = AccessRules.authorizeMessage(message, authorizer);
+            } catch (TierstreamException exception) {
+                message.release();
+                refuseConnection(exception);
+                return;
+            }
+            service.onMessage(this, authorized);
+        }
+    }
+
+    @Override
+    public void onClosed(Connection source) {
+        if (!closed) {
+            close();
+            service.onClosed(this);
+        }
+    }
+
+    @Override
+    public void send(Message message) {
+        if (closed) {
+            message.release();
+            return;
+        }
+        try {
+            authorizer.recheckSubscriptions();
+            if (message instanceof Response response) {
+                sendResponse(response);
+            } else if (message instanceof TieredSlices tiered) {
+                connection.send(new TieredSlices(
+                        tiered.segmentId(), authorizer.signSlices(tiered.segmentId(), tiered.slices())));
+            } else {
+                connection.send(message);
+            }
+        } catch (TierstreamException exception) {
+            message.release();
+            refuseConnection(exception);
+        }
+    }
+
+    @Override
+    public long getQueuedBytes() {
+        return connection.getQueuedBytes();
+    }
+
+    @Override
+    public void setReadPaused(boolean paused) {
+        connection.setReadPaused(paused);
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        accessControl.removeGuard(this);
+        heldMessages.forEach(Message::release);
+        heldMessages.clear();
+        connection.close();
+    }
+
+    private void releaseHeldMessages() {
+        ready = true;
+        connection.setReadPaused(false);
+        while (!heldMessages.isEmpty()) {
+            onMessage(connection, heldMessages.removeFirst());
+        }
+    }
+
+    private void forwardRequest(Request request) {
+        Message body;
+        try {
+            body = AccessRules.authorizeMessage(request.body(), authorizer);
+            if (pendingRequests.size() >= MAX_PENDING_REQUESTS) {
+                throw new TierstreamException(
+                        ErrorCode.THROTTLED,
+                        "a connection is limited to %d pending requests".formatted(MAX_PENDING_REQUESTS));
+            }
+            if (pendingRequests.putIfAbsent(request.requestId(), body) != null) {
+                throw new TierstreamException(
+                        ErrorCode.INVALID_ARGUMENT, "requestId=%d is already pending".formatted(request.requestId()));
+            }
+        } catch (TierstreamException exception) {
+            request.release();
+            connection.send(new Response(request.requestId(), Failure.of(exception)));
+            return;
+        }
+        service.onMessage(this, new Request(request.requestId(), body));
+    }
+
+    private void sendResponse(Response response) {
+        long requestId = response.requestId();
+        Message request = pendingRequests.remove(requestId);
+        Message result = response.body();
+        if (result instanceof Streams page && !page.streams().isEmpty()) {
+            List<StreamInfo> visible = page.streams().stream()
+                    .filter(stream -> authorizer.isVisible(stream.name()))
+                    .toList();
+            if (visible.isEmpty()) { // An empty page would end the listing.
+                String lastName = page.streams().get(page.streams().size() - 1).name();
+                loop.execute(() -> onMessage(connection, new Request(requestId, new ListStreams(lastName))));
+                return;
+            }
+            result = new Streams(visible);
+        } else if (result instanceof Groups groups && request instanceof ListGroups list) {
+            result = new Groups(groups.generation(), selectVisibleGroups(list.streamId(), groups.groups()));
+        } else if (result instanceof TableValues tables) {
+            result = new TableValues(tables.values().stream()
+                    .map(entry -> new TableEntry(authorizer.unqualifyTable(entry.key()), entry.value()))
+                    .toList());
+        }
+        connection.send(new Response(requestId, result));
+    }
+
+    private List<GroupSummary> selectVisibleGroups(long streamId, List<GroupSummary> groups) {
+        List<GroupSummary> visible = new ArrayList<>();
+        for (GroupSummary group : groups) {
+            String name = authorizer.findVisibleGroupName(streamId, group.name());
+            if (name != null) {
+                visible.add(new GroupSummary(name, group.memberCount()));
+            }
+        }
+        visible.sort(Comparator.comparing(GroupSummary::name));
+        return visible;
+    }
+
+    /** Tells the service in a later task, because it may be in a call to {@link #send}. */
+    private void refuseConnection(TierstreamException cause) {
+        if (!closed) {
+            connection.send(Failure.of(cause));
+            close();
+            loop.execute(() -> service.onClosed(this));
+        }
+    }
+}

@@ -1,0 +1,236 @@
+package io.tierstream.protocol.security;
+
+import static io.tierstream.protocol.security.Right.ADMIN;
+import static io.tierstream.protocol.security.Right.APPEND;
+import static io.tierstream.protocol.security.Right.READ;
+
+import io.tierstream.protocol.message.AppendMessage;
+import io.tierstream.protocol.message.ControllerMessage;
+import io.tierstream.protocol.message.GroupMessage;
+import io.tierstream.protocol.message.JournalMessage;
+import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.message.PartitionMessage;
+import io.tierstream.protocol.message.ReadMessage;
+import io.tierstream.protocol.message.SecurityMessage;
+import io.tierstream.protocol.message.SegmentMessage;
+import io.tierstream.protocol.message.TableMessage;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.runtime.Service;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+
+/**
+ * The right that each message type needs, on every listener. A client's message whose type has no rule is refused.
+ * {@code AccessRulesTest} fails until a new type has a rule or is listed in {@link #NODE_ONLY_TYPES}.
+ */
+public final class AccessRules {
+    /** The requests that only nodes send, and all results. A sealed interface stands for all its members. */
+    static final Set<Class<?>> NODE_ONLY_TYPES = Set.of(
+            Message.Request.class, // The guard unwraps one level.
+            Message.Response.class,
+            Message.Success.class,
+            Message.Failure.class,
+            JournalMessage.class,
+            AppendMessage.AppendResult.class,
+            AppendMessage.SegmentReady.class,
+            ReadMessage.Events.class,
+            ReadMessage.TieredSlices.class,
+            ReadMessage.SegmentEnd.class,
+            ReadMessage.SliceData.class,
+            SegmentMessage.CreateSegments.class,
+            SegmentMessage.SealSegment.class,
+            SegmentMessage.SegmentSealed.class,
+            SegmentMessage.GetHandoffPage.class,
+            SegmentMessage.InheritWriterEntries.class,
+            SegmentMessage.ActivateSegment.class,
+            SegmentMessage.ReleaseHandoff.class,
+            SegmentMessage.UpdateStream.class,
+            SegmentMessage.GetLoad.class,
+            SegmentMessage.LoadReport.class,
+            SegmentMessage.SegmentTails.class,
+            SegmentMessage.StreamTotals.class,
+            SegmentMessage.FlushStarted.class,
+            SegmentMessage.WriteCheckpoint.class,
+            SegmentMessage.ChunkUrls.class,
+            GroupMessage.Groups.class,
+            GroupMessage.GroupSnapshot.class,
+            GroupMessage.ProgressResult.class,
+            GroupMessage.Assignment.class,
+            ControllerMessage.Redirect.class,
+            ControllerMessage.Heartbeat.class,
+            ControllerMessage.View.class,
+            ControllerMessage.ClusterStatus.class,
+            ControllerMessage.Streams.class,
+            ControllerMessage.Layout.class,
+            ControllerMessage.SessionEpoch.class,
+            ControllerMessage.GetExtents.class,
+            ControllerMessage.Extents.class,
+            ControllerMessage.UpdateExtents.class,
+            ControllerMessage.RaftCall.class,
+            ControllerMessage.RaftReply.class,
+            ControllerMessage.BarrierCommitted.class,
+            ControllerMessage.VoterState.class,
+            PartitionMessage.PartitionResults.class,
+            TableMessage.Table.class,
+            TableMessage.TableUpdated.class,
+            TableMessage.TableValues.class,
+            SecurityMessage.Authenticate.class, // The guard consumes the first one.
+            SecurityMessage.Tokens.class,
+            SecurityMessage.GetTokenTable.class,
+            SecurityMessage.TokenTableCopy.class);
+
+    private static final Map<Class<?>, BiFunction<Message, Authorizer, Message>> RULES = new HashMap<>();
+
+    static {
+        // Any valid token. The guard filters the result of ListStreams.
+        allow(Message.ExpectCluster.class, (message, access) -> {});
+        allow(ControllerMessage.GetView.class, (message, access) -> {});
+        allow(ControllerMessage.ListStreams.class, (message, access) -> {});
+        allow(ControllerMessage.GetLayout.class, (message, access) -> access.checkVisible(message.name()));
+        allow(ControllerMessage.GetCurrentLayout.class, (message, access) -> access.checkVisible(message.name()));
+
+        // Appends.
+        allow(ControllerMessage.AllocateSessionEpoch.class, (message, access) -> access.checkAnyStream(APPEND));
+        rewrite(
+                AppendMessage.OpenWriter.class,
+                (message, access) ->
+                        new AppendMessage.OpenWriter(message.writerHandle(), access.qualifySession(message.session())));
+        allow(AppendMessage.CloseWriter.class, (message, access) -> access.checkAnyStream(APPEND));
+        allow(AppendMessage.Append.class, (message, access) -> access.checkBatches(message.batches()));
+        rewrite(PartitionMessage.AppendToPartitions.class, AccessRules::authorizePartitionAppend);
+
+        // Tables. Each principal has its own.
+        rewrite(
+                TableMessage.GetTable.class,
+                (message, access) -> new TableMessage.GetTable(access.qualifyTable(message.name())));
+        rewrite(
+                TableMessage.ScanTables.class,
+                (message, access) ->
+                        new TableMessage.ScanTables(access.qualifyTable(message.namePrefix()), message.key()));
+        rewrite(
+                TableMessage.UpdateTable.class,
+                (message, access) -> new TableMessage.UpdateTable(
+                        access.qualifyTable(message.name()),
+                        message.expectedVersion(),
+                        message.timeToLiveMillis(),
+                        message.entries()));
+
+        // Reads.
+        allow(ReadMessage.Subscribe.class, (message, access) -> access.checkSubscription(message.segmentId()));
+        allow(ReadMessage.Unsubscribe.class, (message, access) -> access.forgetSubscription(message.segmentId()));
+        allow(ReadMessage.GrantCredit.class, (message, access) -> access.checkAnyStream(READ));
+        rewrite(
+                ReadMessage.FetchSlice.class,
+                (message, access) -> new ReadMessage.FetchSlice(access.verifySlice(message.slice())));
+        allow(SegmentMessage.GetSegmentTails.class, (message, access) -> checkReads(access, message.segmentIds()));
+        allow(SegmentMessage.GetTailsAfterTime.class, (message, access) -> checkReads(access, message.segmentIds()));
+        allow(
+                SegmentMessage.GetStreamTotals.class,
+                (message, access) -> access.checkStreamId(READ, message.streamId()));
+        allow(SegmentMessage.ListChunks.class, (message, access) -> access.checkStreamId(READ, message.streamId()));
+
+        // Reader groups. A member's other messages follow its AttachMember on the same connection.
+        allow(GroupMessage.ListGroups.class, (message, access) -> access.checkStreamId(READ, message.streamId()));
+        rewrite(
+                GroupMessage.CreateGroup.class,
+                (message, access) ->
+                        new GroupMessage.CreateGroup(access.qualifyGroup(message.group()), message.positions()));
+        rewrite(
+                GroupMessage.ResetGroup.class,
+                (message, access) -> new GroupMessage.ResetGroup(
+                        access.qualifyGroup(message.group()), message.knownGeneration(), message.positions()));
+        rewrite(
+                GroupMessage.DeleteGroup.class,
+                (message, access) ->
+                        new GroupMessage.DeleteGroup(access.qualifyGroup(message.group()), message.knownGeneration()));
+        rewrite(
+                GroupMessage.LeaveGroup.class,
+                (message, access) ->
+                        new GroupMessage.LeaveGroup(access.qualifyGroup(message.group()), message.memberId()));
+        rewrite(
+                GroupMessage.DescribeGroup.class,
+                (message, access) -> new GroupMessage.DescribeGroup(access.qualifyGroup(message.group())));
+        rewrite(
+                GroupMessage.AttachMember.class,
+                (message, access) -> new GroupMessage.AttachMember(
+                        access.qualifyGroup(message.group()), message.member(), message.join()));
+        allow(GroupMessage.ReportProgress.class, (message, access) -> access.checkAnyStream(READ));
+        allow(GroupMessage.MemberHeartbeat.class, (message, access) -> access.checkAnyStream(READ));
+
+        // Administration of streams.
+        allow(ControllerMessage.CreateStream.class, (message, access) -> access.checkStream(ADMIN, message.name()));
+        allow(ControllerMessage.ConfigureStream.class, (message, access) -> access.checkStream(ADMIN, message.name()));
+        allow(ControllerMessage.ScaleStream.class, (message, access) -> access.checkStream(ADMIN, message.name()));
+        allow(SegmentMessage.FlushStream.class, (message, access) -> access.checkStreamId(ADMIN, message.streamId()));
+        allow(SegmentMessage.AwaitTiered.class, (message, access) -> access.checkAnyStream(ADMIN));
+
+        // Administration of the cluster.
+        for (Class<? extends Message> type : List.of(
+                ControllerMessage.GetClusterStatus.class,
+                ControllerMessage.DeclareNodeLost.class,
+                ControllerMessage.SetNodeDraining.class,
+                ControllerMessage.RemoveNode.class,
+                ControllerMessage.ChangeVoters.class,
+                SecurityMessage.CreateToken.class,
+                SecurityMessage.ListTokens.class,
+                SecurityMessage.RevokeToken.class)) {
+            allow(type, (message, access) -> access.checkClusterAdmin());
+        }
+    }
+
+    private AccessRules() {}
+
+    /** Returns whether a client with sufficient rights may send messages of {@code type}. */
+    public static boolean hasRule(Class<?> type) {
+        return RULES.containsKey(type);
+    }
+
+    /** Returns whether clients may connect to services of {@code kind}. */
+    public static boolean isOpenToClients(Service.Kind kind) {
+        return kind == Service.Kind.CONTROLLER || kind == Service.Kind.HISTORY || kind == Service.Kind.CONTAINER;
+    }
+
+    /** Returns {@code message} as the service must see it, or throws {@code PERMISSION_DENIED}. */
+    static Message authorizeMessage(Message message, Authorizer authorizer) {
+        BiFunction<Message, Authorizer, Message> rule = RULES.get(message.getClass());
+        if (rule == null) {
+            throw new TierstreamException(
+                    ErrorCode.PERMISSION_DENIED,
+                    "a client may not send type=" + message.getClass().getSimpleName());
+        }
+        return rule.apply(message, authorizer);
+    }
+
+    private static Message authorizePartitionAppend(PartitionMessage.AppendToPartitions request, Authorizer access) {
+        access.checkStreamId(APPEND, request.streamId());
+        List<PartitionMessage.PartitionBatch> batches = new ArrayList<>();
+        for (PartitionMessage.PartitionBatch batch : request.batches()) {
+            access.checkSegment(APPEND, batch.segmentId());
+            batches.add(new PartitionMessage.PartitionBatch(
+                    batch.segmentId(), access.qualifySession(batch.session()), batch.firstSequence(), batch.records()));
+        }
+        return new PartitionMessage.AppendToPartitions(request.streamId(), batches);
+    }
+
+    private static void checkReads(Authorizer access, List<Long> segmentIds) {
+        access.checkAnyStream(READ);
+        segmentIds.forEach(segmentId -> access.checkSegment(READ, segmentId));
+    }
+
+    private static <M extends Message> void allow(Class<M> type, BiConsumer<M, Authorizer> check) {
+        rewrite(type, (message, authorizer) -> {
+            check.accept(message, authorizer);
+            return message;
+        });
+    }
+
+    private static <M extends Message> void rewrite(Class<M> type, BiFunction<M, Authorizer, Message> rule) {
+        RULES.put(type, (message, authorizer) -> rule.apply(type.cast(message), authorizer));
+    }
+}

@@ -1,0 +1,200 @@
+package io.tierstream.protocol.security;
+
+import io.netty.buffer.ByteBuf;
+import io.tierstream.protocol.event.AppendBatch;
+import io.tierstream.protocol.message.GroupMessage.GroupKey;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.Limits;
+import io.tierstream.protocol.model.Slice;
+import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.model.WriterSession;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The checks that {@link AccessRules} applies for one connection. Each throws {@code PERMISSION_DENIED}. Confined to the
+ * connection's loop.
+ *
+ * <p>An id that the service does not know passes, since the service then has nothing to reveal or change. Only a
+ * subscription outlasts that moment, so its segment is checked again before each later output.
+ */
+final class Authorizer {
+    private static final int MAX_UNKNOWN_SUBSCRIPTIONS = 1024;
+
+    private final TokenInfo token;
+    private final SliceSigner signer;
+    private final @Nullable StreamResolver resolver;
+    private final String ownerPrefix;
+    private final Set<Long> unknownSubscriptionIds = new LinkedHashSet<>();
+
+    Authorizer(TokenInfo token, SliceSigner signer, @Nullable StreamResolver resolver) {
+        this.token = token;
+        this.signer = signer;
+        this.resolver = resolver;
+        this.ownerPrefix = token.principal() + TokenInfo.OWNER_SEPARATOR;
+    }
+
+    void checkClusterAdmin() {
+        checkStream(Right.ADMIN, "");
+    }
+
+    /** Checks that the token has {@code right} on at least one prefix. */
+    void checkAnyStream(Right right) {
+        if (token.permissions().stream().noneMatch(permission -> permission.includes(right))) {
+            throw createDenial(right, "any stream");
+        }
+    }
+
+    void checkStream(Right right, String streamName) {
+        if (!token.allows(right, streamName)) {
+            throw createDenial(right, streamName.isEmpty() ? "all streams" : "stream='" + streamName + "'");
+        }
+    }
+
+    /** Returns whether the token has any right on the stream. */
+    boolean isVisible(String streamName) {
+        return token.allows(Right.READ, streamName) || token.allows(Right.APPEND, streamName);
+    }
+
+    void checkVisible(String streamName) {
+        if (!isVisible(streamName)) {
+            throw new TierstreamException(
+                    ErrorCode.PERMISSION_DENIED,
+                    "principal='%s' has no right on stream='%s'".formatted(token.principal(), streamName));
+        }
+    }
+
+    void checkStreamId(Right right, long streamId) {
+        String name = resolver == null ? "" : resolver.findStreamName(streamId);
+        if (name == null) {
+            checkAnyStream(right);
+        } else if (!token.allows(right, name)) {
+            throw createDenial(right, "streamId=" + streamId);
+        }
+    }
+
+    /** Returns whether the service knows the segment. */
+    boolean checkSegment(Right right, long segmentId) {
+        String name = findSegmentStreamName(segmentId);
+        if (name == null) {
+            checkAnyStream(right);
+        } else if (!token.allows(right, name)) {
+            throw createDenial(right, "the stream of segmentId=" + segmentId);
+        }
+        return name != null;
+    }
+
+    /** Reads only the batch headers. The service refuses a malformed request as a whole. */
+    void checkBatches(ByteBuf batches) {
+        if (token.allows(Right.APPEND, "")) {
+            return;
+        }
+        int index = batches.readerIndex();
+        while (batches.writerIndex() - index >= AppendBatch.HEADER_BYTES) {
+            checkSegment(Right.APPEND, AppendBatch.getSegmentId(batches, index));
+            int endIndex = AppendBatch.getEndIndex(batches, index);
+            if (endIndex < index + AppendBatch.HEADER_BYTES) {
+                throw new TierstreamException(ErrorCode.INVALID_ARGUMENT, "append batch has an invalid bodyLength");
+            }
+            index = endIndex;
+        }
+    }
+
+    void checkSubscription(long segmentId) {
+        if (token.allows(Right.READ, "") || checkSegment(Right.READ, segmentId)) {
+            return;
+        }
+        if (unknownSubscriptionIds.size() >= MAX_UNKNOWN_SUBSCRIPTIONS) {
+            throw new TierstreamException(
+                    ErrorCode.SEGMENT_NOT_READY,
+                    "a connection is limited to %d subscriptions to segments that do not exist yet"
+                            .formatted(MAX_UNKNOWN_SUBSCRIPTIONS));
+        }
+        unknownSubscriptionIds.add(segmentId);
+    }
+
+    void forgetSubscription(long segmentId) {
+        unknownSubscriptionIds.remove(segmentId);
+    }
+
+    /** Checks the subscribed segments that have been created since their subscription. */
+    void recheckSubscriptions() {
+        if (!unknownSubscriptionIds.isEmpty()) {
+            unknownSubscriptionIds.removeIf(segmentId -> checkSegment(Right.READ, segmentId));
+        }
+    }
+
+    /** Signs the slices of a segment. Those of an unknown segment are only for a token that may read all streams. */
+    List<Slice> signSlices(long segmentId, List<Slice> slices) {
+        String name = Objects.requireNonNullElse(findSegmentStreamName(segmentId), "");
+        checkStream(Right.READ, name);
+        return slices.stream().map(slice -> signer.signSlice(name, slice)).toList();
+    }
+
+    /** Returns the slice as stored. */
+    Slice verifySlice(Slice signed) {
+        SliceSigner.StreamSlice verified = signer.verifySlice(signed);
+        checkStream(Right.READ, verified.streamName());
+        return verified.slice();
+    }
+
+    /** Moves a writer id into the principal's namespace, as {@code ID/PRINCIPAL}. */
+    WriterSession qualifySession(WriterSession session) {
+        checkAnyStream(Right.APPEND);
+        int idLength = session.writerId().length();
+        if (idLength == 0 || idLength > Limits.MAX_WRITER_ID_LENGTH) {
+            throw new TierstreamException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "writerId length=%d is outside [1, %d]".formatted(idLength, Limits.MAX_WRITER_ID_LENGTH));
+        }
+        return new WriterSession(
+                session.writerId() + TokenInfo.OWNER_SEPARATOR + token.principal(),
+                session.epoch(),
+                session.callerSequences());
+    }
+
+    /** Moves a group into the principal's namespace. An admin of the stream may name any as {@code PRINCIPAL/NAME}. */
+    GroupKey qualifyGroup(GroupKey group) {
+        if (group.name().indexOf(TokenInfo.OWNER_SEPARATOR) >= 0) {
+            checkStreamId(group.name().startsWith(ownerPrefix) ? Right.READ : Right.ADMIN, group.streamId());
+            return group;
+        }
+        checkStreamId(Right.READ, group.streamId());
+        return new GroupKey(group.streamId(), ownerPrefix + group.name());
+    }
+
+    /** Moves a table into the principal's namespace. */
+    String qualifyTable(String name) {
+        return ownerPrefix + name;
+    }
+
+    /** Reverses {@link #qualifyTable}. */
+    String unqualifyTable(String storedName) {
+        return storedName.substring(ownerPrefix.length());
+    }
+
+    /** Returns the name under which this principal knows a stored group, or null when it may not see the group. */
+    @Nullable
+    String findVisibleGroupName(long streamId, String storedName) {
+        if (storedName.startsWith(ownerPrefix)) {
+            return storedName.substring(ownerPrefix.length());
+        }
+        String streamName = resolver == null ? null : resolver.findStreamName(streamId);
+        return streamName != null && token.allows(Right.ADMIN, streamName) ? storedName : null;
+    }
+
+    private @Nullable String findSegmentStreamName(long segmentId) {
+        return resolver == null ? "" : resolver.findSegmentStreamName(segmentId);
+    }
+
+    private TierstreamException createDenial(Right right, String target) {
+        return new TierstreamException(
+                ErrorCode.PERMISSION_DENIED,
+                "principal='%s' lacks the %s right on %s"
+                        .formatted(token.principal(), right.name().toLowerCase(Locale.ROOT), target));
+    }
+}

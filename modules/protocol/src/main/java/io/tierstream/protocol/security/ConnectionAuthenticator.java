@@ -1,0 +1,94 @@
+package io.tierstream.protocol.security;
+
+import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.message.Message.Failure;
+import io.tierstream.protocol.message.SecurityMessage.Authenticate;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.runtime.Connection;
+import io.tierstream.protocol.runtime.ConnectionHandler;
+import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.protocol.runtime.Service;
+import io.tierstream.protocol.runtime.Timer;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides from the first message of a connection who the peer is. The service learns of the connection only after that.
+ * A node that sends a token acts as that token, which is how edge listeners serve their clients. Confined to its loop.
+ */
+final class ConnectionAuthenticator implements ConnectionHandler {
+    private static final long FIRST_MESSAGE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private final AccessControl accessControl;
+    private final Service service;
+    private final EventLoop loop;
+    private final Function<Connection, ConnectionHandler> acceptor;
+    private final @Nullable Timer timeoutTimer;
+    private @Nullable ConnectionHandler delegate;
+
+    ConnectionAuthenticator(
+            AccessControl accessControl,
+            Service service,
+            EventLoop loop,
+            Connection connection,
+            Function<Connection, ConnectionHandler> acceptor) {
+        this.accessControl = accessControl;
+        this.service = service;
+        this.loop = loop;
+        this.acceptor = acceptor;
+        this.timeoutTimer =
+                connection.isFromNode() ? null : loop.schedule(FIRST_MESSAGE_TIMEOUT_NANOS, connection::close);
+    }
+
+    @Override
+    public void onMessage(Connection connection, Message message) {
+        if (delegate != null) {
+            delegate.onMessage(connection, message);
+            return;
+        }
+        cancelTimeout();
+        if (connection.isFromNode() && !(message instanceof Authenticate)) {
+            delegate = acceptor.apply(connection);
+            delegate.onMessage(connection, message);
+            return;
+        }
+        message.release();
+        TokenInfo token;
+        try {
+            token = authenticateClient(message);
+        } catch (TierstreamException exception) {
+            connection.send(Failure.of(exception));
+            connection.close();
+            return;
+        }
+        delegate = new AccessGuard(loop, connection, token, accessControl, acceptor);
+    }
+
+    @Override
+    public void onClosed(Connection connection) {
+        cancelTimeout();
+        if (delegate != null) {
+            delegate.onClosed(connection);
+        }
+    }
+
+    private TokenInfo authenticateClient(Message message) {
+        if (!(message instanceof Authenticate request)) {
+            throw AccessControl.createMissingTokenException();
+        }
+        TokenInfo token = accessControl.verifyToken(request.token());
+        if (!AccessRules.isOpenToClients(service.kind())) {
+            throw new TierstreamException(
+                    ErrorCode.PERMISSION_DENIED, "service=%s is only for nodes".formatted(service.kind()));
+        }
+        return token;
+    }
+
+    private void cancelTimeout() {
+        if (timeoutTimer != null) {
+            timeoutTimer.cancel();
+        }
+    }
+}

@@ -1,0 +1,49 @@
+package io.tierstream.protocol.security;
+
+import io.netty.handler.ssl.SslContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a listener for another protocol needs from its node: TLS, and a way to act as a client's token. The listener checks
+ * no rights itself; the services that it calls through {@link EdgeSession#wrapLoop} do. Thread-safe.
+ */
+public final class EdgeSecurity {
+    public static final EdgeSecurity DISABLED = new EdgeSecurity(null, null);
+
+    private final @Nullable SslContext tlsContext;
+    private final @Nullable AccessControl accessControl;
+
+    private EdgeSecurity(@Nullable SslContext tlsContext, @Nullable AccessControl accessControl) {
+        this.tlsContext = tlsContext;
+        this.accessControl = accessControl;
+    }
+
+    public static EdgeSecurity of(SslContext tlsContext, AccessControl accessControl) {
+        return new EdgeSecurity(tlsContext, accessControl);
+    }
+
+    /** Returns the server context, which asks for no client certificate, or null when security is disabled. */
+    public @Nullable SslContext getTlsContext() {
+        return tlsContext;
+    }
+
+    /**
+     * Verifies a client's token. While security is disabled, it accepts any text and null.
+     *
+     * @throws TierstreamException {@code UNAUTHENTICATED}, or {@code UNAVAILABLE} for a token that this node has not learned yet
+     */
+    public EdgeSession authenticate(@Nullable String tokenText) {
+        AccessControl control = accessControl;
+        if (control == null) {
+            return EdgeSession.ANONYMOUS;
+        }
+        if (tokenText == null) {
+            throw AccessControl.createMissingTokenException();
+        }
+        Token token = Token.parse(tokenText);
+        return new EdgeSession(
+                control.verifyToken(token),
+                loop -> new TokenLoop(loop, token),
+                () -> control.isRevoked(token.tokenId()));
+    }
+}

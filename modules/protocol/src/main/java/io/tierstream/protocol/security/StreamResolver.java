@@ -1,0 +1,20 @@
+package io.tierstream.protocol.security;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Implemented by the {@code ConnectionHandler} of a service whose messages name streams by id. The handler must act on a
+ * message before {@code onMessage} returns, so that it sees the state from which the message was authorized.
+ */
+public interface StreamResolver {
+    /** Runs {@code task} on the loop once the lookups are valid, which may be before this method returns. */
+    void runWhenReady(Runnable task);
+
+    /** Returns the name of a stream, or null when the service holds nothing of it. */
+    @Nullable
+    String findStreamName(long streamId);
+
+    /** Returns the name of a segment's stream, or null when the service holds nothing of the segment. */
+    @Nullable
+    String findSegmentStreamName(long segmentId);
+}

@@ -1,0 +1,30 @@
+package io.tierstream.protocol.security;
+
+import java.util.List;
+
+/**
+ * The public part of a token. It never changes.
+ *
+ * @param tokenId never reused
+ * @param principal owns writer ids and reader groups. Several tokens can have the same one, which allows rotation.
+ */
+public record TokenInfo(long tokenId, String principal, List<Permission> permissions) {
+    public static final int MAX_PRINCIPAL_LENGTH = 64;
+
+    /** Separates the principal from a writer id or a group name. A principal cannot contain it. */
+    public static final char OWNER_SEPARATOR = '/';
+
+    /** Returns whether the token has {@code right} on a stream. The empty name asks for all streams. */
+    public boolean allows(Right right, String streamName) {
+        for (Permission permission : permissions) {
+            if (permission.includes(right) && streamName.startsWith(permission.prefix())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    public boolean isClusterAdmin() {
+        return allows(Right.ADMIN, "");
+    }
+}
