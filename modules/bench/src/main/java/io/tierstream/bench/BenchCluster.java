@@ -14,6 +14,11 @@ public interface BenchCluster extends AutoCloseable {
     /** Returns the running node processes, or an empty list when they are on other machines. */
     List<ProcessHandle> getNodeProcesses() throws IOException;
 
+    /** Returns the running emulator processes on this machine. */
+    default List<ProcessHandle> getObjectStoreProcesses() throws IOException {
+        return List.of();
+    }
+
     /** Describes the journal's storage, and says so when it is not durable. */
     String describeStorage() throws IOException;
 

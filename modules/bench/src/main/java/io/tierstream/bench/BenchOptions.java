@@ -25,10 +25,12 @@ public record BenchOptions(
         int keyCount,
         double skew,
         int writerCount) {
+    public static final long MAX_RATE = 100_000_000;
+
     private static final int TELEMETRY_BYTES = 1024;
 
     public BenchOptions {
-        checkRange("rate", rate, 1, 100_000_000);
+        checkRange("rate", rate, 1, MAX_RATE);
         checkRange("duration in seconds", duration.toSeconds(), 1, 86_400);
         checkRange("warm-up in seconds", warmup.toSeconds(), 0, 3600);
         checkRange("event size", eventBytes, PayloadFormat.MIN_RANDOM_BYTES, Limits.MAX_EVENT_BYTES);
@@ -40,6 +42,15 @@ public record BenchOptions(
     public BenchOptions withDuration(Duration newDuration) {
         return new BenchOptions(
                 rate, newDuration, warmup, seed, payloadFormat, eventBytes, keyCount, skew, writerCount);
+    }
+
+    public BenchOptions withSeed(long newSeed) {
+        return new BenchOptions(
+                rate, duration, warmup, newSeed, payloadFormat, eventBytes, keyCount, skew, writerCount);
+    }
+
+    public BenchOptions withWriterCount(int count) {
+        return new BenchOptions(rate, duration, warmup, seed, payloadFormat, eventBytes, keyCount, skew, count);
     }
 
     /** Returns an estimate of the value bytes that the run appends. */

@@ -34,6 +34,11 @@ public final class Report {
         return violationCount;
     }
 
+    /** Describes the first violations. */
+    public synchronized List<String> getViolations() {
+        return List.copyOf(violations);
+    }
+
     public synchronized Map<String, @Nullable Object> getFields() {
         Map<String, @Nullable Object> result = new LinkedHashMap<>(fields);
         result.put("violation_count", violationCount);

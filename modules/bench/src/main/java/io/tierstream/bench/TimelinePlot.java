@@ -19,7 +19,7 @@ public final class TimelinePlot {
             new Series("p99_ms", "Append p99 of each second (ms)", "#bc4c00"));
 
     private final List<? extends Map<?, ?>> rows;
-    private final StringBuilder svg = new StringBuilder();
+    private final SvgImage image = new SvgImage(WIDTH, SERIES.size() * (TITLE_HEIGHT + PANEL_HEIGHT) + AXIS_HEIGHT);
 
     private record Series(String field, String title, String color) {}
 
@@ -34,20 +34,16 @@ public final class TimelinePlot {
 
     private String drawImage() {
         int bottom = SERIES.size() * (TITLE_HEIGHT + PANEL_HEIGHT);
-        addElement(
-                "<svg xmlns='http://www.w3.org/2000/svg' width='%d' height='%d' font-family='sans-serif' font-size='12'>",
-                WIDTH, bottom + AXIS_HEIGHT);
-        addElement("<rect width='%d' height='%d' fill='white'/>", WIDTH, bottom + AXIS_HEIGHT);
         long stepSeconds = computeStep(rows.size() / 12.0);
         for (int index = 0; index < SERIES.size(); index++) {
             drawPanel(SERIES.get(index), (index + 1) * (TITLE_HEIGHT + PANEL_HEIGHT), stepSeconds);
         }
         for (long second = 0; second <= rows.size(); second += stepSeconds) {
-            addElement(
+            image.addElement(
                     "<text x='%.1f' y='%d' text-anchor='middle'>%d</text>", getX((double) second), bottom + 18, second);
         }
-        addElement("<text x='%d' y='%d' text-anchor='middle'>Time (s)</text>", (LEFT + RIGHT) / 2, bottom + 38);
-        return svg.append("</svg>\n").toString();
+        image.addElement("<text x='%d' y='%d' text-anchor='middle'>Time (s)</text>", (LEFT + RIGHT) / 2, bottom + 38);
+        return image.getText();
     }
 
     private void drawPanel(Series series, int bottom, long stepSeconds) {
@@ -59,14 +55,14 @@ public final class TimelinePlot {
         long step = computeStep(maxValue / 5);
         double topValue = Math.ceil(maxValue / step) * step;
         int top = bottom - PANEL_HEIGHT;
-        addElement("<text x='%d' y='%d' font-weight='bold'>%s</text>", LEFT, top - 10, series.title);
+        image.addElement("<text x='%d' y='%d' font-weight='bold'>%s</text>", LEFT, top - 10, series.title);
         for (long value = 0; value <= topValue; value += step) {
             double y = bottom - value / topValue * PANEL_HEIGHT;
-            addElement("<path d='M%d %.1fH%d' stroke='#d8dee4'/>", LEFT, y, RIGHT);
-            addElement("<text x='%d' y='%.1f' text-anchor='end'>%,d</text>", LEFT - 8, y + 4, value);
+            image.addElement("<path d='M%d %.1fH%d' stroke='#d8dee4'/>", LEFT, y, RIGHT);
+            image.addElement("<text x='%d' y='%.1f' text-anchor='end'>%,d</text>", LEFT - 8, y + 4, value);
         }
         for (long second = 0; second <= rows.size(); second += stepSeconds) {
-            addElement("<path d='M%.1f %dV%d' stroke='#d8dee4'/>", getX((double) second), top, bottom);
+            image.addElement("<path d='M%.1f %dV%d' stroke='#d8dee4'/>", getX((double) second), top, bottom);
         }
         String points = seriesRows.stream()
                 .map(row -> String.format(
@@ -75,24 +71,19 @@ public final class TimelinePlot {
                         getX(getValue(row, "second") + 0.5),
                         bottom - getValue(row, series.field) / topValue * PANEL_HEIGHT))
                 .collect(Collectors.joining(" "));
-        addElement("<polyline points='%s' fill='none' stroke='%s' stroke-width='2'/>", points, series.color);
+        image.addElement("<polyline points='%s' fill='none' stroke='%s' stroke-width='2'/>", points, series.color);
     }
 
     private double getX(double second) {
         return LEFT + second / rows.size() * (RIGHT - LEFT);
     }
 
-    @SuppressWarnings("AnnotateFormatMethod")
-    private void addElement(String format, Object... arguments) {
-        svg.append(String.format(Locale.ROOT, format, arguments)).append('\n');
-    }
-
-    private static double getValue(Map<?, ?> row, String field) {
+    static double getValue(Map<?, ?> row, String field) {
         return row.get(field) instanceof Number number ? number.doubleValue() : 0;
     }
 
     /** Returns the least of 1, 2, 5, 10, 20, 50 and so on that is at least {@code minStep}. */
-    private static long computeStep(double minStep) {
+    static long computeStep(double minStep) {
         for (long power = 1; true; power *= 10) {
             for (long step : new long[] {power, 2 * power, 5 * power}) {
                 if (step >= minStep) {

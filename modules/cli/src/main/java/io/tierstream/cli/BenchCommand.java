@@ -8,6 +8,9 @@ import picocli.CommandLine.Command;
         description = "Run a load scenario, and verify every event. Exits 1 on any violation.",
         subcommands = {
             BenchIngestCommand.class,
+            BenchFleetCommand.class,
+            BenchDirectWritersCommand.class,
+            BenchCombineCommand.class,
             BenchRushCommand.class,
             BenchScaleOutCommand.class,
             BenchEpochsCommand.class,

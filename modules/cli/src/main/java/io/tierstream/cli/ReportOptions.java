@@ -1,10 +1,12 @@
 package io.tierstream.cli;
 
+import io.tierstream.bench.LatencyPlot;
 import io.tierstream.bench.Report;
 import io.tierstream.bench.TimelinePlot;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -14,7 +16,7 @@ import picocli.CommandLine.Option;
 
 /** The output options of the benchmarks. */
 final class ReportOptions {
-    @Option(names = "--plot", paramLabel = "FILE", description = "Write the timeline as an SVG image.")
+    @Option(names = "--plot", paramLabel = "FILE", description = "Write the timeline, or the trials, as an SVG image.")
     @Nullable
     Path plotFile;
 
@@ -27,17 +29,36 @@ final class ReportOptions {
         if (json) {
             Output.printJson(fields);
         } else {
-            fields.remove("timeline");
-            Output.printTable(fields.entrySet().stream()
-                    .map(field -> Arrays.<@Nullable Object>asList(field.getKey(), field.getValue()))
-                    .toList());
+            printTables(report.getFields());
         }
         if (plotFile != null) {
-            if (!(report.getFields().get("timeline") instanceof List<?> timeline)) {
+            if (fields.get("trials") instanceof List<?> trials) {
+                Files.writeString(plotFile, LatencyPlot.createSvg(trials));
+            } else if (fields.get("timeline") instanceof List<?> timeline) {
+                Files.writeString(plotFile, TimelinePlot.createSvg(timeline));
+            } else {
                 throw Converters.createUsageError("--plot needs a scenario with a timeline");
             }
-            Files.writeString(plotFile, TimelinePlot.createSvg(timeline));
         }
         return report.getViolationCount() == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
+    }
+
+    private static void printTables(Map<String, @Nullable Object> fields) {
+        fields.remove("timeline");
+        for (String name : List.of("windows", "trials")) {
+            if (fields.remove(name) instanceof List<?> rows && rows.getFirst() instanceof Map<?, ?> firstRow) {
+                List<@Nullable Object> columns = new ArrayList<>(firstRow.keySet());
+                List<List<@Nullable Object>> table = new ArrayList<>();
+                table.add(columns);
+                rows.forEach(row -> table.add(columns.stream()
+                        .<@Nullable Object>map(((Map<?, ?>) row)::get)
+                        .toList()));
+                Output.printTable(table);
+                System.out.println();
+            }
+        }
+        Output.printTable(fields.entrySet().stream()
+                .map(field -> Arrays.<@Nullable Object>asList(field.getKey(), field.getValue()))
+                .toList());
     }
 }

@@ -32,6 +32,20 @@ public final class CheckedReader {
         this.thread = Thread.ofPlatform().name(name).daemon().start(() -> readEvents(observer));
     }
 
+    public long getReceivedCount() {
+        return receivedCount;
+    }
+
+    /** Returns whether the reader has neither ended nor failed. */
+    public boolean isRunning() {
+        return thread.isAlive();
+    }
+
+    /** Returns the checker, which may be used after {@link #finishCheck}. */
+    public HistoryChecker getChecker() {
+        return checker;
+    }
+
     /** Waits for the end of the stream, for {@code eventCount} events, or until the reader fails or makes no progress. */
     public void awaitEvents(long eventCount) throws InterruptedException {
         awaitEvents(eventCount, () -> false);

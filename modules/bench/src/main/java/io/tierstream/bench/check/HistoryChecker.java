@@ -67,6 +67,11 @@ public final class HistoryChecker {
         return firstSequences == null ? 0 : firstSequences[keyIndex];
     }
 
+    /** Returns one more than the greatest sequence of a key that arrived, or 0. */
+    public int getNextSequence(int keyIndex) {
+        return nextSequences[keyIndex];
+    }
+
     /** Checks the next event, and returns its stamp unless it is corrupt. */
     public @Nullable EventStamp checkEvent(byte @Nullable [] key, byte @Nullable [] value) {
         EventStamp stamp = value == null ? null : format.verifyValue(seed, value);

@@ -1,59 +1,140 @@
 package io.tierstream.bench.load;
 
-import java.util.ArrayList;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
+import java.util.zip.DataFormatException;
+import org.HdrHistogram.AbstractHistogram;
 import org.HdrHistogram.Histogram;
+import org.HdrHistogram.IntCountsHistogram;
 
-/** Latencies in microseconds, to within 1%, grouped by the second in which each event was due. Thread-safe. */
+/**
+ * Latencies in microseconds, to within 1%, grouped by the second in which each event was due. It takes about 5 KB for each
+ * second, whatever the number of events and threads. Thread-safe.
+ */
 public final class LatencyRecorder {
     private static final int SIGNIFICANT_DIGITS = 2;
+    private static final int RECENT_SECOND_COUNT = 4;
 
-    private final List<List<Histogram>> allThreads = new CopyOnWriteArrayList<>();
+    /** Its lock guards all transfers from a thread's histograms, and is taken before theirs. */
+    private final NavigableMap<Long, IntCountsHistogram> merged = new TreeMap<>();
 
-    /** Each thread has its own histograms, whose lock is contended only by a query. */
+    private final List<RecentSeconds> allThreads = new CopyOnWriteArrayList<>();
+
     @SuppressWarnings("ThreadLocalUsage")
-    private final ThreadLocal<List<Histogram>> ownHistograms = ThreadLocal.withInitial(() -> {
-        List<Histogram> histograms = new ArrayList<>();
-        allThreads.add(histograms);
-        return histograms;
+    private final ThreadLocal<RecentSeconds> ownSeconds = ThreadLocal.withInitial(() -> {
+        var recent = new RecentSeconds();
+        allThreads.add(recent);
+        return recent;
     });
 
     public void recordLatency(long dueMicros, long nowMicros) {
-        int second = (int) (dueMicros / 1_000_000);
-        List<Histogram> histograms = ownHistograms.get();
-        synchronized (histograms) {
-            while (histograms.size() <= second) {
-                histograms.add(new Histogram(SIGNIFICANT_DIGITS));
-            }
-            histograms.get(second).recordValue(Math.max(0, nowMicros - dueMicros));
+        recordLatencies(dueMicros, nowMicros, 1);
+    }
+
+    public void recordLatencies(long dueMicros, long nowMicros, int eventCount) {
+        ownSeconds.get().recordValues(dueMicros / 1_000_000, Math.max(0, nowMicros - dueMicros), eventCount);
+    }
+
+    /** Returns the histogram of each second, in HdrHistogram's compressed encoding. */
+    public Map<Long, byte[]> exportHistograms() {
+        Map<Long, byte[]> encodings = new HashMap<>();
+        visitSeconds(0, Long.MAX_VALUE, (second, histogram) -> {
+            ByteBuffer buffer = ByteBuffer.allocate(histogram.getNeededByteBufferCapacity());
+            encodings.put(second, Arrays.copyOf(buffer.array(), histogram.encodeIntoCompressedByteBuffer(buffer)));
+        });
+        return encodings;
+    }
+
+    /** Adds the result of another recorder's {@link #exportHistograms}. */
+    public void importHistograms(Map<Long, byte[]> encodings) throws DataFormatException {
+        for (Map.Entry<Long, byte[]> entry : encodings.entrySet()) {
+            mergeHistogram(
+                    entry.getKey(), Histogram.decodeFromCompressedByteBuffer(ByteBuffer.wrap(entry.getValue()), 0));
         }
     }
 
     /** Returns the latencies of the events that were due in [{@code fromSecond}, {@code toSecond}). */
     public Latencies getLatencies(long fromSecond, long toSecond) {
-        return getLatencies(second -> second >= fromSecond && second < toSecond);
+        var total = new Histogram(SIGNIFICANT_DIGITS);
+        visitSeconds(fromSecond, Math.max(fromSecond, toSecond), (_, histogram) -> total.add(histogram));
+        return summarizeHistogram(total);
     }
 
     /** Returns the latencies of the events that were due in the selected seconds. */
     public Latencies getLatencies(LongPredicate isSelected) {
         var total = new Histogram(SIGNIFICANT_DIGITS);
-        for (List<Histogram> histograms : allThreads) {
-            synchronized (histograms) {
-                for (int second = 0; second < histograms.size(); second++) {
-                    if (isSelected.test(second)) {
-                        total.add(histograms.get(second));
-                    }
-                }
+        visitSeconds(0, Long.MAX_VALUE, (second, histogram) -> {
+            if (isSelected.test(second)) {
+                total.add(histogram);
             }
+        });
+        return summarizeHistogram(total);
+    }
+
+    private void visitSeconds(long fromSecond, long toSecond, BiConsumer<Long, AbstractHistogram> visitor) {
+        synchronized (merged) {
+            allThreads.forEach(RecentSeconds::transferAll);
+            merged.subMap(fromSecond, toSecond).forEach(visitor);
         }
+    }
+
+    private void mergeHistogram(long second, Histogram histogram) {
+        synchronized (merged) {
+            merged.computeIfAbsent(second, _ -> new IntCountsHistogram(SIGNIFICANT_DIGITS))
+                    .add(histogram);
+        }
+    }
+
+    private static Latencies summarizeHistogram(Histogram total) {
         return new Latencies(
                 total.getTotalCount(),
                 total.getValueAtPercentile(50) / 1000.0,
                 total.getValueAtPercentile(99) / 1000.0,
                 total.getValueAtPercentile(99.9) / 1000.0,
                 total.getMaxValue() / 1000.0);
+    }
+
+    /** One thread's histograms of the latest seconds, whose lock is contended only by a query. */
+    private final class RecentSeconds {
+        private final long[] seconds = new long[RECENT_SECOND_COUNT];
+        private final Histogram[] histograms = Stream.generate(() -> new Histogram(SIGNIFICANT_DIGITS))
+                .limit(RECENT_SECOND_COUNT)
+                .toArray(Histogram[]::new);
+
+        void recordValues(long second, long latencyMicros, int count) {
+            int slot = (int) (second & (RECENT_SECOND_COUNT - 1));
+            if (seconds[slot] != second) {
+                synchronized (merged) {
+                    transferSlot(slot);
+                    seconds[slot] = second;
+                }
+            }
+            synchronized (this) {
+                histograms[slot].recordValueWithCount(latencyMicros, count);
+            }
+        }
+
+        void transferAll() {
+            for (int slot = 0; slot < RECENT_SECOND_COUNT; slot++) {
+                transferSlot(slot);
+            }
+        }
+
+        private synchronized void transferSlot(int slot) {
+            if (histograms[slot].getTotalCount() > 0) {
+                mergeHistogram(seconds[slot], histograms[slot]);
+                histograms[slot].reset();
+            }
+        }
     }
 
     /** A summary of the latencies of {@code eventCount} events. */

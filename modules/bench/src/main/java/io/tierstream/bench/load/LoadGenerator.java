@@ -8,6 +8,8 @@ import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
@@ -17,6 +19,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,12 +27,23 @@ import org.jspecify.annotations.Nullable;
  * refused append, and every event behind it, shows in the result. Each key has one writer, and each writer one thread.
  */
 public final class LoadGenerator implements AppendCallback {
-    private static final int KEY_INDEX_BITS = 24;
+    private static final int COUNTER_INDEX_BITS = 24;
+
+    /** A thread wakes at most this often. The wait is part of an event's latency, and of the reported lag. */
+    private static final long MIN_WAKE_INTERVAL_MICROS = 200;
+
+    /** The most events that a thread sends for one reading of the clock. */
+    private static final int MAX_BURST_EVENTS = 64;
 
     private final BenchOptions options;
     private final KeySpace keySpace;
     private final RunClock clock;
-    private final List<EventWriter> writers;
+    private final EventSink[] writers;
+    private final int[] writerIndexes;
+
+    /** For each key, the index of its counters. Those of one writer are adjacent, so threads share few cache lines. */
+    private final int[] counterIndexes;
+
     private final LatencyRecorder appendLatencies = new LatencyRecorder();
     private final LatencyRecorder sendLags = new LatencyRecorder();
     private final AtomicIntegerArray sentCounts;
@@ -39,6 +53,8 @@ public final class LoadGenerator implements AppendCallback {
     private final AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
     private final List<Thread> threads = new ArrayList<>();
     private volatile long endMicros = Long.MAX_VALUE;
+    private volatile long abandonMicros = Long.MAX_VALUE;
+    private volatile boolean abandoned;
 
     /** Prepares threads that send {@code flows} until the end of the run. */
     public LoadGenerator(
@@ -48,19 +64,47 @@ public final class LoadGenerator implements AppendCallback {
             List<EventWriter> writers,
             List<Flow> flows,
             int threadCount) {
+        this(options, keySpace, clock, WriterSet.assignRoundRobin(writers), flows, threadCount);
+    }
+
+    /** Prepares threads that send the part of {@code flows} whose keys have a writer in {@code writerSet}. */
+    public LoadGenerator(
+            BenchOptions options,
+            KeySpace keySpace,
+            RunClock clock,
+            WriterSet writerSet,
+            List<Flow> flows,
+            int threadCount) {
         this.options = options;
         this.keySpace = keySpace;
         this.clock = clock;
-        this.writers = writers;
-        this.sentCounts = new AtomicIntegerArray(keySpace.getKeyCount());
-        this.acknowledgedCounts = new AtomicIntegerArray(keySpace.getKeyCount());
-        var random = new SplittableRandom(options.seed());
+        this.writers = writerSet.sinks().toArray(EventSink[]::new);
+        int keyCount = keySpace.getKeyCount();
+        this.writerIndexes =
+                IntStream.range(0, keyCount).map(writerSet.writerIndexes()).toArray();
+        this.counterIndexes = new int[keyCount];
+        List<Integer> keysByWriter = IntStream.range(0, keyCount)
+                .boxed()
+                .sorted(Comparator.comparingInt(keyIndex -> writerIndexes[keyIndex]))
+                .toList();
+        for (int index = 0; index < keyCount; index++) {
+            counterIndexes[keysByWriter.get(index)] = index;
+        }
+        this.sentCounts = new AtomicIntegerArray(keyCount);
+        this.acknowledgedCounts = new AtomicIntegerArray(keyCount);
+        // Shards have the same seed, and must not send at the same instants.
+        int firstOwnKey = IntStream.range(0, keyCount)
+                .filter(keyIndex -> writerIndexes[keyIndex] != WriterSet.NO_WRITER)
+                .findFirst()
+                .orElse(0);
+        var random = new SplittableRandom(options.seed() + firstOwnKey);
         Duration duration = options.warmup().plus(options.duration());
         for (int threadIndex = 0; threadIndex < threadCount; threadIndex++) {
             int ownIndex = threadIndex;
-            IntPredicate ownsKey = keyIndex -> keyIndex % writers.size() % threadCount == ownIndex;
+            IntPredicate ownsKey = keyIndex ->
+                    writerIndexes[keyIndex] != WriterSet.NO_WRITER && writerIndexes[keyIndex] % threadCount == ownIndex;
             Schedule[] schedules = flows.stream()
-                    .map(flow -> new Schedule(flow, keySpace.getKeyCount(), ownsKey, duration, random.split()))
+                    .map(flow -> new Schedule(flow, keyCount, ownsKey, duration, random.split()))
                     .toArray(Schedule[]::new);
             threads.add(Thread.ofPlatform()
                     .name("generator-" + threadIndex)
@@ -78,13 +122,23 @@ public final class LoadGenerator implements AppendCallback {
         endMicros = TimeUnit.MICROSECONDS.convert(elapsed);
     }
 
+    /** Sends nothing after {@code elapsed}, even if events that were due earlier are unsent. */
+    public void abandonAt(Duration elapsed) {
+        abandonMicros = TimeUnit.MICROSECONDS.convert(elapsed);
+    }
+
+    /** Returns whether {@link #abandonAt} has left events unsent, so that the latencies are lower bounds. */
+    public boolean isAbandoned() {
+        return abandoned;
+    }
+
     /** Waits until every event has been sent and has completed. */
     public void awaitCompletion() throws InterruptedException {
         for (Thread thread : threads) {
             thread.join();
         }
         try {
-            writers.forEach(EventWriter::flush);
+            Arrays.stream(writers).forEach(EventSink::flush);
         } catch (TierstreamException exception) {
             failure.compareAndSet(null, exception);
         }
@@ -105,12 +159,18 @@ public final class LoadGenerator implements AppendCallback {
     }
 
     public int getSentCount(int keyIndex) {
-        return sentCounts.get(keyIndex);
+        return sentCounts.get(counterIndexes[keyIndex]);
     }
 
     /** Returns the number of a key's events that are acknowledged, which are always its first ones. */
     public int getAcknowledgedCount(int keyIndex) {
-        return acknowledgedCounts.get(keyIndex);
+        return acknowledgedCounts.get(counterIndexes[keyIndex]);
+    }
+
+    public long getTotalAcknowledgedCount() {
+        return IntStream.range(0, acknowledgedCounts.length())
+                .mapToLong(acknowledgedCounts::get)
+                .sum();
     }
 
     public long getSentValueBytes() {
@@ -128,30 +188,31 @@ public final class LoadGenerator implements AppendCallback {
             failure.compareAndSet(null, error);
             return;
         }
-        acknowledgedCounts.incrementAndGet((int) (context & ((1 << KEY_INDEX_BITS) - 1)));
-        appendLatencies.recordLatency(context >>> KEY_INDEX_BITS, clock.getMicros());
+        acknowledgedCounts.incrementAndGet((int) (context & ((1 << COUNTER_INDEX_BITS) - 1)));
+        appendLatencies.recordLatency(context >>> COUNTER_INDEX_BITS, clock.getMicros());
     }
 
     private void sendEvents(Schedule[] schedules) {
         Function<EventStamp, byte[]> encoder =
                 options.payloadFormat().createEncoder(options.seed(), keySpace.getKeys(), options.eventBytes());
         try {
+            long wakeMicros = Long.MIN_VALUE / 2;
             while (failure.get() == null) {
-                Schedule schedule = schedules[0];
-                for (Schedule other : schedules) {
-                    schedule = other.getDueMicros() < schedule.getDueMicros() ? other : schedule;
-                }
-                long dueMicros = schedule.getDueMicros();
+                long dueMicros = selectEarliest(schedules).getDueMicros();
                 long nowMicros = clock.getMicros();
                 if (dueMicros >= endMicros) {
                     return;
+                } else if (nowMicros >= abandonMicros) {
+                    abandoned = true;
+                    return;
                 } else if (nowMicros < dueMicros) {
-                    LockSupport.parkNanos(TimeUnit.MICROSECONDS.toNanos(dueMicros - nowMicros));
+                    long sleepMicros = Math.max(dueMicros, wakeMicros + MIN_WAKE_INTERVAL_MICROS) - nowMicros;
+                    LockSupport.parkNanos(TimeUnit.MICROSECONDS.toNanos(sleepMicros));
+                    wakeMicros = clock.getMicros();
                 } else {
-                    sendLags.recordLatency(dueMicros, nowMicros);
-                    int keyIndex = schedule.takeKeyIndex();
-                    var stamp = new EventStamp(keyIndex, sentCounts.getAndIncrement(keyIndex), dueMicros);
-                    sendEvent(stamp, encoder.apply(stamp));
+                    // Every event of a burst counts with the lag of the first, which is the greatest at its start.
+                    int eventCount = sendBurst(schedules, Math.min(nowMicros, endMicros - 1), encoder);
+                    sendLags.recordLatencies(dueMicros, nowMicros, eventCount);
                 }
             }
         } catch (RuntimeException exception) {
@@ -159,13 +220,40 @@ public final class LoadGenerator implements AppendCallback {
         }
     }
 
-    private void sendEvent(EventStamp stamp, byte[] value) {
-        EventWriter writer = writers.get(stamp.keyIndex() % writers.size());
-        long context = stamp.dueMicros() << KEY_INDEX_BITS | stamp.keyIndex();
+    /** Sends events that are due by {@code limitMicros}, and returns their number. */
+    private int sendBurst(Schedule[] schedules, long limitMicros, Function<EventStamp, byte[]> encoder) {
+        long valueBytes = 0;
+        int eventCount = 0;
+        for (; eventCount < MAX_BURST_EVENTS; eventCount++) {
+            Schedule schedule = selectEarliest(schedules);
+            long dueMicros = schedule.getDueMicros();
+            if (dueMicros > limitMicros) {
+                break;
+            }
+            int keyIndex = schedule.takeKeyIndex();
+            int counterIndex = counterIndexes[keyIndex];
+            int sequence = sentCounts.getPlain(counterIndex);
+            sentCounts.setRelease(counterIndex, sequence + 1);
+            byte[] value = encoder.apply(new EventStamp(keyIndex, sequence, dueMicros));
+            sendEvent(keyIndex, value, dueMicros << COUNTER_INDEX_BITS | counterIndex);
+            valueBytes += value.length;
+        }
+        sentValueBytes.add(valueBytes);
+        return eventCount;
+    }
+
+    private static Schedule selectEarliest(Schedule[] schedules) {
+        Schedule earliest = schedules[0];
+        for (int index = 1; index < schedules.length; index++) {
+            earliest = schedules[index].getDueMicros() < earliest.getDueMicros() ? schedules[index] : earliest;
+        }
+        return earliest;
+    }
+
+    private void sendEvent(int keyIndex, byte[] value, long context) {
         while (true) {
             try {
-                writer.append(keySpace.getKeyBytes(stamp.keyIndex()), value, this, context);
-                sentValueBytes.add(value.length);
+                writers[writerIndexes[keyIndex]].append(keySpace.getKeyBytes(keyIndex), value, this, context);
                 return;
             } catch (TierstreamException exception) {
                 if (exception.getCode() != ErrorCode.THROTTLED) {

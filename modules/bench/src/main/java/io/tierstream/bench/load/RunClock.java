@@ -1,6 +1,7 @@
 package io.tierstream.bench.load;
 
 import java.time.Duration;
+import java.time.Instant;
 
 /** Monotonic time since the start of a run. Thread-safe. */
 public final class RunClock {
@@ -9,6 +10,12 @@ public final class RunClock {
     /** Makes this instant the start of the run, once the set-up is complete. */
     public void restart() {
         startNanos = System.nanoTime();
+    }
+
+    /** Makes {@code startTime} the start of the run. Elapsed times are negative until then. */
+    public void restartAt(Instant startTime) {
+        startNanos =
+                System.nanoTime() + Duration.between(Instant.now(), startTime).toNanos();
     }
 
     public long getMicros() {

@@ -9,29 +9,29 @@ import java.util.stream.IntStream;
 
 /** The due times and keys of one generator thread's part of a flow: a Poisson process, independent of the system's speed. */
 final class Schedule {
-    /** The longest interval over which the rate is treated as constant. */
+    /** The interval over which the rate is treated as constant. */
     private static final double STEP_SECONDS = 0.01;
 
     private final DoubleUnaryOperator rateAtSecond;
-    private final int[] keyIndexes;
-    private final double[] cumulativeWeights;
+    private final AliasTable keys;
     private final double share;
     private final double endSecond;
     private final SplittableRandom random;
     private double dueSecond;
+    private double stepEndSecond;
+    private double stepRate;
 
     Schedule(Flow flow, int keyCount, IntPredicate ownsKey, Duration duration, SplittableRandom random) {
         this.rateAtSecond = flow.rateAtSecond();
         this.endSecond = duration.toMillis() / 1000.0;
         this.random = random;
-        keyIndexes = IntStream.range(0, keyCount)
+        int[] keyIndexes = IntStream.range(0, keyCount)
                 .filter(keyIndex -> ownsKey.test(keyIndex) && flow.keyWeights().applyAsDouble(keyIndex) > 0)
                 .toArray();
-        cumulativeWeights =
+        double[] weights =
                 Arrays.stream(keyIndexes).mapToDouble(flow.keyWeights()).toArray();
-        double ownWeight = Arrays.stream(cumulativeWeights).sum();
-        Arrays.parallelPrefix(cumulativeWeights, Double::sum);
-        share = ownWeight
+        keys = new AliasTable(keyIndexes, weights);
+        share = Arrays.stream(weights).sum()
                 / IntStream.range(0, keyCount).mapToDouble(flow.keyWeights()).sum();
         advanceDueTime();
     }
@@ -44,20 +44,21 @@ final class Schedule {
     /** Returns the key index of the next event, and moves on to the one after it. */
     int takeKeyIndex() {
         advanceDueTime();
-        int index = Arrays.binarySearch(cumulativeWeights, random.nextDouble(cumulativeWeights[keyIndexes.length - 1]));
-        return keyIndexes[index >= 0 ? index : -index - 1];
+        return keys.drawValue(random.nextLong());
     }
 
     private void advanceDueTime() {
         double remainingEvents = random.nextExponential();
         while (dueSecond < endSecond) {
-            double rate = share * rateAtSecond.applyAsDouble(dueSecond);
-            if (remainingEvents < rate * STEP_SECONDS) {
-                dueSecond += remainingEvents / rate;
+            double stepEvents = stepRate * (stepEndSecond - dueSecond);
+            if (remainingEvents < stepEvents) {
+                dueSecond += remainingEvents / stepRate;
                 return;
             }
-            remainingEvents -= rate * STEP_SECONDS;
-            dueSecond += STEP_SECONDS;
+            remainingEvents -= stepEvents;
+            dueSecond = stepEndSecond;
+            stepEndSecond += STEP_SECONDS;
+            stepRate = share * rateAtSecond.applyAsDouble(dueSecond + STEP_SECONDS / 2);
         }
     }
 }

@@ -5,7 +5,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -20,11 +19,9 @@ public enum PayloadFormat {
         @Override
         public Function<EventStamp, byte[]> createEncoder(long seed, List<String> keys, int valueBytes) {
             ByteBuffer value = ByteBuffer.allocate(valueBytes);
-            var random = new SplittableRandom(seed).split();
+            var filler = new RandomFiller(seed, value.array());
             return stamp -> {
-                // Seeded by the stamp, so that no two values of a run repeat each other.
-                new SplittableRandom(random.nextLong() ^ ((long) stamp.keyIndex() << 32 | stamp.sequence()))
-                        .nextBytes(value.array());
+                filler.fillValue((long) stamp.keyIndex() << 32 | stamp.sequence());
                 value.putInt(0, stamp.keyIndex()).putInt(4, stamp.sequence()).putLong(8, stamp.dueMicros());
                 int checksumIndex = valueBytes - Integer.BYTES;
                 return value.putInt(checksumIndex, computeChecksum(seed, value.array(), checksumIndex))

@@ -3,26 +3,32 @@ package io.tierstream.bench.scenario;
 import io.tierstream.bench.BenchCluster;
 import io.tierstream.bench.BenchOptions;
 import io.tierstream.bench.Report;
-import io.tierstream.bench.load.Flow;
-import io.tierstream.bench.load.KeySpace;
 import io.tierstream.protocol.model.StreamConfig;
 import java.io.IOException;
-import java.util.List;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** Steady keyed ingest with one tail reader, on a stream that starts with one segment and default settings. */
+/** Steady keyed ingest with one tail consumer, on a stream that starts with one segment and default settings. */
 public final class IngestScenario {
+    /** The retention of a run that is too large to keep. */
+    static final Duration DEFAULT_RETENTION = Duration.ofSeconds(10);
+
     private IngestScenario() {}
 
-    public static Report runScenario(BenchOptions options, BenchCluster.Launcher launcher)
+    /** Runs the scenario, and saves a shard's result in {@code resultFile}. */
+    public static Report runScenario(
+            BenchOptions options, RunSettings requested, @Nullable Path resultFile, BenchCluster.Launcher launcher)
             throws IOException, InterruptedException {
-        var keySpace = new KeySpace(options.keyCount(), options.skew(), options.seed());
-        Flow flow = Flow.createRamp(keySpace, options.rate(), options.warmup().dividedBy(2));
-        var workload = new LoadRun.Workload("ingest", keySpace, StreamConfig.DEFAULT, List.of(), List.of(flow));
-        try (BenchCluster cluster = launcher.launchCluster(Map.of(), options.estimateAppendedBytes());
-                var run = new LoadRun(options, cluster, workload)) {
+        RunSettings settings = requested.boundStorage(options, DEFAULT_RETENTION);
+        var workload = LoadRun.Workload.createSteady("ingest", options, StreamConfig.DEFAULT);
+        try (BenchCluster cluster = launcher.launchCluster(Map.of(), settings.estimateStoredBytes(options));
+                var run = new LoadRun(options, settings, cluster, workload)) {
             run.start();
-            return run.finish();
+            Report report = run.finish();
+            run.saveResult(resultFile);
+            return report;
         }
     }
 }

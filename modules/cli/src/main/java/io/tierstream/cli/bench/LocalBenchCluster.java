@@ -70,6 +70,11 @@ public final class LocalBenchCluster implements BenchCluster {
     }
 
     @Override
+    public List<ProcessHandle> getObjectStoreProcesses() throws IOException {
+        return cluster.getObjectStore().findHandle().stream().toList();
+    }
+
+    @Override
     public String describeStorage() throws IOException {
         String type = Files.getFileStore(cluster.getDirectory()).type();
         return type.equals("tmpfs") ? "tmpfs (not durable)" : type;

@@ -1,0 +1,66 @@
+package io.tierstream.bench.scenario;
+
+import io.tierstream.bench.BenchOptions;
+import io.tierstream.bench.load.Shard;
+import io.tierstream.client.ClientOptions;
+import java.time.Duration;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How one generator process takes part in a run.
+ *
+ * @param startTime the common start of all shards, or null to start at once
+ * @param retention the stream's retention, which bounds the stored bytes, or null to keep every event
+ * @param maxBatchDelay of the writers' client
+ * @param sendTimeout how long after the end of the run overdue events are still sent
+ */
+public record RunSettings(
+        Shard shard,
+        @Nullable Instant startTime,
+        @Nullable Duration retention,
+        Duration maxBatchDelay,
+        Duration sendTimeout) {
+    /** One process that sends and keeps every event. */
+    public static final RunSettings DEFAULT =
+            new RunSettings(Shard.WHOLE, null, null, ClientOptions.DEFAULT.maxBatchDelay(), Duration.ofDays(1));
+
+    /** A run that appends more than this has a retention by default. */
+    private static final long MAX_KEPT_BYTES = 32_000_000_000L;
+
+    /** Covers the time from the expiry of an event to the deletion of its object. */
+    private static final Duration DELETION_DELAY = Duration.ofSeconds(15);
+
+    public RunSettings {
+        if (retention != null) {
+            BenchOptions.checkRange("retention in seconds", retention.toSeconds(), 1, Integer.MAX_VALUE);
+        }
+    }
+
+    /** Sets {@code defaultRetention} if there is no retention and the run is too large to keep. */
+    RunSettings boundStorage(BenchOptions options, Duration defaultRetention) {
+        return retention != null || options.estimateAppendedBytes() <= MAX_KEPT_BYTES
+                ? this
+                : new RunSettings(shard, startTime, defaultRetention, maxBatchDelay, sendTimeout);
+    }
+
+    RunSettings withoutBatching() {
+        return new RunSettings(shard, startTime, retention, Duration.ZERO, sendTimeout);
+    }
+
+    RunSettings withoutSharding() {
+        return new RunSettings(Shard.WHOLE, startTime, retention, maxBatchDelay, sendTimeout);
+    }
+
+    long estimateStoredBytes(BenchOptions options) {
+        long keptSeconds = retention == null
+                ? Integer.MAX_VALUE
+                : retention.plus(DELETION_DELAY).toSeconds();
+        long runSeconds = options.warmup().plus(options.duration()).toSeconds();
+        return options.rate() * options.estimateValueBytes() * Math.min(keptSeconds, runSeconds);
+    }
+
+    boolean isSharded() {
+        return shard.count() > 1;
+    }
+}
