@@ -25,6 +25,14 @@ final class Converters {
         }
     }
 
+    /** Converts a size such as {@code 10GB} to bytes. */
+    static final class ByteCount implements ITypeConverter<Long> {
+        @Override
+        public Long convert(String text) {
+            return convertText(text, Units::parseBytes);
+        }
+    }
+
     static Instant convertTime(String text) {
         return convertText(text, new TimeParser(Clock.system(ZoneId.systemDefault()))::parseTime);
     }

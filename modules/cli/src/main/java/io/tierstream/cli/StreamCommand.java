@@ -21,11 +21,15 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code tierstream stream}: one subcommand for each stream operation of {@link Admin}. */
-@Command(name = "stream", description = "Create, inspect and scale streams.", synopsisSubcommandLabel = "COMMAND")
+@Command(
+        name = "stream",
+        description = "Create, inspect, scale and delete streams.",
+        synopsisSubcommandLabel = "COMMAND")
 final class StreamCommand {
     static final String NAME_HELP = "The name of the stream.";
 
     private static final Duration FLUSH_TIMEOUT = Duration.ofMinutes(10);
+    private static final Duration REMOVAL_TIMEOUT = Duration.ofMinutes(1);
 
     @Command(
             name = "create",
@@ -99,10 +103,40 @@ final class StreamCommand {
             @Mixin ConnectionOptions connection) {
         StreamUpdate update = settings.createUpdate();
         if (update.equals(new StreamUpdate(null, null, null))) {
-            throw Converters.createUsageError("pass at least one of --segment-target, --retention and --priority");
+            throw Converters.createUsageError(
+                    "pass at least one of --segment-target, --retention, --retention-size and --priority");
         }
         Layout layout = connection.callAdmin(admin -> admin.updateStream(name, update));
         StreamReport.printListText(List.of(layout.stream()));
+    }
+
+    @Command(
+            name = "truncate",
+            description = "Expire the events that were appended before a time, and free their objects.",
+            footer = {"%nExample:", "  tierstream stream truncate fleet --before 2027-01-01"})
+    void truncateStream(
+            @Parameters(paramLabel = "NAME", description = NAME_HELP) String name,
+            @Option(
+                            names = "--before",
+                            required = true,
+                            paramLabel = "TIME",
+                            description = "Exclusive: " + TimeParser.FORMS + ".")
+                    Instant beforeTime,
+            @Mixin ConnectionOptions connection) {
+        try (TierstreamClient client = connection.connectClient(REMOVAL_TIMEOUT)) {
+            client.getAdmin().truncateStream(name, beforeTime);
+        }
+        System.out.printf("Truncated stream %s before %s.%n", name, beforeTime);
+    }
+
+    @Command(name = "delete", description = "Delete a stream with its events and reader groups. This cannot be undone.")
+    void deleteStream(
+            @Parameters(paramLabel = "NAME", description = NAME_HELP) String name,
+            @Mixin ConnectionOptions connection) {
+        try (TierstreamClient client = connection.connectClient(REMOVAL_TIMEOUT)) {
+            client.getAdmin().deleteStream(name);
+        }
+        System.out.printf("Deleted stream %s.%n", name);
     }
 
     @Command(

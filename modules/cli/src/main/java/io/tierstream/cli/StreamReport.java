@@ -27,9 +27,7 @@ final class StreamReport {
                     stream.name(),
                     Output.formatConstant(config.routing()),
                     Units.formatBytes(config.segmentTargetBytesPerSecond()) + "/s",
-                    config.retentionMillis() == 0
-                            ? "unlimited"
-                            : Units.formatDuration(Duration.ofMillis(config.retentionMillis())),
+                    formatRetention(config),
                     Output.formatConstant(config.priority())));
         }
         Output.printTable(rows);
@@ -42,6 +40,9 @@ final class StreamReport {
 
     static void printDescriptionText(StreamDescription description) {
         printListText(List.of(description.stream()));
+        if (description.startTime() != null) {
+            System.out.printf("Events before %s have expired.%n", description.startTime());
+        }
         System.out.println();
         Output.printTable(List.of(
                 List.of("EPOCH", "EVENTS", "APPENDED", "UNTIERED", "STORED"),
@@ -63,6 +64,9 @@ final class StreamReport {
     static void printDescriptionJson(StreamDescription description) throws IOException {
         Map<String, Object> fields = describeSettings(description.stream());
         fields.put("epoch", description.epoch());
+        if (description.startTime() != null) {
+            fields.put("start_time", description.startTime().toString());
+        }
         fields.put("active_segment_count", description.activeSegments().size());
         fields.put("event_count", description.eventCount());
         fields.put("appended_bytes", description.appendedBytes());
@@ -83,6 +87,7 @@ final class StreamReport {
         fields.put("partition_count", stream.config().partitionCount());
         fields.put("segment_target_bytes_per_s", stream.config().segmentTargetBytesPerSecond());
         fields.put("retention_ms", stream.config().retentionMillis());
+        fields.put("retention_bytes", stream.config().retentionBytes());
         fields.put("priority", Output.formatConstant(stream.config().priority()));
         return fields;
     }
@@ -95,5 +100,16 @@ final class StreamReport {
         fields.put("start", segment.range().start().toString());
         fields.put("end", end == null ? null : end.toString());
         return fields;
+    }
+
+    private static String formatRetention(StreamConfig config) {
+        List<String> limits = new ArrayList<>();
+        if (config.retentionMillis() > 0) {
+            limits.add(Units.formatDuration(Duration.ofMillis(config.retentionMillis())));
+        }
+        if (config.retentionBytes() > 0) {
+            limits.add(Units.formatBytes(config.retentionBytes()));
+        }
+        return limits.isEmpty() ? "unlimited" : String.join(" or ", limits);
     }
 }

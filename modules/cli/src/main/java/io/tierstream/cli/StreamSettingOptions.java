@@ -24,9 +24,18 @@ final class StreamSettingOptions {
     @Option(
             names = "--retention",
             paramLabel = "DURATION",
-            description = "The minimum time to keep events, such as 730d. Initially 0, which keeps them indefinitely.")
+            description = "Expire events after this time, such as 730d. Initially 0, which keeps them indefinitely.")
     @Nullable
     Duration retention;
+
+    @Option(
+            names = "--retention-size",
+            paramLabel = "SIZE",
+            converter = Converters.ByteCount.class,
+            description =
+                    "Expire older events once the newer ones take SIZE in object storage, such as 10GB. Initially 0: no limit.")
+    @Nullable
+    Long retentionBytes;
 
     @Option(
             names = "--priority",
@@ -39,7 +48,8 @@ final class StreamSettingOptions {
         if (segmentTargetBytesPerSecond != null && segmentTargetBytesPerSecond == 0) {
             throw Converters.createUsageError("--segment-target=0 must be at least 1B/s");
         }
-        return new StreamUpdate(segmentTargetBytesPerSecond, retention == null ? null : retention.toMillis(), priority);
+        return new StreamUpdate(
+                segmentTargetBytesPerSecond, retention == null ? null : retention.toMillis(), priority, retentionBytes);
     }
 
     StreamConfig createConfig(Routing routing, @Nullable Integer partitionCount) {
@@ -57,6 +67,7 @@ final class StreamSettingOptions {
                 requireNonNullElse(update.segmentTargetBytesPerSecond(), defaults.segmentTargetBytesPerSecond()),
                 requireNonNullElse(update.retentionMillis(), defaults.retentionMillis()),
                 requireNonNullElse(update.priority(), defaults.priority()),
-                requireNonNullElse(partitionCount, 0));
+                requireNonNullElse(partitionCount, 0),
+                requireNonNullElse(retentionBytes, 0L));
     }
 }

@@ -26,6 +26,18 @@ public interface Admin {
 
     Layout updateStream(String name, StreamUpdate update);
 
+    /**
+     * Expires the events with an append time before {@code beforeTime}, which must not be in the future. Readers that still
+     * need them fail with {@code DATA_EXPIRED}. Their objects are deleted in the background.
+     */
+    void truncateStream(String name, Instant beforeTime);
+
+    /**
+     * Deletes a stream with its events and reader groups. Its writers and readers fail with {@code STREAM_NOT_FOUND}, also
+     * if a new stream takes its name. Its objects are deleted in the background.
+     */
+    void deleteStream(String name);
+
     /** Returns all streams in name order. */
     List<StreamInfo> listStreams();
 

@@ -36,6 +36,16 @@ final class BlockingAdmin implements Admin {
     }
 
     @Override
+    public void truncateStream(String name, Instant beforeTime) {
+        loop.runOperation(() -> operations.truncateStream(name, beforeTime));
+    }
+
+    @Override
+    public void deleteStream(String name) {
+        loop.runOperation(() -> operations.deleteStream(name));
+    }
+
+    @Override
     public List<StreamInfo> listStreams() {
         return loop.runOperation(operations::listStreams);
     }

@@ -14,7 +14,7 @@ import java.util.Map;
 public sealed interface GroupStart {
     /** An end of the stream. */
     enum Boundary implements GroupStart {
-        /** The oldest event of each key. */
+        /** The oldest unexpired event of each key. */
         START,
         /** After every event that has been acknowledged. */
         TAIL

@@ -7,4 +7,11 @@ import org.jspecify.annotations.Nullable;
 public record StreamUpdate(
         @Nullable Long segmentTargetBytesPerSecond,
         @Nullable Long retentionMillis,
-        @Nullable Priority priority) {}
+        @Nullable Priority priority,
+        @Nullable Long retentionBytes) {
+    /** Creates an update that keeps the size limit. */
+    public StreamUpdate(
+            @Nullable Long segmentTargetBytesPerSecond, @Nullable Long retentionMillis, @Nullable Priority priority) {
+        this(segmentTargetBytesPerSecond, retentionMillis, priority, null);
+    }
+}

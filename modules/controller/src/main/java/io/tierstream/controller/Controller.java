@@ -346,9 +346,9 @@ public final class Controller {
         }
 
         @Override
-        public void onSegmentsActivated(long streamId) {
+        public void onPhaseFinished(Operation operation) {
             if (leader != null) {
-                leader.onSegmentsActivated(streamId);
+                leader.onPhaseFinished(operation);
             }
         }
     }

@@ -5,6 +5,8 @@ import io.tierstream.controller.membership.MembershipManager;
 import io.tierstream.controller.membership.MovePreparer;
 import io.tierstream.controller.membership.UnreachableContainers;
 import io.tierstream.controller.membership.VoterManager;
+import io.tierstream.controller.retention.LineageMarker;
+import io.tierstream.controller.retention.RetentionManager;
 import io.tierstream.controller.scaling.AutoScaler;
 import io.tierstream.controller.scaling.Placement;
 import io.tierstream.controller.state.Command;
@@ -32,12 +34,15 @@ import io.tierstream.protocol.message.ControllerMessage.Streams;
 import io.tierstream.protocol.message.ControllerMessage.UpdateExtents;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Failure;
+import io.tierstream.protocol.message.RetentionMessage.DeleteStream;
+import io.tierstream.protocol.message.RetentionMessage.TruncateStream;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ClusterView.Member;
 import io.tierstream.protocol.model.ContainerStatus;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Priority;
 import io.tierstream.protocol.model.StreamInfo;
+import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.rpc.ContainerClient;
 import io.tierstream.protocol.runtime.ConsensusLog;
 import io.tierstream.protocol.runtime.EventLoop;
@@ -63,6 +68,8 @@ final class Leader {
     private final VoterManager voters;
     private final StreamRequests streamRequests;
     private final AutoScaler autoScaler;
+    private final RetentionManager retention;
+    private final LineageMarker marker;
 
     Leader(
             EventLoop loop,
@@ -81,6 +88,8 @@ final class Leader {
         this.voters = new VoterManager(state.getCluster(), detector, proposer, log);
         var placement = new Placement(state);
         this.streamRequests = new StreamRequests(state.getStreams(), placement, proposer);
+        this.retention = new RetentionManager(loop, state, containers, proposer);
+        this.marker = new LineageMarker(state.getStreams(), containers);
         this.autoScaler =
                 new AutoScaler(loop, config.scaling(), state, placement, containers, this::submitAutomaticEpoch);
     }
@@ -99,10 +108,25 @@ final class Leader {
                 Validation.checkStreamName(scale.name());
                 runAfterBarrier(reply, () -> streamRequests.scaleStream(scale, reply));
             }
-            case ConfigureStream(String name, Long target, Long retentionMillis, Priority priority) -> {
+            case ConfigureStream(
+                    String name,
+                    Long target,
+                    Long retentionMillis,
+                    Priority priority,
+                    Long retentionBytes) -> {
                 Validation.checkStreamName(name);
-                proposer.submitCommand(new Command.ChangeStreamConfig(name, target, retentionMillis, priority), reply);
+                proposer.submitCommand(
+                        new Command.ChangeStreamConfig(name, target, retentionMillis, priority, retentionBytes), reply);
             }
+            case TruncateStream truncate -> {
+                Validation.checkStreamName(truncate.name());
+                runAfterBarrier(reply, () -> truncateStream(truncate, reply));
+            }
+            case DeleteStream(String name, long streamId) ->
+                proposer.submitCommand(
+                        new Command.RemoveStream(name, streamId),
+                        Replies.continueOnSuccess(
+                                reply, () -> streamRequests.awaitExpiry(streamId, Long.MIN_VALUE, reply)));
             case AllocateSessionEpoch _ -> proposer.submitCommand(new Command.IncrementSessionEpoch(), reply);
             case UpdateExtents(int containerId, long ownerEpoch, Extents extents) ->
                 proposer.submitCommand(new Command.ReplaceExtents(containerId, ownerEpoch, extents), reply);
@@ -148,8 +172,11 @@ final class Leader {
         autoScaler.onOperationStarted(operation);
     }
 
-    void onSegmentsActivated(long streamId) {
-        streamRequests.onSegmentsActivated(streamId);
+    void onPhaseFinished(Operation operation) {
+        streamRequests.onPhaseFinished(operation.streamId());
+        if (operation.phase() == Operation.Phase.ACTIVATE || operation.phase() == Operation.Phase.DELETE) {
+            marker.onLayoutChanged(operation.streamId());
+        }
     }
 
     void submitCommand(Command command, Consumer<Message> callback) {
@@ -158,8 +185,19 @@ final class Leader {
 
     void close() {
         autoScaler.close();
+        retention.close();
         proposer.close();
         streamRequests.close();
+    }
+
+    private void truncateStream(TruncateStream request, Consumer<Message> reply) {
+        StreamState stream = state.getStreams().getStream(request.name());
+        long streamId = stream.getInfo().streamId();
+        retention.truncateStream(
+                stream,
+                request.beforeMicros(),
+                Replies.continueOnSuccess(
+                        reply, () -> streamRequests.awaitExpiry(streamId, request.beforeMicros(), reply)));
     }
 
     private void submitAutomaticEpoch(Command.StartEpoch epoch) {

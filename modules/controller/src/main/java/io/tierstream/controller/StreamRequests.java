@@ -14,6 +14,7 @@ import io.tierstream.controller.state.Validation;
 import io.tierstream.protocol.message.ControllerMessage.CreateStream;
 import io.tierstream.protocol.message.ControllerMessage.ScaleStream;
 import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.message.Message.Success;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.Partitions;
 import java.util.LinkedHashMap;
@@ -25,7 +26,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
- * Runs the requests that wait for containers, {@link CreateStream} and {@link ScaleStream}, for one leadership. A
+ * Runs the requests that wait for containers, such as {@link CreateStream} and {@link ScaleStream}, for one leadership. A
  * request's progress is read from the committed state under its token, so a repeat on any leader continues it. Confined
  * to its event loop.
  */
@@ -75,7 +76,10 @@ final class StreamRequests {
         }
         StartEpoch epoch = record == null ? ManualScalePlanner.planEpoch(request, catalog, placement) : null;
         if (epoch == null) {
-            addWaiter(stream, request.requestToken(), new Waiter(continuation, reply, record == null));
+            addWaiter(
+                    stream.getInfo().streamId(),
+                    request.requestToken(),
+                    new Waiter(continuation, reply, record == null));
         } else {
             proposer.submitCommand(epoch, Replies.continueOnSuccess(reply, continuation));
         }
@@ -86,7 +90,16 @@ final class StreamRequests {
         return waiters.getOrDefault(streamId, Map.of()).values().stream().anyMatch(Waiter::blocked);
     }
 
-    void onSegmentsActivated(long streamId) {
+    /** Replies once the containers have confirmed the stream's deletion, and its truncations up to {@code timeMicros}. */
+    void awaitExpiry(long streamId, long timeMicros, Consumer<Message> reply) {
+        if (catalog.isExpiring(streamId, timeMicros)) {
+            addWaiter(streamId, timeMicros, new Waiter(() -> awaitExpiry(streamId, timeMicros, reply), reply, false));
+        } else {
+            reply.accept(new Success());
+        }
+    }
+
+    void onPhaseFinished(long streamId) {
         Map<Long, Waiter> streamWaiters = waiters.remove(streamId);
         if (streamWaiters != null) {
             streamWaiters.values().forEach(waiter -> Replies.runOrFail(waiter.reply, waiter.continuation));
@@ -105,12 +118,14 @@ final class StreamRequests {
         if (catalog.isCreated(stream)) {
             reply.accept(stream.getLayout(false));
         } else {
-            addWaiter(stream, request.requestToken(), new Waiter(() -> awaitCreation(request, reply), reply, false));
+            addWaiter(
+                    stream.getInfo().streamId(),
+                    request.requestToken(),
+                    new Waiter(() -> awaitCreation(request, reply), reply, false));
         }
     }
 
-    private void addWaiter(StreamState stream, long requestToken, Waiter waiter) {
-        waiters.computeIfAbsent(stream.getInfo().streamId(), _ -> new LinkedHashMap<>())
-                .put(requestToken, waiter);
+    private void addWaiter(long streamId, long requestToken, Waiter waiter) {
+        waiters.computeIfAbsent(streamId, _ -> new LinkedHashMap<>()).put(requestToken, waiter);
     }
 }

@@ -5,14 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.Message.Success;
+import io.tierstream.protocol.message.RetentionMessage.GetRetentionReport;
+import io.tierstream.protocol.message.RetentionMessage.RetentionReport;
 import io.tierstream.protocol.message.SegmentMessage.ActivateSegment;
 import io.tierstream.protocol.message.SegmentMessage.CreateSegments;
 import io.tierstream.protocol.message.SegmentMessage.GetLoad;
+import io.tierstream.protocol.message.SegmentMessage.GetSegmentTails;
 import io.tierstream.protocol.message.SegmentMessage.LoadReport;
 import io.tierstream.protocol.message.SegmentMessage.ReleaseHandoff;
 import io.tierstream.protocol.message.SegmentMessage.SealSegment;
 import io.tierstream.protocol.message.SegmentMessage.SegmentLoad;
 import io.tierstream.protocol.message.SegmentMessage.SegmentSealed;
+import io.tierstream.protocol.message.SegmentMessage.SegmentTails;
 import io.tierstream.protocol.message.SegmentMessage.UpdateStream;
 import io.tierstream.protocol.message.SegmentMessage.WriteCheckpoint;
 import io.tierstream.protocol.model.Bytes;
@@ -123,6 +127,12 @@ final class FakeContainers {
             case WriteCheckpoint _ -> checkpointCount++;
             case GetLoad _ -> {
                 return createReport(containerId);
+            }
+            case GetRetentionReport _ -> {
+                return new RetentionReport(1, List.of());
+            }
+            case GetSegmentTails _ -> {
+                return new SegmentTails(List.of());
             }
             default -> throw new AssertionError("unexpected request " + request);
         }

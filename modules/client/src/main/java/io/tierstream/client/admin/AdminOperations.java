@@ -21,6 +21,8 @@ import io.tierstream.protocol.message.ControllerMessage.SetNodeDraining;
 import io.tierstream.protocol.message.ControllerMessage.Streams;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Success;
+import io.tierstream.protocol.message.RetentionMessage.DeleteStream;
+import io.tierstream.protocol.message.RetentionMessage.TruncateStream;
 import io.tierstream.protocol.message.SegmentMessage.AwaitTiered;
 import io.tierstream.protocol.message.SegmentMessage.ChunkUrls;
 import io.tierstream.protocol.message.SegmentMessage.FlushStarted;
@@ -37,6 +39,7 @@ import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.TierstreamException;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -57,8 +60,23 @@ public final class AdminOperations {
 
     public CompletableFuture<Layout> updateStream(String name, StreamUpdate update) {
         var request = new ConfigureStream(
-                name, update.segmentTargetBytesPerSecond(), update.retentionMillis(), update.priority());
+                name,
+                update.segmentTargetBytesPerSecond(),
+                update.retentionMillis(),
+                update.priority(),
+                update.retentionBytes());
         return cluster.callController(request, Layout.class);
+    }
+
+    public CompletableFuture<Void> truncateStream(String name, Instant beforeTime) {
+        return sendCommand(
+                new TruncateStream(name, TimeBounds.of(beforeTime, null).fromMicros()));
+    }
+
+    public CompletableFuture<Void> deleteStream(String name) {
+        return getLayout(name)
+                .thenCompose(layout ->
+                        sendCommand(new DeleteStream(name, layout.stream().streamId())));
     }
 
     public CompletableFuture<List<StreamInfo>> listStreams() {
@@ -77,6 +95,9 @@ public final class AdminOperations {
                                 layout.stream(),
                                 layout.epoch(),
                                 layout.segments(),
+                                layout.startTimeMicros() == Long.MIN_VALUE
+                                        ? null
+                                        : Instant.EPOCH.plus(layout.startTimeMicros(), ChronoUnit.MICROS),
                                 totals.stream()
                                         .mapToLong(StreamTotals::eventCount)
                                         .sum(),
@@ -132,8 +153,11 @@ public final class AdminOperations {
         return getLayout(name)
                 .thenCompose(layout -> {
                     KeyRange range = layout.stream().config().routing().getPrefixRange(keyPrefix);
-                    var request =
-                            new ListChunks(layout.stream().streamId(), range, times.fromMicros(), times.toMicros());
+                    var request = new ListChunks(
+                            layout.stream().streamId(),
+                            range,
+                            Math.max(times.fromMicros(), layout.startTimeMicros()),
+                            times.toMicros());
                     return callContainers(layout, request, ChunkUrls.class);
                 })
                 .thenApply(results -> results.stream()

@@ -1,7 +1,6 @@
 package io.tierstream.client.group;
 
 import io.tierstream.client.GroupStart;
-import io.tierstream.client.reader.StreamCut;
 import io.tierstream.protocol.model.SegmentPosition;
 import java.time.Instant;
 import java.util.List;
@@ -18,8 +17,7 @@ final class EndResolver {
     static CompletableFuture<Predicate<SegmentPosition>> resolveEnd(
             StreamGroups stream, Executor workers, @Nullable Instant toTime) {
         if (toTime == null) {
-            return StreamCut.resolveTail(stream.cluster(), stream.getStream().name())
-                    .thenApply(tail -> tail::isReachedBy);
+            return stream.resolveTail().thenApply(tail -> tail::isReachedBy);
         }
         return StartResolver.resolveStart(stream, workers, new GroupStart.Time(toTime))
                 .thenApply(ends -> position -> isAtOrAfter(position, ends));

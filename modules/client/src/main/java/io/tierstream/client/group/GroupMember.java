@@ -2,9 +2,11 @@ package io.tierstream.client.group;
 
 import io.tierstream.client.Event;
 import io.tierstream.client.GroupOptions;
+import io.tierstream.client.GroupReader;
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.cluster.Failures;
 import io.tierstream.client.cluster.Futures;
+import io.tierstream.client.cluster.StreamStarts;
 import io.tierstream.protocol.message.GroupMessage.GroupKey;
 import io.tierstream.protocol.message.GroupMessage.LeaveGroup;
 import io.tierstream.protocol.model.ErrorCode;
@@ -295,7 +297,11 @@ public final class GroupMember {
 
         @Override
         public void onReadFailure(TierstreamException error) {
-            stopPolling(error);
+            StreamStarts.explainFailure(stream.cluster(), stream.getStream(), error, cause -> {
+                if (failure == null) {
+                    stopPolling(cause);
+                }
+            });
         }
 
         @Override

@@ -1,11 +1,11 @@
 package io.tierstream.client.group;
 
 import io.tierstream.client.GroupStart;
+import io.tierstream.client.cluster.StreamStarts;
 import io.tierstream.client.cluster.TimeBounds;
 import io.tierstream.client.reader.CutVerifier;
 import io.tierstream.client.reader.StreamCut;
 import io.tierstream.protocol.model.SegmentPosition;
-import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -19,15 +19,23 @@ final class StartResolver {
         if (start instanceof GroupStart.Cut cut) {
             return resolveCut(stream, workers, cut);
         }
-        if (start == GroupStart.Boundary.START) {
+        long startMicros = stream.initialLayout().startTimeMicros();
+        if (start == GroupStart.Boundary.START && startMicros == Long.MIN_VALUE) {
             return CompletableFuture.completedFuture(stream.initialLayout().segments().stream()
                     .map(segment -> new SegmentPosition(segment, 0))
                     .toList());
         }
-        return StreamCut.resolveTail(stream.cluster(), stream.getStream().name())
-                .thenCompose(tail -> start instanceof GroupStart.Time time
-                        ? new TimeSeeker(stream, workers, createTimeCut(stream, time.time()), tail).findPositions()
-                        : CompletableFuture.completedFuture(tail.getPositions()));
+        if (start == GroupStart.Boundary.TAIL) {
+            return stream.resolveTail().thenApply(StreamCut::getPositions);
+        }
+        long fromMicros = start instanceof GroupStart.Time time
+                ? Math.max(TimeBounds.of(time.time(), null).fromMicros(), startMicros)
+                : startMicros;
+        return StreamStarts.seekTime(stream.cluster(), stream.initialLayout(), fromMicros)
+                .thenCompose(layout -> stream.resolveTail()
+                        .thenCompose(tail -> new TimeSeeker(
+                                        stream, workers, GroupStart.Cut.ofLayout(layout, fromMicros), tail)
+                                .findPositions()));
     }
 
     /** The coordinator checks the structure of the positions, but does not know the segments of other containers. */
@@ -37,13 +45,7 @@ final class StartResolver {
         if (cut.fromMicros() == Long.MIN_VALUE) {
             return verified.thenApply(ignored -> cut.positions());
         }
-        return verified.thenCompose(ignored -> StreamCut.resolveTail(
-                        stream.cluster(), stream.getStream().name()))
+        return verified.thenCompose(ignored -> stream.resolveTail())
                 .thenCompose(tail -> new TimeSeeker(stream, workers, cut, tail).findPositions());
-    }
-
-    private static GroupStart.Cut createTimeCut(StreamGroups stream, Instant time) {
-        return GroupStart.Cut.ofLayout(
-                stream.initialLayout(), TimeBounds.of(time, null).fromMicros());
     }
 }

@@ -1,6 +1,7 @@
 package io.tierstream.client.group;
 
 import io.tierstream.client.cluster.ClusterClient;
+import io.tierstream.client.reader.StreamCut;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.message.GroupMessage.DescribeGroup;
 import io.tierstream.protocol.message.GroupMessage.GroupKey;
@@ -27,7 +28,11 @@ record StreamGroups(ClusterClient cluster, Layout initialLayout) {
     }
 
     int getContainerId() {
-        return initialLayout.segments().get(0).containerId();
+        return initialLayout.homeContainerId();
+    }
+
+    CompletableFuture<StreamCut> resolveTail() {
+        return StreamCut.resolveTail(cluster, getStream());
     }
 
     GroupKey createKey(String groupName) {

@@ -19,6 +19,11 @@ public final class EventFilter {
     private final TimeBounds times;
 
     public EventFilter(ReaderOptions options, Routing routing) {
+        this(options, routing, Long.MIN_VALUE);
+    }
+
+    /** Creates a filter that also excludes the events before {@code startMicros}, which have expired. */
+    EventFilter(ReaderOptions options, Routing routing, long startMicros) {
         this.keyPrefix = options.keyPrefix().getArray();
         this.exactKey = options.exactKey();
         // A Kafka producer may have put a key in any partition.
@@ -29,7 +34,8 @@ public final class EventFilter {
         this.ordered = routing == Routing.ORDERED;
         TimeBounds bounds = TimeBounds.of(options.fromTime(), options.toTime());
         GroupStart.Cut cut = options.fromCut();
-        this.times = cut == null ? bounds : new TimeBounds(cut.fromMicros(), bounds.toMicros());
+        this.times = new TimeBounds(
+                cut == null ? Math.max(bounds.fromMicros(), startMicros) : cut.fromMicros(), bounds.toMicros());
     }
 
     /** Returns a range that holds the routing bytes of every selected key. */

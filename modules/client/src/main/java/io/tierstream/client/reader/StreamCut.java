@@ -3,6 +3,7 @@ package io.tierstream.client.reader;
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.cluster.Futures;
 import io.tierstream.client.cluster.SegmentMap;
+import io.tierstream.client.cluster.StreamStarts;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.SegmentMessage.GetSegmentTails;
 import io.tierstream.protocol.message.SegmentMessage.GetTailsAfterTime;
@@ -11,6 +12,7 @@ import io.tierstream.protocol.message.SegmentMessage.SegmentTails;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.SegmentPosition;
+import io.tierstream.protocol.model.StreamInfo;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -44,9 +46,13 @@ public record StreamCut(SegmentMap segments, KeyRange range, Map<Long, SegmentTa
     }
 
     /** Resolves the tail of all keys of a stream. */
-    public static CompletableFuture<StreamCut> resolveTail(ClusterClient cluster, String streamName) {
-        return cluster.fetchLayout(streamName, false)
-                .thenCompose(latest -> resolveTail(cluster, SegmentMap.of(latest.segments()), KeyRange.ALL));
+    public static CompletableFuture<StreamCut> resolveTail(ClusterClient cluster, StreamInfo stream) {
+        return cluster.fetchLayout(stream.name(), false)
+                .thenCompose(latest -> resolveTail(
+                        cluster,
+                        SegmentMap.of(
+                                StreamStarts.checkSameStream(stream, latest).segments()),
+                        KeyRange.ALL));
     }
 
     /** Returns the tails of {@code segments}, in any order, with one request to each of their containers. */

@@ -5,8 +5,12 @@ import io.tierstream.client.ReaderOptions;
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.cluster.Futures;
 import io.tierstream.client.cluster.SegmentMap;
+import io.tierstream.client.cluster.StreamStarts;
+import io.tierstream.client.cluster.TimeBounds;
+import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.model.SegmentFrontier;
 import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.runtime.EventLoop;
 import java.util.List;
@@ -29,12 +33,15 @@ public final class StreamReader {
     private final EventLoop loop;
     private final EventFilter filter;
     private final Listener listener;
-    /** A layout that covers all keys, and may be stale. */
-    private final SegmentMap knownSegments;
+    private final StreamInfo stream;
 
     private final CutTracker cutTracker;
     private final SegmentFrontier frontier;
     private final SegmentReader segments;
+
+    /** Covers all keys, and is where the search for the end time starts. It follows the reader, since old segments expire. */
+    private SegmentMap knownSegments;
+
     private boolean closed;
 
     /** The consumer. Called on the loop. After {@link #onEnd} or {@link #onFailure} the reader is closed. */
@@ -49,6 +56,7 @@ public final class StreamReader {
 
     private StreamReader(
             ClusterClient cluster,
+            StreamInfo stream,
             Executor workers,
             EventFilter filter,
             ReaderOptions options,
@@ -56,6 +64,7 @@ public final class StreamReader {
             GroupStart.Cut start,
             Listener listener) {
         this.cluster = cluster;
+        this.stream = stream;
         this.loop = cluster.getLoop();
         this.filter = filter;
         this.listener = listener;
@@ -74,11 +83,19 @@ public final class StreamReader {
     public static CompletableFuture<StreamReader> open(
             ClusterClient cluster, Executor workers, String streamName, ReaderOptions options, Listener listener) {
         boolean fromStart = !options.fromTail() && options.fromCut() == null;
-        return cluster.fetchLayout(streamName, fromStart).thenCompose(layout -> {
-            var filter = new EventFilter(options, layout.stream().config().routing());
+        CompletableFuture<Layout> startLayout = fromStart
+                ? StreamStarts.resolve(
+                        cluster,
+                        streamName,
+                        TimeBounds.of(options.fromTime(), null).fromMicros())
+                : cluster.fetchLayout(streamName, false);
+        return startLayout.thenCompose(layout -> {
+            var filter = new EventFilter(
+                    options, layout.stream().config().routing(), fromStart ? layout.startTimeMicros() : Long.MIN_VALUE);
             SegmentMap segments = SegmentMap.of(layout.segments());
             BiFunction<GroupStart.Cut, @Nullable StreamCut, StreamReader> startReader = (start, tail) -> {
-                var reader = new StreamReader(cluster, workers, filter, options, segments, start, listener);
+                var reader =
+                        new StreamReader(cluster, layout.stream(), workers, filter, options, segments, start, listener);
                 reader.start(start, options.follow() ? null : tail);
                 return reader;
             };
@@ -96,8 +113,11 @@ public final class StreamReader {
                 return verifiedStart.thenApply(start -> startReader.apply(start, null));
             }
             return verifiedStart.thenCompose(start -> cluster.fetchLayout(streamName, false)
-                    .thenCompose(latest ->
-                            StreamCut.resolveTail(cluster, SegmentMap.of(latest.segments()), filter.getRoutingRange()))
+                    .thenCompose(latest -> StreamCut.resolveTail(
+                            cluster,
+                            SegmentMap.of(StreamStarts.checkSameStream(layout.stream(), latest)
+                                    .segments()),
+                            filter.getRoutingRange()))
                     .thenApply(tail -> startReader.apply(start, tail)));
         });
     }
@@ -168,6 +188,9 @@ public final class StreamReader {
         /** A segment that ends before its seal stays unfinished, since all its descendants are beyond the reader's end. */
         @Override
         public void onSegmentEnd(SegmentInfo segment, List<SegmentInfo> successors) {
+            if (filter.getTimes().toMicros() != Long.MAX_VALUE) {
+                knownSegments = knownSegments.overlaySegments(successors);
+            }
             if (!successors.isEmpty()) {
                 cutTracker.finishSegment(segment, successors);
                 frontier.finishSegment(segment, successors).stream()
@@ -182,7 +205,7 @@ public final class StreamReader {
 
         @Override
         public void onFailure(TierstreamException error) {
-            fail(error);
+            StreamStarts.explainFailure(cluster, stream, error, StreamReader.this::fail);
         }
     }
 }

@@ -4,8 +4,10 @@ import io.netty.util.collection.LongObjectHashMap;
 import io.netty.util.collection.LongObjectMap;
 import io.tierstream.client.AppendCallback;
 import io.tierstream.client.cluster.ClusterClient;
+import io.tierstream.client.cluster.Failures;
 import io.tierstream.client.cluster.Futures;
 import io.tierstream.client.cluster.SegmentMap;
+import io.tierstream.client.cluster.StreamStarts;
 import io.tierstream.protocol.event.EventRecord;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.message.Message.Failure;
@@ -326,16 +328,14 @@ public final class StreamWriter {
     private CompletableFuture<List<SegmentInfo>> fetchSuccessors(SegmentInfo segment) {
         var request = new GetSegmentTails(List.of(segment.segmentId()));
         return cluster.callContainer(segment.containerId(), request, SegmentTails.class)
-                .thenApply(result -> result.tails().get(0).successors());
+                .thenApply(result -> result.tails().get(0).successors())
+                .exceptionallyCompose(error -> Failures.unwrapError(error).getCode() == ErrorCode.DATA_EXPIRED
+                        ? cluster.fetchLayout(stream.name(), false).thenApply(this::getOwnSegments)
+                        : CompletableFuture.failedFuture(error));
     }
 
     private List<SegmentInfo> getOwnSegments(Layout layout) {
-        if (layout.stream().streamId() != stream.streamId()) {
-            throw new TierstreamException(
-                    ErrorCode.STREAM_NOT_FOUND,
-                    "stream='%s' with streamId=%d no longer exists".formatted(stream.name(), stream.streamId()));
-        }
-        return layout.segments();
+        return StreamStarts.checkSameStream(stream, layout).segments();
     }
 
     /** Runs at most one lookup at a time, and leaves a delay after one that taught nothing. */

@@ -44,7 +44,8 @@ class AdminOperationsTest {
         StreamDescription description = fixture.awaitResult(admin.describeStream(FakeCluster.STREAM_NAME));
 
         assertThat(description)
-                .isEqualTo(new StreamDescription(description.stream(), 3, List.of(merged.info), 7, 30, 300, 3000));
+                .isEqualTo(
+                        new StreamDescription(description.stream(), 3, List.of(merged.info), null, 7, 30, 300, 3000));
     }
 
     @Test

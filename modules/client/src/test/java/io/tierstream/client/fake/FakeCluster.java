@@ -280,8 +280,8 @@ public final class FakeCluster {
                 .distinct()
                 .toList();
         return getLayout.initial()
-                ? new Layout(stream, 0, initialSegments, containerIds)
-                : new Layout(stream, segments.size(), getInfos(latestSegments), containerIds);
+                ? new Layout(stream, 0, initialSegments, containerIds, 0, Long.MIN_VALUE)
+                : new Layout(stream, segments.size(), getInfos(latestSegments), containerIds, 0, Long.MIN_VALUE);
     }
 
     private Message answerController(Message request) {

@@ -45,7 +45,7 @@ public final class AutoScaler {
     }
 
     public void onOperationStarted(Operation operation) {
-        if (operation.phase() == Operation.Phase.ACTIVATE) {
+        if (operation.phase() == Operation.Phase.ACTIVATE || operation.phase() == Operation.Phase.DELETE) {
             policy.onSegmentsReplaced(operation, loop.getNanos());
         }
     }

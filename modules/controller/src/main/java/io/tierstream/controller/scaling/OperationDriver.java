@@ -7,6 +7,8 @@ import io.tierstream.controller.state.Operation.Phase;
 import io.tierstream.controller.state.StreamState;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Success;
+import io.tierstream.protocol.message.RetentionMessage.DeleteLineageMarks;
+import io.tierstream.protocol.message.RetentionMessage.ExpireStream;
 import io.tierstream.protocol.message.SegmentMessage.ActivateSegment;
 import io.tierstream.protocol.message.SegmentMessage.CreateSegments;
 import io.tierstream.protocol.message.SegmentMessage.GetHandoffPage;
@@ -17,6 +19,7 @@ import io.tierstream.protocol.message.SegmentMessage.SegmentSealed;
 import io.tierstream.protocol.message.SegmentMessage.UpdateStream;
 import io.tierstream.protocol.model.Handoff;
 import io.tierstream.protocol.model.KeyRange;
+import io.tierstream.protocol.model.LineageMark;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.WriterEntry;
@@ -46,6 +49,11 @@ public final class OperationDriver {
     private static final long REQUEST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+    private static final long ACTIVATION_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    /** Lets a reader that has just opened at the previous start get ahead of the new one. */
+    private static final long EXPIRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
+
     private final EventLoop loop;
     private final MetadataState state;
     private final ContainerClient containers;
@@ -71,17 +79,64 @@ public final class OperationDriver {
         if (!runningPhases.add(getFinishCommand(operation))) {
             return;
         }
-        StreamState stream = state.getStreams().getStream(operation.streamId());
+        switch (operation.phase()) {
+            case EXPIRE, DELETE -> awaitEarlierActivations(operation);
+            case EXPIRE_DEFERRED -> loop.schedule(EXPIRY_DELAY_NANOS, () -> awaitEarlierActivations(operation));
+            case ACTIVATE, RELEASE, CONFIGURE, PURGE -> runFirstSteps(operation);
+        }
+    }
+
+    /** A container may remove a segment only with the proof that no delayed request can still create it. */
+    private void awaitEarlierActivations(Operation operation) {
+        Operation activation = state.getStreams().findOldestActivation();
+        if (!state.getStreams().isInPhase(operation.operationId(), operation.phase())) {
+            runningPhases.remove(getFinishCommand(operation));
+        } else if (activation != null && activation.operationId() < operation.operationId()) {
+            loop.schedule(ACTIVATION_POLL_NANOS, () -> awaitEarlierActivations(operation));
+        } else {
+            runFirstSteps(operation);
+        }
+    }
+
+    private StreamState getStream(Operation operation) {
+        return state.getStreams().getStream(operation.streamId());
+    }
+
+    private List<Step> getStepsForAllContainers(Operation operation, Message request) {
+        return getStream(operation).getContainerIds().stream()
+                .map(containerId -> new Step(containerId, request))
+                .toList();
+    }
+
+    private Step getPurgeStep(Operation operation) {
+        LineageMark start = operation.start();
+        return new Step(
+                start == null
+                        ? (int) (operation.streamId()
+                                % state.getView().containers().size())
+                        : getStream(operation).getHomeContainerId(),
+                new DeleteLineageMarks(
+                        operation.streamId(), 0, start == null ? Long.MAX_VALUE : start.getSegmentIdLimit()));
+    }
+
+    private void runFirstSteps(Operation operation) {
         List<Step> steps = switch (operation.phase()) {
-            case ACTIVATE -> getCreationSteps(operation, stream.getInfo());
+            case ACTIVATE -> getCreationSteps(operation, getStream(operation).getInfo());
             case RELEASE ->
                 operation.parents().stream()
                         .map(parent -> new Step(parent.containerId(), new ReleaseHandoff(parent.segmentId())))
                         .toList();
             case CONFIGURE ->
-                stream.getContainerIds().stream()
-                        .map(containerId -> new Step(containerId, new UpdateStream(stream.getInfo())))
-                        .toList();
+                getStepsForAllContainers(
+                        operation, new UpdateStream(getStream(operation).getInfo()));
+            case EXPIRE, EXPIRE_DEFERRED, DELETE ->
+                getStepsForAllContainers(
+                        operation,
+                        new ExpireStream(
+                                operation.streamId(),
+                                operation.start(),
+                                state.getStreams().getCreatedBelowSegmentId()));
+            case PURGE -> List.of(getPurgeStep(operation));
         };
         runConcurrently(
                 steps,

@@ -4,6 +4,7 @@ import io.tierstream.protocol.codec.TypeId;
 import io.tierstream.protocol.message.ControllerMessage.Extents;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ClusterView.Member;
+import io.tierstream.protocol.model.LineageMark;
 import io.tierstream.protocol.model.Priority;
 import io.tierstream.protocol.model.StreamConfig;
 import java.util.List;
@@ -61,7 +62,8 @@ public sealed interface Command {
             String name,
             @Nullable Long segmentTargetBytesPerSecond,
             @Nullable Long retentionMillis,
-            @Nullable Priority priority)
+            @Nullable Priority priority,
+            @Nullable Long retentionBytes)
             implements Command {}
 
     /**
@@ -85,4 +87,21 @@ public sealed interface Command {
     /** Records that the containers have confirmed every step of {@code phase}. */
     @TypeId(9)
     record FinishPhase(long operationId, Operation.Phase phase) implements Command {}
+
+    /**
+     * Expires the events before {@code timeMicros}. No container of the stream stamps an event before that time any more.
+     *
+     * @param mark replaces the start segments if it is later than they are; its time is at most {@code timeMicros}
+     * @param configVersion the settings that called for it, which must still be current; null for the request of a user
+     */
+    @TypeId(30)
+    record AdvanceStart(
+            long streamId,
+            long timeMicros,
+            @Nullable LineageMark mark,
+            @Nullable Long configVersion) implements Command {}
+
+    /** Frees the name of a stream, and starts the operation that removes it from its containers. */
+    @TypeId(31)
+    record RemoveStream(String name, long streamId) implements Command {}
 }

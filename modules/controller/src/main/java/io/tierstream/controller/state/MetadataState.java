@@ -28,8 +28,8 @@ public final class MetadataState {
         /** An operation was added, or has entered its next phase. */
         default void onOperationStarted(Operation operation) {}
 
-        /** An operation of the stream has finished {@link Operation.Phase#ACTIVATE}. */
-        default void onSegmentsActivated(long streamId) {}
+        /** An operation has finished the phase that it names. */
+        default void onPhaseFinished(Operation operation) {}
     }
 
     private record Snapshot(ClusterState.Snapshot cluster, StreamCatalog.Snapshot streams, long sessionEpoch) {}
@@ -70,6 +70,8 @@ public final class MetadataState {
                 case Command.AddStream add -> streams.addStream(add, containerCount);
                 case Command.StartEpoch start -> streams.startEpoch(start, containerCount);
                 case Command.FinishPhase finish -> streams.finishPhase(finish.operationId(), finish.phase());
+                case Command.AdvanceStart advance -> streams.advanceStart(advance);
+                case Command.RemoveStream remove -> streams.removeStream(remove);
                 case Command.ChangeStreamConfig change -> {
                     return streams.changeConfig(change);
                 }

@@ -1,13 +1,17 @@
 package io.tierstream.controller.state;
 
+import io.tierstream.protocol.model.LineageMark;
 import io.tierstream.protocol.model.SegmentInfo;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Committed work that containers have yet to confirm. Every leader drives every operation until it is removed.
  *
  * @param configVersion the version of the stream's settings when the operation started
- * @param parents empty when the operation creates a stream's first segments, or delivers settings
+ * @param parents empty when the operation creates a stream's first segments, or does not scale it; a
+ *     deletion lists the latest segments
+ * @param start what the phases from {@link Phase#EXPIRE} on retain; null if the stream is deleted, and in other phases
  */
 public record Operation(
         long operationId,
@@ -15,7 +19,8 @@ public record Operation(
         long configVersion,
         Phase phase,
         List<SegmentInfo> parents,
-        List<SegmentInfo> successors) {
+        List<SegmentInfo> successors,
+        @Nullable LineageMark start) {
     /** Encoded by ordinal: add constants only at the end. */
     public enum Phase {
         /** Create the successors, seal the parents, activate the successors. Followed by {@link #RELEASE}. */
@@ -23,10 +28,18 @@ public record Operation(
         /** Let the parents drop their writer entries. */
         RELEASE,
         /** Deliver the current settings to the stream's containers. */
-        CONFIGURE
+        CONFIGURE,
+        /** Let the containers drop what precedes the stream's start. Followed by {@link #PURGE} if it has marks. */
+        EXPIRE,
+        /** Like {@link #EXPIRE}, after a delay. */
+        EXPIRE_DEFERRED,
+        /** Remove a deleted stream from its containers. Followed by {@link #PURGE} if it has marks. */
+        DELETE,
+        /** Delete the lineage marks that precede the stream's start, or all those of a deleted stream. */
+        PURGE
     }
 
     Operation withPhase(Phase nextPhase) {
-        return new Operation(operationId, streamId, configVersion, nextPhase, parents, successors);
+        return new Operation(operationId, streamId, configVersion, nextPhase, parents, successors, start);
     }
 }

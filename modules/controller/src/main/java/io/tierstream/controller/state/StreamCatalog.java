@@ -12,6 +12,7 @@ import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.KeyRange;
+import io.tierstream.protocol.model.LineageMark;
 import io.tierstream.protocol.model.Priority;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.StreamConfig;
@@ -36,7 +37,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StreamCatalog {
     private final NavigableMap<String, StreamState> streamsByName = new TreeMap<>();
-    private final Map<Long, StreamState> streamsById = new HashMap<>();
+
+    /** Includes deleted streams until their containers have removed them. */
+    private final Map<Long, StreamState> streamsById = new TreeMap<>();
+
     private final Map<Long, Segment> segmentsById = new HashMap<>();
     private final Map<Integer, Integer> segmentCountsByContainer = new HashMap<>();
     private final NavigableMap<Long, Operation> operations = new TreeMap<>();
@@ -76,6 +80,40 @@ public final class StreamCatalog {
     public StreamState getStream(long streamId) {
         StreamState stream = streamsById.get(streamId);
         return stream != null ? stream : requireStream(null, "streamId=" + streamId);
+    }
+
+    /** Returns a stream that has not been deleted, or null. */
+    public @Nullable StreamState findStream(long streamId) {
+        StreamState stream = streamsById.get(streamId);
+        return stream == null || stream.isDeleted() ? null : stream;
+    }
+
+    /** Returns whether the containers have yet to confirm a deletion, or a truncation at or before {@code timeMicros}. */
+    public boolean isExpiring(long streamId, long timeMicros) {
+        return operations.values().stream()
+                .anyMatch(operation -> operation.streamId() == streamId
+                        && switch (operation.phase()) {
+                            case DELETE -> true;
+                            case EXPIRE, EXPIRE_DEFERRED ->
+                                operation.start() != null && operation.start().timeMicros() <= timeMicros;
+                            default -> false;
+                        });
+    }
+
+    /** Returns the oldest operation whose segments may not all exist in their containers yet, or null. */
+    public @Nullable Operation findOldestActivation() {
+        return operations.values().stream()
+                .filter(operation -> operation.phase() == Phase.ACTIVATE)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Returns an id below which every segment has been created in its container. */
+    public long getCreatedBelowSegmentId() {
+        Operation activation = findOldestActivation();
+        return activation == null
+                ? nextSegmentId
+                : activation.successors().getFirst().segmentId();
     }
 
     /** Returns the streams after {@code afterName} in name order, as a view that the caller must not modify. */
@@ -133,7 +171,16 @@ public final class StreamCatalog {
         List<Segment> segments = infos.stream()
                 .map(segment -> new Segment(segment, info.streamId(), nextOperationId, true))
                 .toList();
-        restoreStream(new StreamState.Snapshot(info, command.requestToken(), 0, infos, segments, List.of(), List.of()));
+        restoreStream(new StreamState.Snapshot(
+                info,
+                command.requestToken(),
+                0,
+                infos.getFirst().containerId(),
+                new LineageMark(Long.MIN_VALUE, infos),
+                false,
+                segments,
+                List.of(),
+                List.of()));
         observer.onOperationStarted(addOperation(info, Phase.ACTIVATE, List.of(), infos));
     }
 
@@ -146,6 +193,9 @@ public final class StreamCatalog {
                 command.retentionMillis(), info.config().retentionMillis());
         Validation.checkRange("segmentTargetBytesPerSecond", target, 1, Long.MAX_VALUE);
         Validation.checkRange("retentionMillis", retentionMillis, 0, Long.MAX_VALUE);
+        long retentionBytes = Objects.requireNonNullElse(
+                command.retentionBytes(), info.config().retentionBytes());
+        Validation.checkRange("retentionBytes", retentionBytes, 0, Long.MAX_VALUE);
         Priority priority =
                 Objects.requireNonNullElse(command.priority(), info.config().priority());
 
@@ -154,7 +204,8 @@ public final class StreamCatalog {
                 target,
                 retentionMillis,
                 priority,
-                info.config().partitionCount());
+                info.config().partitionCount(),
+                retentionBytes);
         if (!config.equals(info.config())) {
             stream.setInfo(new StreamInfo(info.streamId(), info.name(), config, info.configVersion() + 1));
             startConfigDelivery(stream);
@@ -163,7 +214,7 @@ public final class StreamCatalog {
     }
 
     void startEpoch(StartEpoch command, int containerCount) {
-        StreamState stream = getStream(command.streamId());
+        StreamState stream = requireStream(findStream(command.streamId()), "streamId=" + command.streamId());
         UserRequest request = command.request();
         if (request != null && stream.findScaleRecord(request.requestToken()) != null) {
             return;
@@ -185,31 +236,81 @@ public final class StreamCatalog {
         started.forEach(observer::onOperationStarted);
     }
 
+    void advanceStart(Command.AdvanceStart command) {
+        StreamState stream = requireStream(findStream(command.streamId()), "streamId=" + command.streamId());
+        Long configVersion = command.configVersion();
+        if (configVersion != null && configVersion != stream.getInfo().configVersion()) {
+            throw Validation.createConflict("configVersion=%d has been replaced".formatted(configVersion));
+        }
+        LineageMark previous = stream.getStart();
+
+        if (command.timeMicros() > previous.timeMicros()) {
+            stream.setStart(new LineageMark(
+                    command.timeMicros(), previous.selectLater(command.mark()).segments()));
+            startOperation(
+                    stream, configVersion != null ? Phase.EXPIRE_DEFERRED : Phase.EXPIRE, List.of(), stream.getStart());
+        }
+    }
+
+    void removeStream(Command.RemoveStream command) {
+        StreamState stream = streamsByName.get(command.name());
+        if (stream == null || stream.getInfo().streamId() != command.streamId()) {
+            return;
+        }
+        streamsByName.remove(command.name());
+        List<SegmentInfo> segments = stream.getLayout(false).segments();
+        for (SegmentInfo segment : segments) {
+            segmentsById.remove(segment.segmentId());
+            segmentCountsByContainer.merge(segment.containerId(), -1, Integer::sum);
+        }
+        stream.markDeleted();
+        startOperation(stream, Phase.DELETE, segments, null);
+    }
+
     void finishPhase(long operationId, Phase phase) {
         if (!isInPhase(operationId, phase)) {
             return;
         }
         Operation operation = Objects.requireNonNull(operations.remove(operationId));
-        if (phase != Phase.ACTIVATE) {
-            return;
+        switch (phase) {
+            case ACTIVATE -> finishActivation(operation);
+            case EXPIRE, EXPIRE_DEFERRED, DELETE -> finishExpiry(operation);
+            case RELEASE, CONFIGURE, PURGE -> {}
         }
+        observer.onPhaseFinished(operation);
+    }
+
+    private void finishExpiry(Operation operation) {
+        StreamState stream = getStream(operation.streamId());
+        if (operation.phase() == Phase.DELETE) {
+            streamsById.remove(operation.streamId());
+            operations.values().removeIf(other -> other.streamId() == operation.streamId());
+        }
+        if (stream.hasLineageMarks()) {
+            startNextPhase(operation, Phase.PURGE);
+        }
+    }
+
+    private void startNextPhase(Operation operation, Phase phase) {
+        Operation next = operation.withPhase(phase);
+        operations.put(operation.operationId(), next);
+        observer.onOperationStarted(next);
+    }
+
+    private void finishActivation(Operation operation) {
         if (!operation.parents().isEmpty()) {
-            Operation release = operation.withPhase(Phase.RELEASE);
-            operations.put(operationId, release);
-            observer.onOperationStarted(release);
+            startNextPhase(operation, Phase.RELEASE);
         }
         // A container that was new to the stream can have received the older settings last.
         StreamState stream = getStream(operation.streamId());
         if (stream.getInfo().configVersion() != operation.configVersion()) {
             startConfigDelivery(stream);
         }
-        observer.onSegmentsActivated(operation.streamId());
     }
 
     Snapshot captureSnapshot() {
-        List<StreamState.Snapshot> streams = streamsByName.values().stream()
-                .map(StreamState::captureSnapshot)
-                .toList();
+        List<StreamState.Snapshot> streams =
+                streamsById.values().stream().map(StreamState::captureSnapshot).toList();
         return new Snapshot(nextStreamId, nextSegmentId, nextOperationId, streams, getOperations());
     }
 
@@ -317,20 +418,31 @@ public final class StreamCatalog {
     }
 
     private void startConfigDelivery(StreamState stream) {
-        observer.onOperationStarted(addOperation(stream.getInfo(), Phase.CONFIGURE, List.of(), List.of()));
+        startOperation(stream, Phase.CONFIGURE, List.of(), null);
+    }
+
+    private void startOperation(
+            StreamState stream, Phase phase, List<SegmentInfo> parents, @Nullable LineageMark start) {
+        StreamInfo info = stream.getInfo();
+        var operation = new Operation(
+                nextOperationId++, info.streamId(), info.configVersion(), phase, parents, List.of(), start);
+        operations.put(operation.operationId(), operation);
+        observer.onOperationStarted(operation);
     }
 
     private Operation addOperation(
             StreamInfo stream, Phase phase, List<SegmentInfo> parents, List<SegmentInfo> successors) {
-        var operation =
-                new Operation(nextOperationId++, stream.streamId(), stream.configVersion(), phase, parents, successors);
+        var operation = new Operation(
+                nextOperationId++, stream.streamId(), stream.configVersion(), phase, parents, successors, null);
         operations.put(operation.operationId(), operation);
         return operation;
     }
 
     private void restoreStream(StreamState.Snapshot snapshot) {
         var stream = new StreamState(snapshot);
-        streamsByName.put(snapshot.info().name(), stream);
+        if (!snapshot.deleted()) {
+            streamsByName.put(snapshot.info().name(), stream);
+        }
         streamsById.put(snapshot.info().streamId(), stream);
         snapshot.segments().forEach(this::indexSegment);
     }

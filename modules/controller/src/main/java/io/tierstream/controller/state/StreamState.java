@@ -2,6 +2,7 @@ package io.tierstream.controller.state;
 
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.LineageMark;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.StreamInfo;
 import java.util.ArrayList;
@@ -19,12 +20,14 @@ public final class StreamState {
     private static final int MAX_SCALE_RECORDS = 256;
 
     private final long creationToken;
-    private final List<SegmentInfo> initialSegments;
+    private final int homeContainerId;
     private final NavigableMap<Bytes, Segment> segmentsByStart = new TreeMap<>();
     private final Set<Integer> containerIds;
     private final List<ScaleRecord> scaleRecords;
     private StreamInfo info;
     private long epoch;
+    private LineageMark start;
+    private boolean deleted;
 
     /** A recent user request, and the operations in [{@code firstOperationId}, {@code endOperationId}) that it started. */
     public record ScaleRecord(long requestToken, long firstOperationId, long endOperationId) {}
@@ -34,7 +37,9 @@ public final class StreamState {
             StreamInfo info,
             long creationToken,
             long epoch,
-            List<SegmentInfo> initialSegments,
+            int homeContainerId,
+            LineageMark start,
+            boolean deleted,
             List<Segment> segments,
             List<Integer> containerIds,
             List<ScaleRecord> scaleRecords) {}
@@ -43,7 +48,9 @@ public final class StreamState {
         info = snapshot.info;
         creationToken = snapshot.creationToken;
         epoch = snapshot.epoch;
-        initialSegments = snapshot.initialSegments;
+        homeContainerId = snapshot.homeContainerId;
+        start = snapshot.start;
+        deleted = snapshot.deleted;
         containerIds = new TreeSet<>(snapshot.containerIds);
         scaleRecords = new ArrayList<>(snapshot.scaleRecords);
         snapshot.segments.forEach(this::putSegment);
@@ -55,6 +62,24 @@ public final class StreamState {
 
     public long getCreationToken() {
         return creationToken;
+    }
+
+    public long getEpoch() {
+        return epoch;
+    }
+
+    public int getHomeContainerId() {
+        return homeContainerId;
+    }
+
+    /** Returns the time before which events have expired, and the segments from which the others are reached. */
+    public LineageMark getStart() {
+        return start;
+    }
+
+    /** Returns whether the bucket may hold marks of this stream's lineage. */
+    public boolean hasLineageMarks() {
+        return epoch >= LineageMark.INTERVAL_EPOCHS;
     }
 
     public int getSegmentCount() {
@@ -87,9 +112,9 @@ public final class StreamState {
 
     public Layout getLayout(boolean initial) {
         List<SegmentInfo> segments = initial
-                ? initialSegments
+                ? start.segments()
                 : getSegments().stream().map(Segment::info).toList();
-        return new Layout(info, initial ? 0 : epoch, segments, getContainerIds());
+        return new Layout(info, epoch, segments, getContainerIds(), homeContainerId, start.timeMicros());
     }
 
     public @Nullable ScaleRecord findScaleRecord(long requestToken) {
@@ -100,7 +125,20 @@ public final class StreamState {
     }
 
     long getFirstSegmentId() {
-        return initialSegments.getFirst().segmentId();
+        return start.segments().getFirst().segmentId();
+    }
+
+    void setStart(LineageMark newStart) {
+        start = newStart;
+    }
+
+    boolean isDeleted() {
+        return deleted;
+    }
+
+    void markDeleted() {
+        deleted = true;
+        segmentsByStart.clear();
     }
 
     void setInfo(StreamInfo newInfo) {
@@ -132,7 +170,9 @@ public final class StreamState {
                 info,
                 creationToken,
                 epoch,
-                initialSegments,
+                homeContainerId,
+                start,
+                deleted,
                 List.copyOf(getSegments()),
                 getContainerIds(),
                 List.copyOf(scaleRecords));

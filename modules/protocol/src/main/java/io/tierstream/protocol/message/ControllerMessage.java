@@ -109,7 +109,8 @@ public sealed interface ControllerMessage extends Message {
             String name,
             @Nullable Long segmentTargetBytesPerSecond,
             @Nullable Long retentionMillis,
-            @Nullable Priority priority)
+            @Nullable Priority priority,
+            @Nullable Long retentionBytes)
             implements ControllerMessage {}
 
     /** Lists streams in name order, from the first name after {@code afterName}. The result is {@link Streams}. */
@@ -124,7 +125,7 @@ public sealed interface ControllerMessage extends Message {
      * Asks for the segments of a stream. The result is {@link Layout}. A voter that knows no leader answers from its own
      * state if it has the stream: a stale layout is safe, since sealed segments name their successors.
      *
-     * @param initial true for the segments with which the stream was created, false for the latest ones
+     * @param initial true for the segments at the start of the retained events, false for the latest ones
      */
     @TypeId(114)
     record GetLayout(String name, boolean initial) implements ControllerMessage {}
@@ -140,9 +141,17 @@ public sealed interface ControllerMessage extends Message {
      * Segments that cover the key space, in key order. Some of the latest ones may still be pending.
      *
      * @param containerIds every container that has ever held a segment of the stream
+     * @param homeContainerId the container of the stream's first segment, which coordinates its reader groups
+     * @param startTimeMicros events with an earlier append time have expired; {@link Long#MIN_VALUE} if none has
      */
     @TypeId(115)
-    record Layout(StreamInfo stream, long epoch, List<SegmentInfo> segments, List<Integer> containerIds)
+    record Layout(
+            StreamInfo stream,
+            long epoch,
+            List<SegmentInfo> segments,
+            List<Integer> containerIds,
+            int homeContainerId,
+            long startTimeMicros)
             implements ControllerMessage {}
 
     /**

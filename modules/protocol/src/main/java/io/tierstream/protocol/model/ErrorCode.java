@@ -43,7 +43,11 @@ public enum ErrorCode {
     /** The credential is valid, but lacks the right for the operation. */
     PERMISSION_DENIED(false),
     /** The client and the node have no protocol version in common. */
-    UNSUPPORTED_VERSION(false);
+    UNSUPPORTED_VERSION(false),
+    /** Retention, a truncation or the deletion of the stream has removed the requested events. */
+    DATA_EXPIRED(false),
+    /** The bucket belongs to another cluster. */
+    FOREIGN_BUCKET(false);
 
     private final boolean retryable;
 

@@ -4,25 +4,33 @@ package io.tierstream.protocol.model;
  * The settings of a stream. {@code routing} and {@code partitionCount} are fixed at creation.
  *
  * @param segmentTargetBytesPerSecond the load above which a segment is split
- * @param retentionMillis the minimum time for which events are kept, or 0 to keep them indefinitely
+ * @param retentionMillis the age at which events expire, or 0 to keep them indefinitely
  * @param partitionCount 0 unless {@code routing} is {@code PARTITIONED}
+ * @param retentionBytes the stored size of the newest events beyond which older ones expire at any age, or 0
  */
 public record StreamConfig(
         Routing routing,
         long segmentTargetBytesPerSecond,
         long retentionMillis,
         Priority priority,
-        int partitionCount) {
+        int partitionCount,
+        long retentionBytes) {
     public static final StreamConfig DEFAULT = new StreamConfig(Routing.ORDERED, 4_000_000, 0, Priority.NORMAL);
 
     /** Creates the settings of a stream that is not partitioned. */
     public StreamConfig(Routing routing, long segmentTargetBytesPerSecond, long retentionMillis, Priority priority) {
-        this(routing, segmentTargetBytesPerSecond, retentionMillis, priority, 0);
+        this(routing, segmentTargetBytesPerSecond, retentionMillis, priority, 0, 0);
+    }
+
+    /** Returns these settings with other limits on the age and the size of the retained events; 0 means no limit. */
+    public StreamConfig withRetention(long millis, long bytes) {
+        return new StreamConfig(routing, segmentTargetBytesPerSecond, millis, priority, partitionCount, bytes);
     }
 
     /** Returns these settings with {@code PARTITIONED} routing. */
     public StreamConfig withPartitions(int count) {
-        return new StreamConfig(Routing.PARTITIONED, segmentTargetBytesPerSecond, retentionMillis, priority, count);
+        return new StreamConfig(
+                Routing.PARTITIONED, segmentTargetBytesPerSecond, retentionMillis, priority, count, retentionBytes);
     }
 
     public boolean isPartitioned() {
@@ -40,6 +48,9 @@ public record StreamConfig(
         if (segmentTargetBytesPerSecond <= 0) {
             throw new IllegalArgumentException(
                     "segmentTargetBytesPerSecond=%d must be positive".formatted(segmentTargetBytesPerSecond));
+        }
+        if (retentionBytes < 0) {
+            throw new IllegalArgumentException("retentionBytes=%d must not be negative".formatted(retentionBytes));
         }
         if (retentionMillis < 0) {
             throw new IllegalArgumentException("retentionMillis=%d must not be negative".formatted(retentionMillis));

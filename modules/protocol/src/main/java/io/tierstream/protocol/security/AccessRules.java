@@ -11,6 +11,7 @@ import io.tierstream.protocol.message.JournalMessage;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.PartitionMessage;
 import io.tierstream.protocol.message.ReadMessage;
+import io.tierstream.protocol.message.RetentionMessage;
 import io.tierstream.protocol.message.SecurityMessage;
 import io.tierstream.protocol.message.SegmentMessage;
 import io.tierstream.protocol.message.TableMessage;
@@ -58,6 +59,12 @@ public final class AccessRules {
             SegmentMessage.FlushStarted.class,
             SegmentMessage.WriteCheckpoint.class,
             SegmentMessage.ChunkUrls.class,
+            RetentionMessage.GetRetentionReport.class,
+            RetentionMessage.RetentionReport.class,
+            RetentionMessage.ExpireStream.class,
+            RetentionMessage.SaveLineageMark.class,
+            RetentionMessage.FoundLineageMark.class,
+            RetentionMessage.DeleteLineageMarks.class,
             GroupMessage.Groups.class,
             GroupMessage.GroupSnapshot.class,
             GroupMessage.ProgressResult.class,
@@ -133,6 +140,9 @@ public final class AccessRules {
         allow(
                 SegmentMessage.GetStreamTotals.class,
                 (message, access) -> access.checkStreamId(READ, message.streamId()));
+        allow(
+                RetentionMessage.FindLineageMark.class,
+                (message, access) -> access.checkStreamId(READ, message.streamId()));
         allow(SegmentMessage.ListChunks.class, (message, access) -> access.checkStreamId(READ, message.streamId()));
 
         // Reader groups. A member's other messages follow its AttachMember on the same connection.
@@ -167,6 +177,8 @@ public final class AccessRules {
         allow(ControllerMessage.CreateStream.class, (message, access) -> access.checkStream(ADMIN, message.name()));
         allow(ControllerMessage.ConfigureStream.class, (message, access) -> access.checkStream(ADMIN, message.name()));
         allow(ControllerMessage.ScaleStream.class, (message, access) -> access.checkStream(ADMIN, message.name()));
+        allow(RetentionMessage.TruncateStream.class, (message, access) -> access.checkStream(ADMIN, message.name()));
+        allow(RetentionMessage.DeleteStream.class, (message, access) -> access.checkStream(ADMIN, message.name()));
         allow(SegmentMessage.FlushStream.class, (message, access) -> access.checkStreamId(ADMIN, message.streamId()));
         allow(SegmentMessage.AwaitTiered.class, (message, access) -> access.checkAnyStream(ADMIN));
 

@@ -7,6 +7,8 @@ import io.tierstream.protocol.message.Message.Request;
 import io.tierstream.protocol.message.Message.Response;
 import io.tierstream.protocol.message.Message.Success;
 import io.tierstream.protocol.message.PartitionMessage.AppendToPartitions;
+import io.tierstream.protocol.message.RetentionMessage.ExpireStream;
+import io.tierstream.protocol.message.RetentionMessage.GetRetentionReport;
 import io.tierstream.protocol.message.SegmentMessage;
 import io.tierstream.protocol.message.SegmentMessage.ActivateSegment;
 import io.tierstream.protocol.message.SegmentMessage.AwaitTiered;
@@ -34,6 +36,7 @@ import io.tierstream.store.group.GroupService;
 import io.tierstream.store.log.ContainerContext;
 import io.tierstream.store.log.LogTruncator;
 import io.tierstream.store.read.ReadService;
+import io.tierstream.store.retention.RetentionService;
 import io.tierstream.store.table.TableService;
 import io.tierstream.store.tiering.Tierer;
 import io.tierstream.store.tiering.TieringTarget;
@@ -57,6 +60,7 @@ final class ContainerServices {
     private final SegmentLifecycle lifecycle;
     private final StreamQueries queries;
     private final GroupService groupService;
+    private final RetentionService retention;
 
     ContainerServices(ContainerContext context, TieringTarget target) {
         this.context = context;
@@ -69,6 +73,7 @@ final class ContainerServices {
         this.lifecycle = new SegmentLifecycle(context, appendService, readService);
         this.queries = new StreamQueries(context.state(), target.objectStore());
         this.groupService = new GroupService(context);
+        this.retention = new RetentionService(context, appendService, groupService, target.objectStore());
     }
 
     GroupService getGroupService() {
@@ -110,6 +115,8 @@ final class ContainerServices {
                 result -> context.writer().runAfterOwnershipCheck(() -> sender.accept(result));
         try {
             switch (request.body()) {
+                case Message body
+                when RetentionService.isMarkRequest(body) -> retention.handleMarkRequest(body, sender);
                 case Message body
                 when isReadOnly(body) -> {
                     Message result = executeRequest(body);
@@ -164,7 +171,7 @@ final class ContainerServices {
             case ActivateSegment request ->
                 runStep(() -> lifecycle.activateSegment(request.segmentId(), request.handoffs()));
             case ReleaseHandoff request -> runStep(() -> lifecycle.releaseHandoff(request.segmentId()));
-            case UpdateStream request -> runStep(() -> lifecycle.configureStream(request.stream()));
+            case UpdateStream request -> runStep(() -> lifecycle.updateStream(request.stream()));
             case SealSegment request -> lifecycle.sealSegment(request.segmentId(), request.successors());
             case GetHandoffPage request -> lifecycle.getHandoffPage(request.segmentId(), request.afterWriterId());
             case InheritWriterEntries request ->
@@ -177,6 +184,8 @@ final class ContainerServices {
             case GetStreamTotals request -> queries.getTotals(request.streamId());
             case ListChunks request -> queries.listChunks(request);
             case TableMessage request -> new TableService(context).executeRequest(request);
+            case GetRetentionReport request -> retention.createReport(request);
+            case ExpireStream request -> runStep(() -> retention.expireStream(request));
             case GroupRequest request -> groupService.executeRequest(request);
             case SegmentMessage.WriteCheckpoint _ -> runStep(truncator::writeOptionalCheckpoint);
             case FlushStream request -> {

@@ -5,6 +5,7 @@ import io.tierstream.protocol.message.SegmentMessage.CreateSegments;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Handoff;
 import io.tierstream.protocol.model.KeyRange;
+import io.tierstream.protocol.model.LineageMark;
 import io.tierstream.protocol.model.PartitionState;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.StreamInfo;
@@ -13,7 +14,9 @@ import io.tierstream.protocol.model.WriterEntry;
 import io.tierstream.store.append.AppendService;
 import io.tierstream.store.log.ContainerContext;
 import io.tierstream.store.read.ReadService;
+import io.tierstream.store.retention.RetentionRecord;
 import io.tierstream.store.state.Segment;
+import io.tierstream.store.state.StoreRecord;
 import io.tierstream.store.state.StoreRecord.HandoffReleased;
 import io.tierstream.store.state.StoreRecord.SegmentActivated;
 import io.tierstream.store.state.StoreRecord.SegmentCreated;
@@ -37,7 +40,14 @@ final class SegmentLifecycle {
         this.readService = readService;
     }
 
-    void configureStream(StreamInfo info) {
+    /** A stream that is not here has been deleted, or will arrive with its settings in a {@link CreateSegments}. */
+    void updateStream(StreamInfo info) {
+        if (context.state().findStream(info.streamId()) != null) {
+            configureStream(info);
+        }
+    }
+
+    private void configureStream(StreamInfo info) {
         StoredStream stream = context.state().findStream(info.streamId());
         if (stream == null || stream.getInfo().configVersion() < info.configVersion()) {
             context.writer().appendRecord(new StreamConfigured(info));
@@ -45,6 +55,16 @@ final class SegmentLifecycle {
     }
 
     void createSegments(CreateSegments request) {
+        if (request.segments().stream()
+                .allMatch(info -> context.state().getRetention().isRemoved(info.segmentId()))) {
+            return; // A delayed repeat, which must not revive what has expired since.
+        }
+        long streamId = request.stream().streamId();
+        if (request.active() && context.state().findStream(streamId) == null) {
+            var start = new LineageMark(Long.MIN_VALUE, request.segments());
+            context.writer()
+                    .appendRecord(new StoreRecord.RetentionChanged(new RetentionRecord.StartChanged(streamId, start)));
+        }
         configureStream(request.stream());
         for (SegmentInfo info : request.segments()) {
             if (context.state().findSegment(info.segmentId()) == null) {

@@ -161,8 +161,8 @@ final class GroupCoordinator {
     }
 
     /** Called after the group's deletion has been added to the log. */
-    void onDeleted() {
-        sessions.values().forEach(session -> disconnectMember(session, Failure.of(key.createNotFoundException())));
+    void onDeleted(TierstreamException cause) {
+        sessions.values().forEach(session -> disconnectMember(session, Failure.of(cause)));
         sessions.clear();
     }
 

@@ -27,6 +27,7 @@ import io.tierstream.store.group.GroupRecord.GroupStarted;
 import io.tierstream.store.log.ContainerContext;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -95,6 +96,13 @@ public final class GroupService {
         }
     }
 
+    /** Deletes the groups of a stream that is being deleted. */
+    public void deleteGroups(long streamId) {
+        for (GroupState group : List.copyOf(catalog.getGroups(streamId))) {
+            removeGroup(group.getKey(), createDeletedException(streamId));
+        }
+    }
+
     /** Forgets a closed connection. Its member stays until the session timeout. */
     public void removeConnection(Connection connection) {
         Attachment attachment = attachments.remove(connection);
@@ -111,6 +119,9 @@ public final class GroupService {
 
     private void attachMember(Connection connection, AttachMember request) {
         try {
+            if (context.state().findStream(request.group().streamId()) == null) {
+                throw createDeletedException(request.group().streamId());
+            }
             GroupCoordinator coordinator = getCoordinator(request.group());
             coordinator.attachMember(connection, request.member(), request.join());
             attachments.put(
@@ -169,12 +180,21 @@ public final class GroupService {
         GroupState group = catalog.findGroup(request.group());
         if (group != null && group.getStartGeneration() <= request.knownGeneration()) {
             log.checkSpace();
-            log.appendRecord(request.group(), new GroupDeleted());
-            GroupCoordinator coordinator = coordinators.remove(request.group());
-            if (coordinator != null) {
-                coordinator.onDeleted();
-            }
+            removeGroup(request.group(), request.group().createNotFoundException());
         }
+    }
+
+    private void removeGroup(GroupKey key, TierstreamException cause) {
+        log.appendRecord(key, new GroupDeleted());
+        GroupCoordinator coordinator = coordinators.remove(key);
+        if (coordinator != null) {
+            coordinator.onDeleted(cause);
+        }
+    }
+
+    private static TierstreamException createDeletedException(long streamId) {
+        return new TierstreamException(
+                ErrorCode.STREAM_NOT_FOUND, "the stream with streamId=%d has been deleted".formatted(streamId));
     }
 
     private void leaveGroup(LeaveGroup request) {

@@ -10,6 +10,7 @@ import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.WriterEntry;
 import io.tierstream.store.group.GroupCatalog;
+import io.tierstream.store.retention.RetentionState;
 import io.tierstream.store.state.StoreRecord.AppendTimeAdvanced;
 import io.tierstream.store.state.StoreRecord.Checkpoint;
 import io.tierstream.store.state.StoreRecord.GroupChanged;
@@ -35,6 +36,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,9 +50,14 @@ public final class ContainerState {
     private final Long2ObjectMap<Segment> segments = new Long2ObjectOpenHashMap<>();
     private final Deque<Window> windows = new ArrayDeque<>();
     private final GroupCatalog groups = new GroupCatalog();
+    private final RetentionState retention = new RetentionState();
     private final TableCatalog tables = new TableCatalog();
     private int activeSegmentCount;
     private long minAppendTimeMicros;
+
+    public RetentionState getRetention() {
+        return retention;
+    }
 
     public GroupCatalog getGroups() {
         return groups;
@@ -156,6 +163,7 @@ public final class ContainerState {
                 getSegment(segmentId).addWriterEntries(writerEntries, nowNanos);
             case GroupChanged changed -> groups.applyRecord(changed.group(), changed.change());
             case StoreRecord.TableChanged changed -> tables.applyUpdate(changed.update(), nowNanos);
+            case StoreRecord.RetentionChanged changed -> retention.applyRecord(changed.change());
             case Checkpoint checkpoint -> restoreCheckpoint(checkpoint, nowNanos);
         }
     }
@@ -169,6 +177,7 @@ public final class ContainerState {
                 streamSnapshots,
                 windows.stream().map(Window::createSnapshot).toList(),
                 groups.createSnapshot(),
+                retention.createSnapshot(),
                 tables.createSnapshot(nowNanos),
                 minAppendTimeMicros);
     }
@@ -178,6 +187,7 @@ public final class ContainerState {
             throw new IllegalStateException("a checkpoint follows the one that recovery started from");
         }
         groups.restoreSnapshot(checkpoint.groups());
+        retention.restoreSnapshot(checkpoint.retention());
         tables.restoreSnapshot(checkpoint.tables(), nowNanos);
         minAppendTimeMicros = checkpoint.minAppendTimeMicros();
         for (StreamSnapshot streamSnapshot : checkpoint.streams()) {
@@ -222,6 +232,11 @@ public final class ContainerState {
             throw new IllegalStateException(
                     "firstIndex=%d is not that of the oldest closed window".formatted(tiered.firstIndex()));
         }
+        tiered.slices().stream()
+                .collect(Collectors.groupingBy(
+                        slice -> getSegment(slice.segmentId()).getStream().streamId(),
+                        Collectors.mapping(SegmentSlice::slice, Collectors.toList())))
+                .forEach(retention::addSlices);
         for (SegmentSlice slice : tiered.slices()) {
             getSegment(slice.segmentId()).getSliceIndex().addSlice(slice.slice());
         }

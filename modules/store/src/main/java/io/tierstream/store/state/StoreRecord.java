@@ -12,6 +12,8 @@ import io.tierstream.protocol.model.WriterEntry;
 import io.tierstream.protocol.model.WriterSession;
 import io.tierstream.store.group.GroupCatalog;
 import io.tierstream.store.group.GroupRecord;
+import io.tierstream.store.retention.RetentionRecord;
+import io.tierstream.store.retention.RetentionState;
 import io.tierstream.store.table.TableCatalog;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +58,7 @@ public sealed interface StoreRecord {
             List<StreamSnapshot> streams,
             List<WindowSnapshot> windows,
             GroupCatalog.Snapshot groups,
+            RetentionState.Snapshot retention,
             TableCatalog.Snapshot tables,
             long minAppendTimeMicros)
             implements StoreRecord {}
@@ -73,6 +76,9 @@ public sealed interface StoreRecord {
 
     @TypeId(40)
     record TableChanged(UpdateTable update) implements StoreRecord {}
+
+    @TypeId(50)
+    record RetentionChanged(RetentionRecord change) implements StoreRecord {}
 
     record SegmentSlice(long segmentId, Slice slice) {}
 

@@ -1,0 +1,86 @@
+package io.tierstream.client.cluster;
+
+import io.tierstream.protocol.message.ControllerMessage.Layout;
+import io.tierstream.protocol.message.RetentionMessage.FindLineageMark;
+import io.tierstream.protocol.message.RetentionMessage.FoundLineageMark;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.LineageMark;
+import io.tierstream.protocol.model.StreamInfo;
+import io.tierstream.protocol.model.TierstreamException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Finds where the retained events of a stream begin, and explains why a reader has lost its position. */
+public final class StreamStarts {
+    private StreamStarts() {}
+
+    /**
+     * Returns segments from which every event at or after {@code fromMicros} is reached within a few epochs. The reader must
+     * also skip the events before the result's {@code startTimeMicros}.
+     */
+    public static CompletableFuture<Layout> resolve(ClusterClient cluster, String streamName, long fromMicros) {
+        return cluster.fetchLayout(streamName, true).thenCompose(start -> seekTime(cluster, start, fromMicros));
+    }
+
+    /** Like {@link #resolve}, given the layout at the stream's start. */
+    public static CompletableFuture<Layout> seekTime(ClusterClient cluster, Layout start, long fromMicros) {
+        if (fromMicros <= start.startTimeMicros() || start.epoch() < LineageMark.INTERVAL_EPOCHS) {
+            return CompletableFuture.completedFuture(start);
+        }
+        var request = new FindLineageMark(start.stream().streamId(), fromMicros);
+        return cluster.callContainer(start.homeContainerId(), request, FoundLineageMark.class)
+                .thenApply(found -> new Layout(
+                        start.stream(),
+                        start.epoch(),
+                        new LineageMark(start.startTimeMicros(), start.segments())
+                                .selectLater(found.mark())
+                                .segments(),
+                        start.containerIds(),
+                        start.homeContainerId(),
+                        start.startTimeMicros()));
+    }
+
+    /**
+     * Passes on the error with which a reader of {@code stream} fails. A container does not remember why a segment is gone,
+     * so after {@code DATA_EXPIRED} the controller tells a deletion from a truncation.
+     */
+    public static void explainFailure(
+            ClusterClient cluster,
+            StreamInfo stream,
+            TierstreamException error,
+            Consumer<TierstreamException> callback) {
+        if (error.getCode() != ErrorCode.DATA_EXPIRED) {
+            callback.accept(error);
+            return;
+        }
+        TierstreamException deleted = stream.createDeletedException();
+        Futures.handleOutcome(
+                cluster.getLoop(),
+                cluster.fetchLayout(stream.name(), true),
+                layout -> callback.accept(
+                        layout.stream().streamId() == stream.streamId()
+                                ? createExpiredException(layout, error)
+                                : deleted),
+                lookupError -> callback.accept(lookupError.getCode() == ErrorCode.STREAM_NOT_FOUND ? deleted : error));
+    }
+
+    /** Returns {@code layout}, or throws {@code STREAM_NOT_FOUND} if it belongs to a later stream of the same name. */
+    public static Layout checkSameStream(StreamInfo stream, Layout layout) {
+        if (layout.stream().streamId() != stream.streamId()) {
+            throw stream.createDeletedException();
+        }
+        return layout;
+    }
+
+    private static TierstreamException createExpiredException(Layout layout, TierstreamException cause) {
+        return new TierstreamException(
+                ErrorCode.DATA_EXPIRED,
+                "the events of stream='%s' before %s have expired, and the reader's position with them; read from the start again, or reset the reader group to the start"
+                        .formatted(
+                                layout.stream().name(),
+                                Instant.EPOCH.plus(layout.startTimeMicros(), ChronoUnit.MICROS)),
+                cause);
+    }
+}

@@ -1,0 +1,80 @@
+package io.tierstream.protocol.message;
+
+import io.tierstream.protocol.codec.TypeId;
+import io.tierstream.protocol.model.LineageMark;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Truncation and deletion of streams, and the marks of their lineage. Every request may be delayed or repeated.
+ *
+ * <p>The <i>start</i> of a stream is a {@link LineageMark}: events before its time have expired, and readers begin at its
+ * segments. The controller commits a new start before any container drops an event.
+ */
+public sealed interface RetentionMessage extends Message {
+    /**
+     * Asks the controller to expire the events before a time that has passed, and waits until the containers have dropped
+     * them. The result is {@code Success}.
+     */
+    @TypeId(200)
+    record TruncateStream(String name, long beforeMicros) implements RetentionMessage {}
+
+    /**
+     * Asks the controller to delete a stream, and waits until its containers refuse appends. The result is {@code Success},
+     * also if it no longer exists.
+     *
+     * @param streamId keeps a repeat from deleting a later stream of the same name
+     */
+    @TypeId(201)
+    record DeleteStream(String name, long streamId) implements RetentionMessage {}
+
+    /**
+     * Makes a container stamp no later event before {@code minAppendTimeMicros}. The result is {@link RetentionReport}.
+     */
+    @TypeId(202)
+    record GetRetentionReport(long minAppendTimeMicros, List<Long> streamIds) implements RetentionMessage {}
+
+    /** The container's clock, and the requested streams of which it holds unexpired, tiered events. */
+    @TypeId(203)
+    record RetentionReport(long clockMicros, List<StreamUsage> streams) implements RetentionMessage {}
+
+    /** {@code intervals} start with the oldest. Without a size limit they are merged into one. */
+    record StreamUsage(long streamId, List<StoredInterval> intervals) {}
+
+    /** Slices with append times in [{@code firstMicros}, {@code lastMicros}], and their size when they were tiered. */
+    record StoredInterval(long firstMicros, long lastMicros, long storedBytes) {
+        public StoredInterval mergeWith(StoredInterval other) {
+            return new StoredInterval(
+                    Math.min(firstMicros, other.firstMicros),
+                    Math.max(lastMicros, other.lastMicros),
+                    storedBytes + other.storedBytes);
+        }
+    }
+
+    /**
+     * Makes a container drop the events and segments before {@code start}, or without one the whole stream and its reader
+     * groups. The result is {@code Success}.
+     *
+     * @param createdBelowSegmentId every segment of the cluster with a smaller id has been created, so one that is missing
+     *     has been removed. It exceeds the ids that this request removes.
+     */
+    @TypeId(204)
+    record ExpireStream(long streamId, @Nullable LineageMark start, long createdBelowSegmentId)
+            implements RetentionMessage {}
+
+    /** Asks a container of the stream to store a mark in the bucket. The result is {@code Success}. */
+    @TypeId(205)
+    record SaveLineageMark(long streamId, LineageMark mark) implements RetentionMessage {}
+
+    /** Asks any container for the latest mark at or before a time. The result is {@link FoundLineageMark}. */
+    @TypeId(206)
+    record FindLineageMark(long streamId, long timeMicros) implements RetentionMessage {}
+
+    /** {@code mark} is null if there is none, or the object store did not answer promptly. Any earlier mark is correct. */
+    @TypeId(207)
+    record FoundLineageMark(@Nullable LineageMark mark) implements RetentionMessage {}
+
+    /** Asks any container to delete the marks with a segment id limit in a half-open range. Result: {@code Success}. */
+    @TypeId(208)
+    record DeleteLineageMarks(long streamId, long fromLimit, long toLimit) implements RetentionMessage {}
+}

@@ -1,0 +1,117 @@
+package io.tierstream.store.retention;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.tierstream.protocol.codec.RecordCodec;
+import io.tierstream.protocol.message.RetentionMessage.DeleteLineageMarks;
+import io.tierstream.protocol.message.RetentionMessage.FoundLineageMark;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.LineageMark;
+import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.runtime.ObjectStore;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.zip.CRC32C;
+
+/**
+ * The lineage marks in the bucket, one object each. Keys sort from the latest mark to the earliest, so the mark for a time
+ * is the first key of one listing, however long the history is. Thread-safe; futures complete on any thread.
+ */
+record LineageArchive(ObjectStore objectStore) {
+    private static final String PREFIX = "lineage/";
+
+    private static final int FORMAT_VERSION = 1;
+    private static final int HEADER_BYTES = 1 + Integer.BYTES;
+
+    /** The content is a version byte, the CRC32C of the rest, and the encoded mark. */
+    CompletableFuture<Void> saveMark(long streamId, LineageMark mark) {
+        byte[] encoded = RecordCodec.encodeToArray(LineageMark.class, mark);
+        ByteBuf content = Unpooled.buffer(HEADER_BYTES + encoded.length)
+                .writeByte(FORMAT_VERSION)
+                .writeInt(computeChecksum(encoded))
+                .writeBytes(encoded);
+        return objectStore.putObject(
+                getTimePrefix(streamId, mark.timeMicros()) + formatInverse(mark.getSegmentIdLimit()), content);
+    }
+
+    /** Returns the latest mark at or before {@code timeMicros}. */
+    CompletableFuture<FoundLineageMark> findMark(long streamId, long timeMicros) {
+        return objectStore
+                .listKeys(getStreamPrefix(streamId), getTimePrefix(streamId, Math.max(timeMicros, 0)))
+                .thenCompose(keys -> keys.isEmpty()
+                        ? CompletableFuture.completedFuture(new FoundLineageMark(null))
+                        : objectStore
+                                .getObject(keys.getFirst())
+                                .thenApply(content -> new FoundLineageMark(decodeMark(keys.getFirst(), content))));
+    }
+
+    /**
+     * Deletes the marks that {@code request} selects, from the key after {@code startAfter} on.
+     */
+    CompletableFuture<Void> deleteMarks(DeleteLineageMarks request, String startAfter) {
+        return objectStore
+                .listKeys(getStreamPrefix(request.streamId()), startAfter)
+                .thenCompose(page -> {
+                    if (page.isEmpty()) {
+                        return CompletableFuture.completedFuture(null);
+                    }
+                    List<String> keys = page.subList(0, Math.min(page.size(), ObjectStore.MAX_DELETE_KEYS));
+                    List<String> selected = keys.stream()
+                            .filter(key -> {
+                                long limit = Long.MAX_VALUE - Long.parseLong(key.substring(key.lastIndexOf('-') + 1));
+                                return limit >= request.fromLimit() && limit < request.toLimit();
+                            })
+                            .toList();
+                    return deleteKeys(selected).thenCompose(_ -> deleteMarks(request, keys.getLast()));
+                });
+    }
+
+    /** Returns a key that sorts before the marks at or before {@code timeMicros}, and after all later ones. */
+    static String getTimePrefix(long streamId, long timeMicros) {
+        return getStreamPrefix(streamId) + formatInverse(timeMicros) + "-";
+    }
+
+    private CompletableFuture<Void> deleteKeys(List<String> keys) {
+        return keys.isEmpty()
+                ? CompletableFuture.completedFuture(null)
+                : objectStore.deleteObjects(keys).thenAccept(failedKeys -> {
+                    if (!failedKeys.isEmpty()) {
+                        throw new TierstreamException(
+                                ErrorCode.UNAVAILABLE, "key='%s' was not deleted".formatted(failedKeys.getFirst()));
+                    }
+                });
+    }
+
+    private static LineageMark decodeMark(String key, ByteBuf content) {
+        try {
+            if (content.readableBytes() > HEADER_BYTES && content.readByte() == FORMAT_VERSION) {
+                int checksum = content.readInt();
+                byte[] encoded = ByteBufUtil.getBytes(content);
+                if (checksum == computeChecksum(encoded)) {
+                    return RecordCodec.decode(LineageMark.class, encoded);
+                }
+            }
+            throw new TierstreamException(
+                    ErrorCode.DATA_CORRUPT,
+                    "key='%s' is not a lineage mark of formatVersion=%d".formatted(key, FORMAT_VERSION));
+        } finally {
+            content.release();
+        }
+    }
+
+    private static int computeChecksum(byte[] bytes) {
+        var checksum = new CRC32C();
+        checksum.update(bytes);
+        return (int) checksum.getValue();
+    }
+
+    private static String getStreamPrefix(long streamId) {
+        return PREFIX + "stream-" + streamId + "/";
+    }
+
+    private static String formatInverse(long value) {
+        return String.format(Locale.ROOT, "%019d", Long.MAX_VALUE - value);
+    }
+}

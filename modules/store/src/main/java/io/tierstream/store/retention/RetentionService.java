@@ -1,0 +1,144 @@
+package io.tierstream.store.retention;
+
+import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.message.Message.Failure;
+import io.tierstream.protocol.message.Message.Success;
+import io.tierstream.protocol.message.RetentionMessage.DeleteLineageMarks;
+import io.tierstream.protocol.message.RetentionMessage.ExpireStream;
+import io.tierstream.protocol.message.RetentionMessage.FindLineageMark;
+import io.tierstream.protocol.message.RetentionMessage.FoundLineageMark;
+import io.tierstream.protocol.message.RetentionMessage.GetRetentionReport;
+import io.tierstream.protocol.message.RetentionMessage.RetentionReport;
+import io.tierstream.protocol.message.RetentionMessage.SaveLineageMark;
+import io.tierstream.protocol.message.RetentionMessage.StoredInterval;
+import io.tierstream.protocol.message.RetentionMessage.StreamUsage;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.LineageMark;
+import io.tierstream.protocol.runtime.ObjectStore;
+import io.tierstream.protocol.runtime.Timer;
+import io.tierstream.store.append.AppendService;
+import io.tierstream.store.group.GroupService;
+import io.tierstream.store.log.ContainerContext;
+import io.tierstream.store.state.StoreRecord;
+import io.tierstream.store.state.StoreRecord.AppendTimeAdvanced;
+import io.tierstream.store.state.StoredStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Serves a container's part of retention, truncation and deletion, which the controller decides. Confined to its loop. */
+public final class RetentionService {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RetentionService.class);
+    private static final long FIND_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private final ContainerContext context;
+    private final AppendService appendService;
+    private final GroupService groupService;
+    private final LineageArchive archive;
+    private final RetentionState retention;
+
+    public RetentionService(
+            ContainerContext context, AppendService appendService, GroupService groupService, ObjectStore objectStore) {
+        this.context = context;
+        this.appendService = appendService;
+        this.groupService = groupService;
+        this.archive = new LineageArchive(objectStore);
+        this.retention = context.state().getRetention();
+    }
+
+    /** Returns whether {@code request} concerns only the bucket, so that {@link #handleMarkRequest} needs no commit. */
+    public static boolean isMarkRequest(Message request) {
+        return request instanceof SaveLineageMark
+                || request instanceof FindLineageMark
+                || request instanceof DeleteLineageMarks;
+    }
+
+    public void handleMarkRequest(Message request, Consumer<Message> sender) {
+        switch (request) {
+            case FindLineageMark(long streamId, long timeMicros) -> findMark(streamId, timeMicros, sender);
+            case SaveLineageMark(long streamId, LineageMark mark)
+            when context.state().findStream(streamId) != null
+                    && mark.getSegmentIdLimit() > retention.getStart(streamId).getSegmentIdLimit() ->
+                sendOutcome(archive.saveMark(streamId, mark), sender);
+            case DeleteLineageMarks delete ->
+                sendOutcome(archive.deleteMarks(delete, getDeletionStartKey(delete)), sender);
+            default -> sender.accept(new Success()); // The mark has expired before it was saved.
+        }
+    }
+
+    public RetentionReport createReport(GetRetentionReport request) {
+        if (request.minAppendTimeMicros() > context.state().getMinAppendTimeMicros()) {
+            context.writer().appendRecord(new AppendTimeAdvanced(request.minAppendTimeMicros()));
+        }
+        List<StreamUsage> usages = new ArrayList<>();
+        for (long streamId : request.streamIds()) {
+            StoredStream stream = context.state().findStream(streamId);
+            List<StoredInterval> intervals = stream == null ? List.of() : retention.getIntervals(streamId);
+            if (stream != null && !intervals.isEmpty()) {
+                usages.add(new StreamUsage(
+                        streamId,
+                        stream.getInfo().config().retentionBytes() > 0
+                                ? intervals
+                                : intervals.stream().reduce(StoredInterval::mergeWith).stream()
+                                        .toList()));
+            }
+        }
+        return new RetentionReport(appendService.getClockMicros(), usages);
+    }
+
+    public void expireStream(ExpireStream request) {
+        if (!retention.isRemoved(request.createdBelowSegmentId() - 1)) {
+            appendRecord(new RetentionRecord.SegmentsCreatedBelow(request.createdBelowSegmentId()));
+        }
+        long streamId = request.streamId();
+        LineageMark start = request.start();
+        if (context.state().findStream(streamId) == null) {
+            return;
+        }
+        if (start == null) {
+            groupService.deleteGroups(streamId);
+            appendRecord(new RetentionRecord.StartChanged(streamId, null));
+        } else if (start.timeMicros() > retention.getStart(streamId).timeMicros()) {
+            appendRecord(new RetentionRecord.StartChanged(streamId, start));
+        }
+    }
+
+    private void appendRecord(RetentionRecord record) {
+        context.writer().appendRecord(new StoreRecord.RetentionChanged(record));
+    }
+
+    /** Skips the listing of the marks after the stream's start, which a truncation retains. */
+    private String getDeletionStartKey(DeleteLineageMarks request) {
+        boolean truncation =
+                request.toLimit() != Long.MAX_VALUE && context.state().findStream(request.streamId()) != null;
+        long startMicros = truncation ? retention.getStart(request.streamId()).timeMicros() : 0;
+        return startMicros > 0 ? LineageArchive.getTimePrefix(request.streamId(), startMicros) : "";
+    }
+
+    /** Recent events stay readable by time while the object store is down, through the whole lineage. */
+    private void findMark(long streamId, long timeMicros, Consumer<Message> sender) {
+        var result = new CompletableFuture<FoundLineageMark>();
+        Timer timer = context.loop().schedule(FIND_TIMEOUT_NANOS, () -> result.complete(new FoundLineageMark(null)));
+        var _ = result.thenAccept(sender);
+        var _ = archive.findMark(streamId, timeMicros)
+                .whenComplete((found, error) -> context.loop().execute(() -> {
+                    timer.cancel();
+                    if (error != null) {
+                        LOGGER.warn("Seeking in streamId={} without a lineage mark: {}", streamId, error.getMessage());
+                    }
+                    result.complete(error == null ? found : new FoundLineageMark(null));
+                }));
+    }
+
+    private void sendOutcome(CompletableFuture<Void> operation, Consumer<Message> sender) {
+        var _ = operation.whenComplete((_, error) -> context.loop()
+                .execute(() -> sender.accept(
+                        error == null
+                                ? new Success()
+                                : new Failure(ErrorCode.UNAVAILABLE, String.valueOf(error.getMessage())))));
+    }
+}
