@@ -60,11 +60,16 @@ public interface FaultControl {
     /** Replaces all faults of the object store. */
     void setObjectStoreFaults(ObjectStoreFaults faults) throws IOException;
 
+    ObjectStoreCounters getObjectStoreCounters() throws IOException;
+
     /** Returns the status if a voter answers within {@code timeout}. It includes the id of the controller's leader. */
     Optional<ClusterStatus> fetchStatus(Duration timeout);
 
     /** Copies the logs of all processes to a new directory that outlives the cluster, and returns it. */
     Path saveLogs() throws IOException;
+
+    /** The successful requests since the object store started. */
+    record ObjectStoreCounters(long putCount, long putBytes, long getCount, long getBytes) {}
 
     /**
      * The behaviour of the object store.

@@ -15,6 +15,8 @@ import picocli.CommandLine.Command;
             BenchScaleOutCommand.class,
             BenchEpochsCommand.class,
             BenchFailoverCommand.class,
+            BenchSlowObjectStoreCommand.class,
+            BenchManyStreamsCommand.class,
             BenchChaosCommand.class,
         },
         footer = {

@@ -5,6 +5,7 @@ import io.tierstream.cli.cluster.ClusterProbe;
 import io.tierstream.cli.cluster.Directories;
 import io.tierstream.cli.cluster.LocalCluster;
 import io.tierstream.protocol.message.ControllerMessage.ClusterStatus;
+import io.tierstream.s3emulator.EmulatorCounters;
 import io.tierstream.s3emulator.FaultSettings;
 import io.tierstream.server.config.Settings;
 import java.io.IOException;
@@ -131,6 +132,13 @@ final class LocalFaultControl implements FaultControl, AutoCloseable {
         cluster.createObjectStoreClient()
                 .setFaults(new FaultSettings(
                         faults.putLatency(), faults.getLatency(), faults.writeBytesPerSecond(), faults.errorRate()));
+    }
+
+    @Override
+    public ObjectStoreCounters getObjectStoreCounters() throws IOException {
+        EmulatorCounters counters = cluster.createObjectStoreClient().getCounters();
+        return new ObjectStoreCounters(
+                counters.putCount(), counters.putBytes(), counters.getCount(), counters.getBytes());
     }
 
     @Override

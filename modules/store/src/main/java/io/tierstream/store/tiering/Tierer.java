@@ -111,22 +111,22 @@ public final class Tierer {
     private void startUploads() {
         while (backlogTimer == null && !queuedWindows.isEmpty() && uploads.size() < MAX_UPLOADS) {
             long byteCount = queuedWindows.getFirst().getByteCount();
-            if (!uploads.isEmpty()
+            if (uploadingBytes > 0
                     && uploadingBytes + byteCount > context.budget().getMemoryBytes()) {
                 return;
             }
-            var upload = new WindowUpload(context, target, queuedWindows.removeFirst(), this::commitUploads);
+            var upload = new WindowUpload(context, target, queuedWindows.removeFirst(), () -> commitUploads(byteCount));
             uploads.addLast(upload);
             uploadingBytes += byteCount;
             upload.loadEntries();
         }
     }
 
-    private void commitUploads() {
+    /** A complete upload holds no memory, so one slow request does not stop the windows behind it from uploading. */
+    private void commitUploads(long completedBytes) {
+        uploadingBytes -= completedBytes;
         while (!uploads.isEmpty() && uploads.getFirst().isComplete()) {
-            WindowUpload upload = uploads.removeFirst();
-            uploadingBytes -= upload.getWindow().getByteCount();
-            context.writer().appendRecord(upload.createRecord());
+            context.writer().appendRecord(uploads.removeFirst().createRecord());
         }
         runSatisfiedWaiters();
         startUploads();

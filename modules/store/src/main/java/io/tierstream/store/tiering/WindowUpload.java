@@ -40,10 +40,6 @@ final class WindowUpload {
         this.completionCallback = completionCallback;
     }
 
-    Window getWindow() {
-        return window;
-    }
-
     boolean isComplete() {
         return complete;
     }

@@ -1,0 +1,142 @@
+package io.tierstream.bench.scenario;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tierstream.bench.BenchOptions;
+import io.tierstream.bench.Report;
+import io.tierstream.bench.check.HistoryChecker;
+import io.tierstream.bench.load.KeySpace;
+import io.tierstream.bench.load.LoadGenerator;
+import io.tierstream.bench.payload.EventStamp;
+import io.tierstream.client.Event;
+import io.tierstream.client.EventReader;
+import io.tierstream.client.EventWriter;
+import io.tierstream.client.ReaderOptions;
+import io.tierstream.client.TierstreamClient;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.TierstreamException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntConsumer;
+
+/**
+ * The streams of {@link ManyStreamsScenario}. The first event of each is its name. The events of the key with the stream's
+ * index follow, if there is such a key. Thread-safe.
+ */
+final class StreamSet {
+    private static final int PARALLEL_OPERATION_COUNT = 128;
+    private static final int PROGRESS_INTERVAL = 20_000;
+    private static final Duration READ_TIMEOUT = Duration.ofMinutes(1);
+
+    private final BenchOptions options;
+    private final TierstreamClient client;
+    private final Report report;
+    private final HistoryChecker checker;
+
+    StreamSet(BenchOptions options, KeySpace keySpace, TierstreamClient client, Report report) {
+        this.options = options;
+        this.client = client;
+        this.report = report;
+        this.checker = new HistoryChecker(options.payloadFormat(), options.seed(), keySpace);
+    }
+
+    /** Creates a stream for each key, and returns their writers by key index. */
+    List<EventWriter> createStreams() {
+        var writers = new EventWriter[options.keyCount()];
+        forEachStream("created", writers.length, index -> writers[index] = createStream(index));
+        if (report.getViolationCount() > 0) {
+            throw new TierstreamException(
+                    ErrorCode.UNAVAILABLE,
+                    "cannot create the streams: " + report.getViolations().getFirst());
+        }
+        return List.of(writers);
+    }
+
+    /** Returns the writer of a new stream, once its first event is acknowledged. */
+    EventWriter createStream(int index) {
+        client.getAdmin().createStream(getName(index));
+        EventWriter writer = client.createWriter(getName(index));
+        var _ = writer.append("name", getName(index).getBytes(UTF_8));
+        writer.flush();
+        return writer;
+    }
+
+    /** Flushes the first {@code streamCount} streams, and checks every event of each from object storage. */
+    void verifyStreams(int streamCount, LoadGenerator generator) {
+        forEachStream("verified", streamCount, this::verifyStream);
+        checker.checkCounts(generator::getAcknowledgedCount, generator::getSentCount);
+        report.addViolations(checker.getViolationCount(), checker.getExamples());
+        report.put("verified_event_count", checker.getVerifiedCount());
+    }
+
+    /** Runs an operation on a stream, and counts its failure as a violation. */
+    void runChecked(int index, Runnable operation) {
+        try {
+            operation.run();
+        } catch (RuntimeException failure) {
+            report.addViolations(1, List.of("stream=%s: %s".formatted(getName(index), failure)));
+        }
+    }
+
+    private void verifyStream(int index) {
+        client.getAdmin().flushStream(getName(index));
+        long eventCount = 0;
+        try (EventReader reader = client.createReader(getName(index), ReaderOptions.DEFAULT)) {
+            while (!reader.isEndOfStream()) {
+                List<Event> events = reader.poll(READ_TIMEOUT);
+                if (events.isEmpty() && !reader.isEndOfStream()) {
+                    throw new IllegalStateException("no event arrived within " + READ_TIMEOUT);
+                }
+                for (Event event : events) {
+                    if (!(eventCount++ == 0
+                            ? Arrays.equals(event.value(), getName(index).getBytes(UTF_8))
+                            : isEventOfKey(event, index))) {
+                        throw new IllegalStateException("event number %d does not belong to it".formatted(eventCount));
+                    }
+                }
+            }
+        }
+        if (eventCount == 0) {
+            throw new IllegalStateException("its first event is missing");
+        }
+    }
+
+    private synchronized boolean isEventOfKey(Event event, int keyIndex) {
+        EventStamp stamp = checker.checkEvent(event.key(), event.value());
+        return stamp != null && stamp.keyIndex() == keyIndex;
+    }
+
+    private void forEachStream(String progressVerb, int streamCount, IntConsumer operation) {
+        var nextIndex = new AtomicInteger();
+        long startNanos = System.nanoTime();
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (int count = 0; count < PARALLEL_OPERATION_COUNT; count++) {
+                executor.execute(() -> {
+                    while (nextIndex.get() < streamCount && report.getViolationCount() == 0) {
+                        int index = nextIndex.getAndIncrement();
+                        if (index < streamCount) {
+                            runChecked(index, () -> operation.accept(index));
+                        }
+                        if ((index + 1) % PROGRESS_INTERVAL == 0) {
+                            System.err.printf(
+                                    Locale.ROOT,
+                                    "%,d streams %s in %.1f s%n",
+                                    index + 1,
+                                    progressVerb,
+                                    (System.nanoTime() - startNanos) / 1e9);
+                        }
+                    }
+                });
+            }
+        }
+    }
+
+    private String getName(int index) {
+        return "bench-" + Long.toUnsignedString(options.seed()) + "-" + index;
+    }
+}

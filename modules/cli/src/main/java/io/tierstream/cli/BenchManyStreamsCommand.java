@@ -1,0 +1,30 @@
+package io.tierstream.cli;
+
+import io.tierstream.bench.BenchCluster;
+import io.tierstream.bench.BenchOptions;
+import io.tierstream.bench.Report;
+import io.tierstream.bench.scenario.ManyStreamsScenario;
+import java.io.IOException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "many-streams",
+        description = "Write each key to a stream of its own, and create more meanwhile. --writers does not apply.")
+final class BenchManyStreamsCommand extends ScenarioCommand {
+    @Option(
+            names = "--creation-rate",
+            paramLabel = "STREAMS_PER_S",
+            description = "The streams created during the load. Default: ${DEFAULT-VALUE}.")
+    int creationsPerSecond = 50;
+
+    BenchManyStreamsCommand() {
+        keyCount = 100_000;
+        skew = 1.2;
+    }
+
+    @Override
+    Report runScenario(BenchOptions options, BenchCluster.Launcher launcher) throws IOException, InterruptedException {
+        return ManyStreamsScenario.runScenario(options, creationsPerSecond, launcher);
+    }
+}
