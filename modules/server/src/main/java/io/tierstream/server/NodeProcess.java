@@ -12,16 +12,20 @@ import io.tierstream.protocol.model.NodeInfo.Role;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.netty.NettyRuntime;
 import io.tierstream.protocol.netty.NettyServer;
+import io.tierstream.protocol.runtime.ObjectStore;
 import io.tierstream.server.config.NodeConfig;
 import io.tierstream.server.config.Settings;
 import io.tierstream.server.config.Units;
 import io.tierstream.server.config.Voter;
+import io.tierstream.server.objectstore.BucketSet;
 import io.tierstream.server.objectstore.S3ObjectStore;
 import io.tierstream.server.objectstore.S3Settings;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.FileSystemException;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -148,7 +152,7 @@ public final class NodeProcess implements AutoCloseable {
         var runtime = new NettyRuntime(fatalErrorHandler);
         try (ExecutorService starter = Executors.newCachedThreadPool()) {
             Future<@Nullable RatisConsensus> consensus = starter.submit(this::openConsensus);
-            Future<@Nullable S3ObjectStore> objectStore = starter.submit(this::openObjectStore);
+            Future<@Nullable ObjectStore> objectStore = starter.submit(this::openObjectStore);
             Future<@Nullable FileDisk> disk = starter.submit(this::openDisk);
             NettyServer server = runtime.listen(
                     config.getValue(Settings.LISTEN_HOST),
@@ -176,22 +180,33 @@ public final class NodeProcess implements AutoCloseable {
         return resources.addResource(new RatisConsensus(ratisConfig, fatalErrorHandler));
     }
 
-    private @Nullable S3ObjectStore openObjectStore() {
+    private @Nullable ObjectStore openObjectStore() {
         if (!config.hasRole(Role.STORE)) {
             return null;
         }
-        S3ObjectStore objectStore = resources.addResource(new S3ObjectStore(new S3Settings(
+        List<ObjectStore> buckets = new ArrayList<>();
+        buckets.add(openBucket(
                 config.getValue(Settings.OBJECT_STORE_ENDPOINT).orElseThrow(),
-                config.getValue(Settings.OBJECT_STORE_REGION),
-                config.getValue(Settings.OBJECT_STORE_BUCKET).orElseThrow(),
-                config.getValue(Settings.OBJECT_STORE_ACCESS_KEY_ID).orElseThrow(),
-                config.getValue(Settings.OBJECT_STORE_SECRET_ACCESS_KEY).orElseThrow())));
+                config.getValue(Settings.OBJECT_STORE_BUCKET).orElseThrow()));
+        for (URI url : config.getValue(Settings.OBJECT_STORE_EXTRA_BUCKETS).orElse(List.of())) {
+            buckets.add(openBucket(url.resolve("/"), url.getPath().replace("/", "")));
+        }
+        var objectStore = new BucketSet(buckets);
         // Reports a wrong setting now, and loads the SDK, which takes over a second, before the first upload.
         var _ = objectStore.listKeys("start-up-check/", "").exceptionally(failure -> {
             LOGGER.warn("The object store does not answer yet: {}", failure.getMessage());
             return List.of();
         });
         return objectStore;
+    }
+
+    private ObjectStore openBucket(URI endpoint, String bucket) {
+        return resources.addResource(new S3ObjectStore(new S3Settings(
+                endpoint,
+                config.getValue(Settings.OBJECT_STORE_REGION),
+                bucket,
+                config.getValue(Settings.OBJECT_STORE_ACCESS_KEY_ID).orElseThrow(),
+                config.getValue(Settings.OBJECT_STORE_SECRET_ACCESS_KEY).orElseThrow())));
     }
 
     private @Nullable FileDisk openDisk() throws IOException {

@@ -19,6 +19,8 @@ public record SettingType<T>(String description, Function<String, T> parser) {
     static final SettingType<String> TEXT = new SettingType<>("text", text -> text);
     static final SettingType<Path> PATH = new SettingType<>("path", Path::of);
     static final SettingType<URI> URL = new SettingType<>("URL", SettingType::parseUrl);
+    static final SettingType<List<URI>> BUCKET_URLS =
+            new SettingType<>("list of `URL/bucket`", SettingType::parseBucketUrls);
     static final SettingType<Boolean> BOOLEAN = ofChoice(List.of(true, false));
     static final SettingType<List<Role>> ROLES =
             new SettingType<>("list of controller, journal, store", SettingType::parseRoles);
@@ -82,6 +84,18 @@ public record SettingType<T>(String description, Function<String, T> parser) {
             throw new IllegalArgumentException("'%s' is not a URL such as http://host:port".formatted(text));
         }
         return URI.create(text);
+    }
+
+    private static List<URI> parseBucketUrls(String text) {
+        List<URI> urls = Arrays.stream(text.split(",", -1))
+                .map(item -> parseUrl(item.strip()))
+                .toList();
+        if (!urls.stream().allMatch(url -> url.getPath().matches("/[^/]+/?"))
+                || urls.stream().distinct().count() < urls.size()) {
+            throw new IllegalArgumentException(
+                    "'%s' is not a list of distinct URLs such as http://host:port/bucket".formatted(text));
+        }
+        return urls;
     }
 
     private static List<Role> parseRoles(String text) {

@@ -153,6 +153,11 @@ public final class Settings {
     public static final Setting<Optional<String>> OBJECT_STORE_BUCKET = defineOptional(
             "object-store.bucket", SettingType.TEXT, "The existing bucket for chunks. Required on a store node.");
 
+    public static final Setting<Optional<List<URI>>> OBJECT_STORE_EXTRA_BUCKETS = defineOptional(
+            "object-store.extra-buckets",
+            SettingType.BUCKET_URLS,
+            "Further empty buckets, at any endpoints, that share the chunks. The same on every node, and fixed at the first start.");
+
     public static final Setting<Optional<String>> OBJECT_STORE_ACCESS_KEY_ID = defineOptional(
             "object-store.access-key-id", SettingType.TEXT, "The static credential's id. Required on a store node.");
 

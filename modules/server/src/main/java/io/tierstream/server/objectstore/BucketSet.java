@@ -1,0 +1,142 @@
+package io.tierstream.server.objectstore;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.util.ReferenceCountUtil;
+import io.tierstream.protocol.runtime.ObjectStore;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A fixed list of buckets as one store. Keys under {@code data/} are spread by a hash, and all others are in the first bucket.
+ * No request is made until {@link BucketLayout} has accepted the list.
+ */
+public final class BucketSet implements ObjectStore {
+    private static final String SPREAD_PREFIX = "data/";
+
+    private final List<? extends ObjectStore> buckets;
+    private @Nullable CompletableFuture<Void> verification;
+
+    public BucketSet(List<? extends ObjectStore> buckets) {
+        this.buckets = List.copyOf(buckets);
+    }
+
+    @Override
+    public CompletableFuture<Void> putObject(String key, ByteBuf content) {
+        return sendVerified(content, () -> getBucket(key).putObject(key, content));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> createObject(String key, ByteBuf content) {
+        return sendVerified(content, () -> getBucket(key).createObject(key, content));
+    }
+
+    @Override
+    public CompletableFuture<ByteBuf> getObject(String key) {
+        return sendVerified(null, () -> getBucket(key).getObject(key));
+    }
+
+    @Override
+    public CompletableFuture<ByteBuf> getRange(String key, long offset, int length) {
+        return sendVerified(null, () -> getBucket(key).getRange(key, offset, length));
+    }
+
+    @Override
+    public CompletableFuture<List<String>> deleteObjects(List<String> keys) {
+        var keysByIndex = keys.stream().collect(Collectors.groupingBy(this::getBucketIndex));
+        return sendVerified(
+                null,
+                () -> joinAll(keysByIndex.entrySet().stream()
+                                .map(group -> buckets.get(group.getKey()).deleteObjects(group.getValue()))
+                                .toList())
+                        .thenApply(failedKeys ->
+                                failedKeys.stream().flatMap(Collection::stream).toList()));
+    }
+
+    @Override
+    public CompletableFuture<List<String>> listKeys(String prefix, String startAfter) {
+        boolean spread = prefix.startsWith(SPREAD_PREFIX) || SPREAD_PREFIX.startsWith(prefix);
+        return sendVerified(
+                null,
+                () -> joinAll(buckets.stream()
+                                .limit(spread ? buckets.size() : 1)
+                                .map(bucket -> bucket.listKeys(prefix, startAfter))
+                                .toList())
+                        .thenApply(BucketSet::mergePages));
+    }
+
+    @Override
+    public String getUrl(String key) {
+        return getBucket(key).getUrl(key);
+    }
+
+    /** Ends the page where the first of the buckets' pages ends, since that bucket may have further keys right after it. */
+    private static List<String> mergePages(List<List<String>> pages) {
+        String lastKey = pages.stream()
+                .filter(page -> !page.isEmpty())
+                .map(List::getLast)
+                .min(Comparator.naturalOrder())
+                .orElse("");
+        return pages.stream()
+                .flatMap(Collection::stream)
+                .filter(key -> key.compareTo(lastKey) <= 0)
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    private static <T> CompletableFuture<List<T>> joinAll(List<CompletableFuture<T>> futures) {
+        return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> futures.stream().map(CompletableFuture::join).toList());
+    }
+
+    private ObjectStore getBucket(String key) {
+        return buckets.get(getBucketIndex(key));
+    }
+
+    /** Part of the stored format. The multiplication mixes the checksum, whose bits are linear in those of the key. */
+    private int getBucketIndex(String key) {
+        if (!key.startsWith(SPREAD_PREFIX)) {
+            return 0;
+        }
+        var checksum = new CRC32C();
+        checksum.update(key.getBytes(UTF_8));
+        return (int) (((checksum.getValue() * 0x9E3779B97F4A7C15L) >>> 32) % buckets.size());
+    }
+
+    /** Sends {@code request}, or releases {@code content} if the layout is not accepted. Failures are not wrapped. */
+    private <T> CompletableFuture<T> sendVerified(@Nullable ByteBuf content, Supplier<CompletableFuture<T>> request) {
+        var result = new CompletableFuture<T>();
+        var _ = startVerification()
+                .whenComplete((_, failure) -> {
+                    if (failure != null && content != null) {
+                        content.release();
+                    }
+                })
+                .thenCompose(_ -> request.get())
+                .whenComplete((value, failure) -> {
+                    if (failure != null) {
+                        result.completeExceptionally(
+                                failure instanceof CompletionException ? failure.getCause() : failure);
+                    } else if (!result.complete(value)) {
+                        ReferenceCountUtil.release(value);
+                    }
+                });
+        return result;
+    }
+
+    private synchronized CompletableFuture<Void> startVerification() {
+        if (verification == null || verification.isCompletedExceptionally()) {
+            verification = new BucketLayout(buckets).verifyLayout();
+        }
+        return verification;
+    }
+}

@@ -1,0 +1,99 @@
+package io.tierstream.server.objectstore;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tierstream.protocol.runtime.ObjectStore;
+import io.tierstream.testkit.SimulatedObjectStore;
+import io.tierstream.testkit.SimulatedProcess;
+import io.tierstream.testkit.SimulatedWorld;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class BucketSetTest {
+    private final SimulatedWorld world = new SimulatedWorld(1);
+    private final SimulatedProcess process = world.startProcess("node");
+    private final List<SimulatedObjectStore> buckets =
+            Stream.generate(() -> new SimulatedObjectStore(world)).limit(5).toList();
+
+    @AfterEach
+    void checkNoLeaks() {
+        process.getAllocator().checkNoLeaks();
+    }
+
+    @Test
+    void spreadsListsAndDeletesChunks() {
+        ObjectStore store = openBuckets(0, 1, 2);
+        List<String> keys =
+                IntStream.range(100, 400).mapToObj(index -> "data/" + index).toList();
+        keys.forEach(key -> putObject(store, key));
+        putObject(store, "index/1");
+
+        assertThat(buckets.subList(0, 3)).allMatch(bucket -> bucket.getKeys().size() > 70);
+        assertThat(buckets.getFirst().getKeys()).contains("index/1");
+        assertThat(listAllKeys(openBuckets(0, 1, 2))).isEqualTo(keys);
+        assertThat(waitForResult(store.deleteObjects(keys.subList(1, 300)))).isEmpty();
+        assertThat(listAllKeys(store)).containsExactly("data/100");
+    }
+
+    @Test
+    void refusesEveryOtherListOfBucketsAndWritesNothing() {
+        putObject(openBuckets(0, 1), "data/1");
+        putObject(openBuckets(2, 3), "data/1");
+        List<List<String>> keysBefore =
+                buckets.stream().map(SimulatedObjectStore::getKeys).toList();
+
+        for (int[] indexes : new int[][] {{0}, {1, 0}, {0, 3}, {0, 4}, {0, 1, 4}, {4, 1, 0}}) {
+            assertThatThrownBy(() -> putObject(openBuckets(indexes), "data/2"))
+                    .hasMessageContaining("object-store.extra-buckets");
+        }
+
+        assertThat(buckets.stream().map(SimulatedObjectStore::getKeys)).isEqualTo(keysBefore);
+    }
+
+    @Test
+    void refusesToExtendASingleBucketThatIsInUse() {
+        putObject(openBuckets(0), "data/1");
+
+        assertThatThrownBy(() -> putObject(openBuckets(0, 1), "data/2")).hasMessageContaining("already has objects");
+    }
+
+    @Test
+    void verifiesAgainAfterAnOutage() {
+        ObjectStore store = openBuckets(0, 1);
+        buckets.get(1).setOutage(true);
+        assertThatThrownBy(() -> putObject(store, "data/1")).hasMessageContaining("injected failure");
+
+        buckets.get(1).setOutage(false);
+        putObject(store, "data/1");
+
+        assertThat(listAllKeys(store)).containsExactly("data/1");
+    }
+
+    private ObjectStore openBuckets(int... indexes) {
+        return new BucketSet(IntStream.of(indexes)
+                .mapToObj(index -> buckets.get(index).createClient(process))
+                .toList());
+    }
+
+    private void putObject(ObjectStore store, String key) {
+        waitForResult(store.putObject(key, process.getAllocator().buffer().writeInt(1)));
+    }
+
+    private List<String> listAllKeys(ObjectStore store) {
+        List<String> keys = new ArrayList<>();
+        while (keys.addAll(waitForResult(store.listKeys("data/", keys.isEmpty() ? "" : keys.getLast())))) {}
+        return keys;
+    }
+
+    private <T> T waitForResult(CompletableFuture<T> future) {
+        world.runUntil(future::isDone, Duration.ofSeconds(5));
+        return future.join();
+    }
+}
