@@ -75,7 +75,7 @@ final class ObjectStorePhases {
         runPhase("cap_until_throttled", () -> samples.getLast().pendingCount > options.rate() / 2);
         runSteadyPhase("cap", options.duration());
 
-        setFaults(0, 1);
+        setFaults(1, 1); // The bandwidth limit also stops the uploads in progress.
         Instant outageStart = Instant.now();
         runPhase("outage_until_full", this::isJournalFull);
         failOverFullJournal(outageStart);

@@ -30,6 +30,11 @@ final class SegmentQueue {
     private static final long INITIAL_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
     private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+    private static final int MAX_PACED_BYTES = 256 << 10;
+
+    /** A longer delay shows that the container's queues together send more than its rate in one round. */
+    private static final int MAX_EFFICIENT_DELAY_MICROS = 50_000;
+
     private enum State {
         OPEN,
         BLOCKED,
@@ -48,6 +53,7 @@ final class SegmentQueue {
     private @Nullable PendingEvent firstUnsent;
     private int attempt = 1;
     private int counter;
+    private int probeBytes = PROBE_BYTES;
     private int selectedEventCount;
     private int selectedBytes;
     private @Nullable Backoff backoff;
@@ -131,7 +137,7 @@ final class SegmentQueue {
         if (counter == Integer.MAX_VALUE) {
             startAttempt();
         }
-        int limitBytes = state == State.PROBE_DUE ? Math.min(maxBytes, PROBE_BYTES) : maxBytes;
+        int limitBytes = state == State.PROBE_DUE ? Math.min(maxBytes, probeBytes) : maxBytes;
         selectedEventCount = 0;
         selectedBytes = AppendBatch.HEADER_BYTES;
         for (PendingEvent event = firstUnsent; event != null; event = event.next) {
@@ -187,7 +193,7 @@ final class SegmentQueue {
         backoff = null;
         lastRefusal = null;
         sealedAncestorCount = 0;
-        if (state == State.PROBE_SENT) {
+        if (state == State.PROBE_SENT && Objects.equals(head, firstUnsent)) {
             resume();
         }
         writer.completeEvents(first, bufferBytes, duplicateCount);
@@ -196,6 +202,7 @@ final class SegmentQueue {
     /** Handles a retryable refusal of the current attempt: waits, and then probes with one small batch. */
     void onRefused(Failure refusal) {
         lastRefusal = refusal;
+        probeBytes = PROBE_BYTES;
         startAttempt();
         state = State.BLOCKED;
         if (backoff == null) {
@@ -205,8 +212,13 @@ final class SegmentQueue {
         retryTimer = backoff.scheduleRetry(this::startProbe);
     }
 
-    /** Handles the container's request for a delay. The batches in flight remain valid. */
+    /** Handles the container's request for a delay. The batches in flight remain valid, and the next one's size adapts. */
     void onPaced(int delayMicros) {
+        if (delayMicros == 0) {
+            probeBytes = Math.min(probeBytes + PROBE_BYTES, MAX_PACED_BYTES);
+        } else if (delayMicros > MAX_EFFICIENT_DELAY_MICROS) {
+            probeBytes = Math.max(probeBytes / 2, PROBE_BYTES);
+        }
         state = State.BLOCKED;
         cancelRetry();
         retryTimer = loop.schedule(TimeUnit.MICROSECONDS.toNanos(delayMicros), this::startProbe);

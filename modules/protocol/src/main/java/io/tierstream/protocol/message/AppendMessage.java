@@ -42,8 +42,8 @@ public sealed interface AppendMessage extends Message {
     record SegmentReady(long segmentId) implements AppendMessage {}
 
     /**
-     * Asks the writer of an accepted batch to send nothing more to its segment for {@code delayMicros}, and then one small
-     * batch. It precedes the batch's result, and acknowledges nothing.
+     * Asks the writer of an accepted batch to send nothing more to its segment for {@code delayMicros}, and then one
+     * batch of limited size. It precedes the batch's result, and acknowledges nothing.
      */
     @TypeId(15)
     record BatchPaced(long batchNumber, int delayMicros) implements AppendMessage {}

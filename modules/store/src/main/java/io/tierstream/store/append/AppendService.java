@@ -57,6 +57,10 @@ public final class AppendService {
         return new AppendConnection(this, context.writer(), connection);
     }
 
+    public boolean isPacing() {
+        return throttle.isPacing();
+    }
+
     /** Resumes the paused connections once the uncommitted bytes are below their limit. */
     public void onCommitted() {
         if (!pausedConnections.isEmpty() && !isBacklogFull()) {
@@ -160,7 +164,7 @@ public final class AppendService {
             return;
         }
         long delayNanos = throttle.chargeBatch(segment.getStream().config().priority(), endIndex - index);
-        if (delayNanos > 0) {
+        if (delayNanos != AppendThrottle.NOT_PACED) {
             connection.paceBatch(delayNanos);
         }
         writer.recordBatch(AppendBatch.getAttempt(batches, index), AppendBatch.getCounter(batches, index));

@@ -129,7 +129,8 @@ final class ContainerServices {
                     context.writer().runAfterCommit(() -> sender.accept(results));
                 }
                 case GetLoad _ ->
-                    sender.accept(loadMeter.createReport(context.budget().hasSpaceForSplits()));
+                    sender.accept(
+                            loadMeter.createReport(context.budget().hasSpaceForSplits() && !appendService.isPacing()));
                 case AwaitTiered(long endIndex) ->
                     tierer.runWhenTiered(connection, endIndex, () -> checkedSender.accept(new Success()));
                 case Message body -> checkedSender.accept(executeRequest(body));

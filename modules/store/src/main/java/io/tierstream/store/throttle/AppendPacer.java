@@ -1,0 +1,93 @@
+package io.tierstream.store.throttle;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The rate limit on one priority's appends to one container. Not thread-safe.
+ *
+ * <p>Pacing starts when journal space is short. The rate would use the remaining space in {@link #HORIZON_SECONDS}, so it
+ * settles at the rate at which tiering frees space, and decays to zero during an outage. Pacing continues until the writers
+ * have caught up, at no more than a multiple of their earlier rate: their backlog would otherwise saturate the cluster.
+ */
+final class AppendPacer {
+    /** Writers are delayed by at most this long; beyond it, batches are refused. */
+    private static final long MAX_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** Long enough to smooth the steps in which whole windows free space. */
+    private static final int HORIZON_SECONDS = 4;
+
+    /** A burst of this duration at the paced rate causes no delay. */
+    private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    /** Writers that have not been delayed for this long have caught up. */
+    private static final long CAUGHT_UP_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private static final long RATE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(4);
+    private static final int CATCH_UP_FACTOR = 2;
+    private static final double MIN_CATCH_UP_BYTES_PER_SECOND = 4e6;
+
+    /** The catch-up limit grows, since the load itself may have grown. */
+    private static final double CATCH_UP_GROWTH_PER_SECOND = 0.1;
+
+    private boolean pacing;
+    private long nowNanos;
+    private long intervalStartNanos;
+    private long intervalBytes;
+    private double catchUpBytesPerSecond = Double.POSITIVE_INFINITY;
+    private double bytesPerSecond;
+    private long lastLimitedNanos;
+
+    /** The time at which the rate has covered every accepted batch. */
+    private long coveredNanos;
+
+    AppendPacer(long startNanos) {
+        nowNanos = startNanos;
+        intervalStartNanos = startNanos;
+    }
+
+    /** Sets the time and the journal space for the following calls. */
+    void updateRate(long newNanos, boolean spaceShort, long admissibleBytes) {
+        long elapsedNanos = Math.min(newNanos - nowNanos, MAX_DELAY_NANOS);
+        nowNanos = newNanos;
+        if (spaceShort) {
+            lastLimitedNanos = nowNanos;
+        } else if (pacing) {
+            catchUpBytesPerSecond *= 1 + CATCH_UP_GROWTH_PER_SECOND * (double) elapsedNanos / 1e9;
+        }
+        if (!pacing || nowNanos - coveredNanos > BURST_NANOS) {
+            coveredNanos = nowNanos - BURST_NANOS;
+        }
+        pacing = spaceShort || isPacing(nowNanos);
+        if (pacing || nowNanos - intervalStartNanos >= RATE_INTERVAL_NANOS) {
+            if (!pacing) {
+                double measuredRate = (double) intervalBytes * 1e9 / (double) (nowNanos - intervalStartNanos);
+                catchUpBytesPerSecond = Math.max(MIN_CATCH_UP_BYTES_PER_SECOND, CATCH_UP_FACTOR * measuredRate);
+            }
+            intervalStartNanos = nowNanos;
+            intervalBytes = 0;
+        }
+        bytesPerSecond = Math.min(catchUpBytesPerSecond, (double) Math.max(admissibleBytes, 1) / HORIZON_SECONDS);
+    }
+
+    boolean isPacing(long atNanos) {
+        return pacing && atNanos - lastLimitedNanos < CAUGHT_UP_NANOS;
+    }
+
+    boolean isOverdrawn() {
+        return pacing && coveredNanos - nowNanos > MAX_DELAY_NANOS;
+    }
+
+    /** Counts an accepted batch, and returns its writer's delay or {@link AppendThrottle#NOT_PACED}. */
+    long chargeBatch(int batchBytes) {
+        intervalBytes += batchBytes;
+        if (!pacing) {
+            return AppendThrottle.NOT_PACED;
+        }
+        coveredNanos += (long) (Math.min(batchBytes / bytesPerSecond, HORIZON_SECONDS) * 1e9);
+        long delayNanos = Math.clamp(coveredNanos - nowNanos, 0, MAX_DELAY_NANOS);
+        if (delayNanos > 0) {
+            lastLimitedNanos = nowNanos;
+        }
+        return delayNanos;
+    }
+}
