@@ -218,9 +218,7 @@ final class ObjectStorePhases {
     }
 
     private void takeSample() {
-        long acknowledgedCount = IntStream.range(0, options.keyCount())
-                .mapToLong(run.getGenerator()::getAcknowledgedCount)
-                .sum();
+        long acknowledgedCount = run.getGenerator().getTotalAcknowledgedCount();
         long sentCount = IntStream.range(0, options.keyCount())
                 .mapToLong(run.getGenerator()::getSentCount)
                 .sum();

@@ -4,14 +4,11 @@ import io.tierstream.bench.BenchCluster;
 import io.tierstream.bench.BenchOptions;
 import io.tierstream.bench.FaultControl;
 import io.tierstream.bench.Report;
-import io.tierstream.bench.load.Flow;
-import io.tierstream.bench.load.KeySpace;
 import io.tierstream.client.TierstreamClient;
 import io.tierstream.protocol.model.Priority;
 import io.tierstream.protocol.model.StreamConfig;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 
 /**
@@ -72,11 +69,9 @@ public final class SlowObjectStoreScenario {
     }
 
     private static LoadRun createRun(String name, BenchOptions options, Priority priority, BenchCluster cluster) {
-        var keySpace = new KeySpace(options.keyCount(), options.skew(), options.seed());
-        Flow flow = Flow.createRamp(keySpace, options.rate(), options.warmup().dividedBy(2));
         StreamConfig defaults = StreamConfig.DEFAULT;
         var config = new StreamConfig(
                 defaults.routing(), defaults.segmentTargetBytesPerSecond(), defaults.retentionMillis(), priority);
-        return new LoadRun(options, cluster, new LoadRun.Workload(name, keySpace, config, List.of(), List.of(flow)));
+        return new LoadRun(options, cluster, LoadRun.Workload.createSteady(name, options, config));
     }
 }

@@ -6,7 +6,9 @@ import io.tierstream.bench.BenchOptions;
 import io.tierstream.bench.Report;
 import io.tierstream.bench.check.HistoryChecker;
 import io.tierstream.bench.load.KeySpace;
+import io.tierstream.bench.load.LatencyRecorder;
 import io.tierstream.bench.load.LoadGenerator;
+import io.tierstream.bench.load.RunClock;
 import io.tierstream.bench.payload.EventStamp;
 import io.tierstream.client.Event;
 import io.tierstream.client.EventReader;
@@ -35,13 +37,12 @@ final class StreamSet {
 
     private final BenchOptions options;
     private final TierstreamClient client;
-    private final Report report;
+    private final Report report = new Report();
     private final HistoryChecker checker;
 
-    StreamSet(BenchOptions options, KeySpace keySpace, TierstreamClient client, Report report) {
+    StreamSet(BenchOptions options, KeySpace keySpace, TierstreamClient client) {
         this.options = options;
         this.client = client;
-        this.report = report;
         this.checker = new HistoryChecker(options.payloadFormat(), options.seed(), keySpace);
     }
 
@@ -57,8 +58,27 @@ final class StreamSet {
         return List.of(writers);
     }
 
+    /** Creates further streams in open loop, and returns the times until their first acknowledgements. */
+    LatencyRecorder createOnSchedule(int streamCount, int streamsPerSecond, RunClock clock)
+            throws InterruptedException {
+        var latencies = new LatencyRecorder();
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (int count = 0; count < streamCount; count++) {
+                long dueMicros = count * 1_000_000L / streamsPerSecond;
+                int index = options.keyCount() + count;
+                clock.sleepUntil(Duration.ofNanos(dueMicros * 1000));
+                executor.execute(() -> runChecked(index, () -> {
+                    try (var _ = createStream(index)) {
+                        latencies.recordLatency(dueMicros, clock.getMicros());
+                    }
+                }));
+            }
+        }
+        return latencies;
+    }
+
     /** Returns the writer of a new stream, once its first event is acknowledged. */
-    EventWriter createStream(int index) {
+    private EventWriter createStream(int index) {
         client.getAdmin().createStream(getName(index));
         EventWriter writer = client.createWriter(getName(index));
         var _ = writer.append("name", getName(index).getBytes(UTF_8));
@@ -67,15 +87,16 @@ final class StreamSet {
     }
 
     /** Flushes the first {@code streamCount} streams, and checks every event of each from object storage. */
-    void verifyStreams(int streamCount, LoadGenerator generator) {
+    void verifyStreams(int streamCount, LoadGenerator generator, Report result) {
         forEachStream("verified", streamCount, this::verifyStream);
         checker.checkCounts(generator::getAcknowledgedCount, generator::getSentCount);
-        report.addViolations(checker.getViolationCount(), checker.getExamples());
-        report.put("verified_event_count", checker.getVerifiedCount());
+        result.addViolations(report.getViolationCount(), report.getViolations());
+        result.addViolations(checker.getViolationCount(), checker.getExamples());
+        result.put("verified_event_count", checker.getVerifiedCount());
     }
 
     /** Runs an operation on a stream, and counts its failure as a violation. */
-    void runChecked(int index, Runnable operation) {
+    private void runChecked(int index, Runnable operation) {
         try {
             operation.run();
         } catch (RuntimeException failure) {

@@ -29,6 +29,8 @@ final class AppendPacer {
     /** The catch-up limit grows, since the load itself may have grown. */
     private static final double CATCH_UP_GROWTH_PER_SECOND = 0.1;
 
+    private static final double RAMP_GROWTH_PER_SECOND = 0.5;
+
     private boolean pacing;
     private long nowNanos;
     private long intervalStartNanos;
@@ -66,7 +68,10 @@ final class AppendPacer {
             intervalStartNanos = nowNanos;
             intervalBytes = 0;
         }
-        bytesPerSecond = Math.min(catchUpBytesPerSecond, (double) Math.max(admissibleBytes, 1) / HORIZON_SECONDS);
+        double spaceRate = (double) Math.max(admissibleBytes, 1) / HORIZON_SECONDS;
+        // With enough space, a busy container may need more than its equal share of it.
+        double grownRate = spaceShort ? 0 : bytesPerSecond * (1 + RAMP_GROWTH_PER_SECOND * (double) elapsedNanos / 1e9);
+        bytesPerSecond = pacing ? Math.min(catchUpBytesPerSecond, Math.max(spaceRate, grownRate)) : 0;
     }
 
     boolean isPacing(long atNanos) {

@@ -29,6 +29,16 @@ class AppendPacerTest {
         assertThat(sendBatches(1, 1_000_000_000, false, AMPLE_BYTES)).isEqualTo(1_000_000_000);
     }
 
+    @Test
+    void catchesUpAlthoughTheLoadExceedsTheRateOfItsShareOfTheSpace() {
+        sendBatches(5, 10_000_000, false, 20_000_000);
+        sendBatches(5, 10_000_000, true, 1_000_000);
+
+        sendBatches(4, 1_000_000_000, false, 20_000_000);
+
+        assertThat(sendBatches(1, 1_000_000_000, false, 20_000_000)).isGreaterThan(20_000_000);
+    }
+
     /** Sends as a writer that obeys each delay, and returns the accepted bytes. */
     private long sendBatches(int seconds, long offeredBytesPerSecond, boolean spaceShort, long admissibleBytes) {
         long acceptedBytes = 0;

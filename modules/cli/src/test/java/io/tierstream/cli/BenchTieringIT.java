@@ -1,0 +1,42 @@
+package io.tierstream.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BenchTieringIT {
+    @TempDir
+    Path temporaryDirectory;
+
+    @Test
+    void losesNothingAndServesReadsThroughAFailoverWithAFullJournal() throws IOException {
+        JsonNode report = runBench("slow-object-store --rate 2000 --event-size 8192 --dispatch-rate 50 --warmup 1s"
+                + " --duration 2s --keys 1000 --writers 4 --set journal.capacity=128MiB");
+
+        assertThat(report.get("phases").findValuesAsText("phase"))
+                .containsSubsequence("latency", "cap", "outage_until_full", "failover", "recovery");
+        assertThat(report.get("outage_read_event_count").asLong()).isPositive();
+        assertThat(report.get("replayed_event_count")).isEqualTo(report.get("verified_event_count"));
+    }
+
+    @Test
+    void verifiesEachOfManyStreams() throws IOException {
+        JsonNode report = runBench("many-streams --keys 300 --rate 1000 --creation-rate 10 --warmup 1s --duration 2s");
+
+        assertThat(report.get("create_to_acknowledgement_p99_ms").asDouble()).isPositive();
+        assertThat(report.get("object_writes_per_gb").asDouble()).isPositive();
+    }
+
+    private JsonNode runBench(String arguments) throws IOException {
+        JsonNode report = new CommandRunner(temporaryDirectory, "")
+                .runCommand("bench " + arguments + " --json")
+                .parseJson();
+        assertThat(report.get("violation_count").asLong()).isZero();
+        assertThat(report.get("verified_event_count").asLong()).isPositive();
+        return report;
+    }
+}
