@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -38,11 +39,11 @@ final class NodeCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         parent.haltOnParentExit();
         NodeConfig config = NodeConfig.load(configFile, overrides);
-        if (config.hasRole(NodeInfo.Role.STORE) && config.getValue(Settings.WARM_UP)) {
-            NodeWarmUp.startInBackground();
-        }
+        CompletableFuture<?> warmUp = config.hasRole(NodeInfo.Role.STORE) && config.getValue(Settings.WARM_UP)
+                ? NodeWarmUp.startInBackground()
+                : CompletableFuture.completedFuture(null);
         try {
-            NodeProcess.runUntilTerminated(config);
+            NodeProcess.runUntilTerminated(config, warmUp);
         } catch (TierstreamException exception) {
             // The settings are valid, so a port or directory that cannot be opened is not a usage error.
             throw new IOException(exception.getMessage(), exception);

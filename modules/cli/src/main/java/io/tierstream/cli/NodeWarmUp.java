@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -50,14 +51,18 @@ final class NodeWarmUp {
 
     private NodeWarmUp() {}
 
-    static void startInBackground() {
+    static CompletableFuture<?> startInBackground() {
+        var completion = new CompletableFuture<Void>();
         Thread.ofPlatform().name(ScratchCluster.THREAD_PREFIX + "load").daemon().start(() -> {
             try {
                 runRounds(NodeWarmUp::logFailure);
             } catch (IOException | TierstreamException exception) {
                 logFailure(exception);
+            } finally {
+                completion.complete(null);
             }
         });
+        return completion;
     }
 
     /** Returns the number of events that were read back. */

@@ -111,7 +111,8 @@ public final class Controller {
             agent.setAwaitedCondition(log.getAwaitedCondition());
             distributeView();
             reconcileView();
-            loop.schedule(config.heartbeatInterval().toNanos(), this::runTick);
+            loop.schedule(
+                    Math.min(config.heartbeatInterval().toNanos(), detector.getNanosUntilNextTimeout()), this::runTick);
         }
     }
 

@@ -45,6 +45,7 @@ public final class NodeAgent {
     private String awaited;
     private @Nullable Address raftAddress;
     private boolean draining;
+    private boolean warmingUp;
     private @Nullable Runnable drainCallback;
     private boolean closed;
 
@@ -94,6 +95,11 @@ public final class NodeAgent {
     /** Returns the latest view, or null before the first. */
     public @Nullable ClusterView getView() {
         return view;
+    }
+
+    /** While {@code warmingUp}, the controller moves no container to this node for the sake of balance. */
+    public void setWarmingUp(boolean warmingUp) {
+        this.warmingUp = warmingUp;
     }
 
     /** Changes the roles of this incarnation, such as after a disk failure. */
@@ -256,6 +262,7 @@ public final class NodeAgent {
                     clusterId,
                     viewVersion,
                     draining,
+                    warmingUp,
                     awaited,
                     raftAddress,
                     statuses.equals(sentStatuses) ? null : statuses));

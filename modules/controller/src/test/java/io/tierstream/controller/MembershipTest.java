@@ -125,6 +125,22 @@ class MembershipTest {
     }
 
     @Test
+    void containersReturnOnlyAfterTheWarmUp() {
+        TestNode victim = cluster.getFollower();
+        victim.process.kill();
+        cluster.runUntil(() -> cluster.getState(victim) == NodeState.DOWN);
+        TestNode restarted = cluster.startNode(victim.info.nodeId());
+        cluster.runUntil(() -> cluster.getState(restarted) == NodeState.UP);
+
+        restarted.agent.setWarmingUp(true);
+        cluster.world.runFor(Duration.ofSeconds(10));
+        assertThat(cluster.countContainers(restarted)).isZero();
+
+        restarted.agent.setWarmingUp(false);
+        cluster.awaitBalancedOwnership();
+    }
+
+    @Test
     void restartOfAllNodesKeepsOwnersAndRaisesEpochs() {
         ClusterView before = cluster.getView();
         cluster.nodes.values().forEach(node -> node.process.losePower());
@@ -301,6 +317,6 @@ class MembershipTest {
                 info.containerCapacity());
         cluster.clientLoop
                 .connect(cluster.getLeader().info.address(), Service.CONTROLLER, new RecordingHandler())
-                .send(new Heartbeat(ended, "", 0, false, "", null, List.of()));
+                .send(new Heartbeat(ended, "", 0, false, false, "", null, List.of()));
     }
 }

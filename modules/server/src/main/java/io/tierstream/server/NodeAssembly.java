@@ -76,6 +76,11 @@ public final class NodeAssembly {
                         new HandoverMonitor(controlLoop, List.of(spec.self().address()), callback)));
     }
 
+    /** See {@link NodeAgent#setWarmingUp}. */
+    public void setWarmingUp(boolean warmingUp) {
+        controlLoop.execute(() -> requireNonNull(agent).setWarmingUp(warmingUp));
+    }
+
     /** Closes the components. {@code callback} runs once every loop has the task that closes its own. */
     public void close(Runnable callback) {
         controlLoop.execute(() -> {

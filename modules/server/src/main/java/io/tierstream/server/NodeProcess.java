@@ -101,10 +101,13 @@ public final class NodeProcess implements AutoCloseable {
      * Runs a node as the whole JVM, and never returns. SIGTERM or SIGINT drains the node and exits with status 0. A fatal
      * error is logged and halts the JVM with status 1, so that the cluster fails over as after a crash.
      *
+     * @param warmUp until it completes, the node receives only containers that have lost their owner
      * @throws TierstreamException as {@link #start} does
      */
-    public static void runUntilTerminated(NodeConfig config) {
+    public static void runUntilTerminated(NodeConfig config, CompletableFuture<?> warmUp) {
         NodeProcess node = start(config, NodeProcess::haltOnError);
+        node.assembly.setWarmingUp(true);
+        warmUp.whenComplete((_, _) -> node.assembly.setWarmingUp(false));
         Runtime.getRuntime().addShutdownHook(new Thread(node::terminate, "shutdown"));
         new CompletableFuture<Void>().join();
     }

@@ -36,6 +36,7 @@ final class InMemoryJournal implements ContainerLog.Factory {
         long endIndex = committedIndex;
         var log = new Log(loop, listener);
         current = log;
+        log.runLater(() -> listener.onReadable(endIndex));
         log.runLater(() -> listener.onRecovered(endIndex));
         return log;
     }

@@ -99,7 +99,7 @@ public final class FailoverScenario {
                         keySpace, options.rate(), options.warmup().dividedBy(2))));
         BenchOptions loadOptions = options.withDuration(options.duration().plus(MAX_PHASES_DURATION));
         try (var run = new LoadRun(loadOptions, cluster, workload);
-                var history = new HistoryScans(options, keySpace, cluster, run)) {
+                var history = new HistoryProcess(options, cluster, run)) {
             run.start();
             run.getClock().sleepUntil(options.warmup());
             history.start(scale.historyReaderCount(), options.rate() * HISTORY_RATE_FACTOR);

@@ -83,7 +83,9 @@ public final class FailureDetector {
             session.startedNanos = clockNanos;
         }
         session.heartbeat = heartbeat;
-        session.timeout.recordGap(clockNanos - session.lastHeardNanos);
+        if (!isWarmingUp(session)) {
+            session.timeout.recordGap(clockNanos - session.lastHeardNanos);
+        }
         session.lastHeardNanos = clockNanos;
         session.viewVersion = Math.max(session.viewVersion, heartbeat.viewVersion());
         session.statuses = Objects.requireNonNullElse(heartbeat.containers(), session.statuses);
@@ -155,6 +157,15 @@ public final class FailureDetector {
         return voterIds.stream().filter(this::wasHeardRecently).count() > voterIds.size() / 2;
     }
 
+    /** Returns the time after which the next live node will be suspected unless it is heard, or {@link Long#MAX_VALUE}. */
+    public long getNanosUntilNextTimeout() {
+        return sessions.values().stream()
+                .filter(this::isLive)
+                .mapToLong(session -> getRemainingNanos(session) + 1)
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
     public long getClockNanos() {
         return clockNanos;
     }
@@ -223,10 +234,18 @@ public final class FailureDetector {
     }
 
     private boolean isLive(NodeSession session) {
-        boolean warmingUp = session.lastHeardNanos - session.startedNanos
+        return getRemainingNanos(session) >= 0;
+    }
+
+    private boolean isWarmingUp(NodeSession session) {
+        return session.lastHeardNanos - session.startedNanos
                 < config.startupTimeout().toNanos();
-        return clockNanos - session.lastHeardNanos
-                <= session.timeout.getNanos() * (warmingUp ? WARM_UP_TIMEOUT_FACTOR : 1);
+    }
+
+    private long getRemainingNanos(NodeSession session) {
+        return session.lastHeardNanos
+                + session.timeout.getNanos() * (isWarmingUp(session) ? WARM_UP_TIMEOUT_FACTOR : 1)
+                - clockNanos;
     }
 
     private static boolean isRegistered(ClusterView view, NodeSession session) {

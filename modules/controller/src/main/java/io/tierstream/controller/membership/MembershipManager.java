@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -74,7 +75,7 @@ public final class MembershipManager {
         List<Assignment> assignments =
                 planner.planRequiredAssignments(new UnreachableContainers(cluster, detector)::contains);
         if (changedMembers.isEmpty() && assignments.isEmpty()) {
-            Assignment move = planner.planBalancingMove(this::isStable);
+            Assignment move = planner.planBalancingMove(node -> isStable(node, liveSessions.get(node.nodeId())));
             if (move == null || !areAllContainersReady(view)) {
                 return;
             }
@@ -119,9 +120,11 @@ public final class MembershipManager {
         return changedMembers;
     }
 
-    private boolean isStable(NodeInfo node) {
+    private boolean isStable(NodeInfo node, @Nullable NodeSession session) {
         long upNanos = detector.getClockNanos() - lastChangeNanosByNode.getOrDefault(node.nodeId(), startNanos);
-        return upNanos >= config.rebalanceDelay().toNanos();
+        return session != null
+                && !session.heartbeat.warmingUp()
+                && upNanos >= config.rebalanceDelay().toNanos();
     }
 
     /** A moved container is not ready in its new epoch at first, so balancing moves happen one at a time. */

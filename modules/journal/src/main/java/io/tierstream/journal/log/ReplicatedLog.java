@@ -173,6 +173,7 @@ final class ReplicatedLog implements ContainerLog {
         fencedNanos = context.loop.getNanos();
         writer.startAt(endIndex);
         roller.onRecovered();
+        context.schedule(0, () -> listener.onReadable(endIndex));
     }
 
     private void handleFirstExtent() {

@@ -87,6 +87,9 @@ final class TestOwner implements ContainerLog.Listener {
     }
 
     @Override
+    public void onReadable(long endIndex) {}
+
+    @Override
     public void onRecovered(long endIndex) {
         assertThat(recovered || closed).isFalse();
         history.recordRecovery(epoch, endIndex);

@@ -69,6 +69,12 @@ public interface ContainerLog {
 
     /** Receives the progress of the log. */
     interface Listener {
+        /**
+         * The end of the log is known, and the entries below {@code endIndex} can be read. They count as committed only from
+         * {@link #onRecovered}, so nothing that follows from them may be revealed yet. Called once, normally before that.
+         */
+        void onReadable(long endIndex);
+
         /** Earlier owners are fenced, and the entries below {@code endIndex} are committed. Called once. */
         void onRecovered(long endIndex);
 

@@ -40,6 +40,7 @@ public sealed interface ControllerMessage extends Message {
      * heartbeats are acknowledged with {@code Success}. The leader refuses a node with a {@code Failure}.
      *
      * @param clusterId the cluster that the node's data belongs to, or empty when it has none
+     * @param warmingUp whether the node should receive only containers that have lost their owner
      * @param awaited what keeps a restarted voter from catching up; the node is not registered until this is empty
      * @param raftAddress null unless the node has the controller role
      * @param containers null when unchanged since the previous heartbeat on this connection
@@ -50,6 +51,7 @@ public sealed interface ControllerMessage extends Message {
             String clusterId,
             long viewVersion,
             boolean draining,
+            boolean warmingUp,
             String awaited,
             @Nullable Address raftAddress,
             @Nullable List<ContainerStatus> containers)

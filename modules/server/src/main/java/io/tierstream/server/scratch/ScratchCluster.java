@@ -44,7 +44,11 @@ public final class ScratchCluster {
     /** Starts the node, which recovers the data of earlier calls, passes its endpoint to {@code load}, and stops it. */
     public void runNode(Consumer<String> load) throws IOException {
         try (var runtime = new NettyRuntime(errorHandler)) {
-            NettyServer server = runtime.listen(HOST, 0, HOST);
+            // A node that does not recognize its own address connects to itself through sockets. Runs alternate, so
+            // that
+            // both kinds of connection, and the encoding of every recovery message, are compiled.
+            NettyServer server = runtime.listen(HOST, 0, incarnation % 2 == 0 ? HOST : "localhost");
+            var address = new Address(HOST, server.getAddress().port());
             var resources = new NodeResources(
                     name -> runtime.createLoop(THREAD_PREFIX + name),
                     server,
@@ -52,9 +56,9 @@ public final class ScratchCluster {
                     new DiscardingObjectStore(),
                     consensus,
                     runtime.createLoop(THREAD_PREFIX + "tiering"));
-            var assembly = new NodeAssembly(createSpec(server.getAddress()), resources, new AssemblyListener());
+            var assembly = new NodeAssembly(createSpec(address), resources, new AssemblyListener());
             try {
-                load.accept(server.getAddress().toString());
+                load.accept(address.toString());
             } finally {
                 var closed = new CompletableFuture<Boolean>();
                 assembly.close(() -> closed.complete(true));

@@ -51,7 +51,10 @@ public final class Container implements ContainerLog.Listener {
     private final ServiceRegistry.Registration registration;
     private @Nullable ContainerServices services;
     private @Nullable LogRecovery replay;
-    private long logRecoveredNanos;
+    private LogRecovery.@Nullable Result replayResult;
+    private long replayStartNanos;
+    private long replayEndNanos;
+    private boolean logRecovered;
     private boolean closed;
 
     /** Starts recovery and accepts connections. {@code statusListener} is called on {@code loop}. */
@@ -86,10 +89,20 @@ public final class Container implements ContainerLog.Listener {
     }
 
     @Override
-    public void onRecovered(long endIndex) {
-        logRecoveredNanos = loop.getNanos();
-        replay = new LogRecovery(loop, log, state, cache, endIndex, this::startServing);
+    public void onReadable(long endIndex) {
+        replayStartNanos = loop.getNanos();
+        replay = new LogRecovery(loop, log, state, cache, endIndex, result -> {
+            replayEndNanos = loop.getNanos();
+            replayResult = result;
+            startServingIfReady();
+        });
         replay.start();
+    }
+
+    @Override
+    public void onRecovered(long endIndex) {
+        logRecovered = true;
+        startServingIfReady();
     }
 
     @Override
@@ -130,6 +143,13 @@ public final class Container implements ContainerLog.Listener {
         statusListener.accept(new ContainerStatus(ownership.containerId(), ownership.epoch(), false, 0, 0, ""));
     }
 
+    /** The replay overlaps the registration of the log's first extent. */
+    private void startServingIfReady() {
+        if (logRecovered && replayResult != null) {
+            startServing(replayResult);
+        }
+    }
+
     private void startServing(LogRecovery.Result recovery) {
         var writer = new LogWriter(loop, log, state, cache, config.entryBytes(), recovery);
         var recoveredServices =
@@ -142,7 +162,7 @@ public final class Container implements ContainerLog.Listener {
                 ownership.containerId(),
                 ownership.epoch(),
                 TimeUnit.NANOSECONDS.toMillis(loop.getNanos() - startNanos),
-                TimeUnit.NANOSECONDS.toMillis(loop.getNanos() - logRecoveredNanos),
+                TimeUnit.NANOSECONDS.toMillis(replayEndNanos - replayStartNanos),
                 recovery.endIndex(),
                 recovery.checkpointBytes(),
                 recovery.replayedBytes(),
