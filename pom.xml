@@ -98,6 +98,11 @@
                 <scope>import</scope>
             </dependency>
             <dependency>
+                <groupId>org.bouncycastle</groupId>
+                <artifactId>bcpkix-jdk18on</artifactId>
+                <version>1.87</version>
+            </dependency>
+            <dependency>
                 <groupId>io.tierstream</groupId>
                 <artifactId>tierstream-protocol</artifactId>
                 <version>${project.version}</version>

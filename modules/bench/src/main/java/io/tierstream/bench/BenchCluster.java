@@ -1,5 +1,6 @@
 package io.tierstream.bench;
 
+import io.tierstream.client.ClientOptions;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
 import java.io.IOException;
@@ -10,6 +11,9 @@ import java.util.Optional;
 /** The cluster under test. */
 public interface BenchCluster extends AutoCloseable {
     String getEndpoints();
+
+    /** Returns the default options, with the credentials of a secured cluster. */
+    ClientOptions getClientOptions();
 
     /** Returns the running node processes, or an empty list when they are on other machines. */
     List<ProcessHandle> getNodeProcesses() throws IOException;

@@ -46,7 +46,7 @@ final class ClusterCommand {
         // The client waits for its connect timeout while no node has a view, which is when voters wait for this
         // command.
         try (var probe = new ClusterProbe(
-                ClusterTarget.resolveOptions(directory, connection).endpoints())) {
+                ClusterTarget.resolveOptions(directory, connection).endpoints(), connection.findCredentials())) {
             probe.declareNodeLost(
                     nodeId,
                     Objects.requireNonNullElse(connection.requestTimeout, ConnectionOptions.DEFAULT_REQUEST_TIMEOUT));

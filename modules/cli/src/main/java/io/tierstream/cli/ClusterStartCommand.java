@@ -3,7 +3,6 @@ package io.tierstream.cli;
 import io.tierstream.cli.cluster.ClusterSpec;
 import io.tierstream.cli.cluster.LocalCluster;
 import io.tierstream.cli.cluster.ManagedProcess;
-import io.tierstream.server.config.NodeConfig;
 import io.tierstream.server.config.Settings;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -62,6 +61,9 @@ final class ClusterStartCommand implements Callable<Integer> {
     @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting for every node. It is saved.")
     List<String> overrides = new ArrayList<>();
 
+    @Option(names = "--secure", description = "Use TLS and tokens, with a generated CA and admin token. It is saved.")
+    boolean secure;
+
     @Override
     public Integer call() throws IOException {
         ClusterSpec savedSpec = LocalCluster.hasCluster(directory.getDirectory())
@@ -92,6 +94,9 @@ final class ClusterStartCommand implements Callable<Integer> {
             System.out.printf(
                     "To use it: export %s=%s%n", ConnectionOptions.ENDPOINTS_VARIABLE, cluster.getEndpoints());
         }
+        if (spec.isSecure()) {
+            System.out.println(SecurityCommand.formatExport(cluster.getAuthority()));
+        }
         return ExitCode.OK;
     }
 
@@ -100,7 +105,7 @@ final class ClusterStartCommand implements Callable<Integer> {
                 Objects.requireNonNullElse(nodeCount, ClusterSpec.DEFAULT_NODE_COUNT),
                 Objects.requireNonNullElse(basePort, ClusterSpec.DEFAULT_BASE_PORT),
                 objectStoreDirectory,
-                NodeConfig.parseOverrides(overrides));
+                ClusterSpec.parseOverrides(overrides, secure));
     }
 
     private ClusterSpec updateSpec(ClusterSpec savedSpec) {

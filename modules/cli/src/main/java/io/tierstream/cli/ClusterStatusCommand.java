@@ -52,7 +52,7 @@ final class ClusterStatusCommand implements Callable<Integer> {
             // Another cluster may have these ports now.
             return new ClusterReport(target, null, null);
         }
-        try (var probe = new ClusterProbe(target.endpoints())) {
+        try (var probe = new ClusterProbe(target.endpoints(), connection.findCredentials())) {
             // The status comes first: voters that restarted without a quorum have no view, but say what they await.
             ClusterStatus status = probe.fetchStatus(timeout).orElse(null);
             ClusterView view =

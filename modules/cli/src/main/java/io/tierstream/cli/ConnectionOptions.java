@@ -3,6 +3,7 @@ package io.tierstream.cli;
 import io.tierstream.cli.cluster.ClusterSpec;
 import io.tierstream.client.Admin;
 import io.tierstream.client.ClientOptions;
+import io.tierstream.client.Credentials;
 import io.tierstream.client.TierstreamClient;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.ErrorCode;
@@ -12,6 +13,7 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options of every command that connects to a cluster. */
@@ -37,6 +39,18 @@ final class ConnectionOptions {
     @Nullable
     Duration requestTimeout;
 
+    @Mixin
+    CredentialOptions credentialOptions = new CredentialOptions();
+
+    /** The admin credentials of the local cluster that {@code --dir} selects. */
+    @Nullable
+    Credentials localCredentials;
+
+    @Nullable
+    Credentials findCredentials() {
+        return credentialOptions.findCredentials(localCredentials);
+    }
+
     TierstreamClient connectClient() {
         return connectClient(DEFAULT_REQUEST_TIMEOUT);
     }
@@ -45,12 +59,15 @@ final class ConnectionOptions {
         String addresses = Objects.requireNonNullElse(findEndpoints(), ClusterSpec.DEFAULT_ENDPOINTS);
         ClientOptions options = ClientOptions.DEFAULT
                 .withThreadCount(1)
+                .withCredentials(findCredentials())
                 .withConnectTimeout(CONNECT_TIMEOUT)
                 .withRequestTimeout(Objects.requireNonNullElse(requestTimeout, defaultRequestTimeout));
         try {
             return TierstreamClient.connect(addresses, options);
         } catch (TierstreamException exception) {
-            throw exception.isRetryable() ? createUnreachableError(addresses, CONNECT_TIMEOUT) : exception;
+            throw exception.isRetryable() && options.credentials() == null
+                    ? createUnreachableError(addresses, CONNECT_TIMEOUT)
+                    : exception;
         }
     }
 

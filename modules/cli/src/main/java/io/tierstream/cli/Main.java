@@ -46,6 +46,8 @@ public final class Main {
             AppendCommand.class,
             ReadCommand.class,
             GroupCommand.class,
+            TokenCommand.class,
+            SecurityCommand.class,
             NodeCommand.class,
             ObjectStoreCommand.class,
             BenchCommand.class);

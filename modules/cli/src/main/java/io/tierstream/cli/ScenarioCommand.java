@@ -7,7 +7,6 @@ import io.tierstream.bench.payload.PayloadFormat;
 import io.tierstream.cli.bench.LocalBenchCluster;
 import io.tierstream.cli.bench.RemoteBenchCluster;
 import io.tierstream.cli.cluster.ClusterSpec;
-import io.tierstream.server.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -86,6 +85,12 @@ abstract class ScenarioCommand implements Callable<Integer> {
     @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting for every node.")
     List<String> overrides = new ArrayList<>();
 
+    @Option(names = "--secure", description = "Start the cluster with TLS and tokens, for clients and between nodes.")
+    boolean secure;
+
+    @Mixin
+    CredentialOptions credentialOptions = new CredentialOptions();
+
     @Mixin
     ReportOptions output = new ReportOptions();
 
@@ -98,9 +103,9 @@ abstract class ScenarioCommand implements Callable<Integer> {
                 new BenchOptions(rate, duration, warmup, seed, payloadFormat, eventBytes, keyCount, skew, writerCount);
         String addresses = endpoints;
         BenchCluster.Launcher launcher = addresses != null
-                ? (_, _) -> new RemoteBenchCluster(addresses)
+                ? (_, _) -> new RemoteBenchCluster(addresses, credentialOptions.findCredentials(null))
                 : new LocalBenchCluster.Launcher(
-                        directory, objectStoreDirectory, nodeCount, NodeConfig.parseOverrides(overrides));
+                        directory, objectStoreDirectory, nodeCount, ClusterSpec.parseOverrides(overrides, secure));
         return output.printReport(runScenario(options, launcher));
     }
 }

@@ -6,6 +6,9 @@ import io.tierstream.protocol.message.GroupMessage.GroupSummary;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.StreamInfo;
+import io.tierstream.protocol.security.Permission;
+import io.tierstream.protocol.security.Token;
+import io.tierstream.protocol.security.TokenInfo;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -99,4 +102,13 @@ public interface Admin {
 
     /** Adds and removes controller voters in one change. An added node must be up with the controller role. */
     void changeVoters(List<Integer> addedIds, List<Integer> removedIds);
+
+    /** Creates a token. The result is the only copy of its secret. Like the other token methods, it needs {@link Permission#CLUSTER_ADMIN}. */
+    Token createToken(String principal, List<Permission> permissions);
+
+    /** Returns the valid tokens in id order. */
+    List<TokenInfo> listTokens();
+
+    /** Revokes a token durably. Each node closes its connections on learning of it, normally within 300 ms. */
+    void revokeToken(long tokenId);
 }

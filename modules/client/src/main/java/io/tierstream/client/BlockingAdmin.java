@@ -5,9 +5,17 @@ import io.tierstream.client.group.GroupOperations;
 import io.tierstream.protocol.message.ControllerMessage.ClusterStatus;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.message.GroupMessage.GroupSummary;
+import io.tierstream.protocol.message.Message.Success;
+import io.tierstream.protocol.message.SecurityMessage.CreateToken;
+import io.tierstream.protocol.message.SecurityMessage.ListTokens;
+import io.tierstream.protocol.message.SecurityMessage.RevokeToken;
+import io.tierstream.protocol.message.SecurityMessage.Tokens;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.StreamInfo;
+import io.tierstream.protocol.security.Permission;
+import io.tierstream.protocol.security.Token;
+import io.tierstream.protocol.security.TokenInfo;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -129,5 +137,24 @@ final class BlockingAdmin implements Admin {
     @Override
     public void changeVoters(List<Integer> addedIds, List<Integer> removedIds) {
         loop.runOperation(() -> operations.changeVoters(addedIds, removedIds));
+    }
+
+    @Override
+    public Token createToken(String principal, List<Permission> permissions) {
+        String secret = Token.generateSecret();
+        var request = new CreateToken(principal, List.copyOf(permissions), Token.hashSecret(secret));
+        Tokens created = loop.runOperation(() -> loop.getCluster().callController(request, Tokens.class));
+        return new Token(created.tokens().get(0).tokenId(), secret);
+    }
+
+    @Override
+    public List<TokenInfo> listTokens() {
+        return loop.runOperation(() -> loop.getCluster().callController(new ListTokens(), Tokens.class))
+                .tokens();
+    }
+
+    @Override
+    public void revokeToken(long tokenId) {
+        loop.runOperation(() -> loop.getCluster().callController(new RevokeToken(tokenId), Success.class));
     }
 }

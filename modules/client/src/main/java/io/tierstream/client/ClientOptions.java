@@ -1,6 +1,7 @@
 package io.tierstream.client;
 
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The settings of a {@link TierstreamClient}. Start from {@link #DEFAULT}.
@@ -10,10 +11,16 @@ import java.time.Duration;
  * @param requestTimeout the limit on each step of an admin operation, or of opening a writer or a reader
  * @param maxBatchDelay the interval between the append requests of a busy connection, unless they are large. Sporadic events
  *     are sent at once. A longer delay costs latency under load and saves server CPU.
+ * @param credentials null for a cluster without TLS and authentication
  */
-public record ClientOptions(int threadCount, Duration connectTimeout, Duration requestTimeout, Duration maxBatchDelay) {
+public record ClientOptions(
+        int threadCount,
+        Duration connectTimeout,
+        Duration requestTimeout,
+        Duration maxBatchDelay,
+        @Nullable Credentials credentials) {
     public static final ClientOptions DEFAULT =
-            new ClientOptions(2, Duration.ofSeconds(10), Duration.ofSeconds(30), Duration.ofMillis(5));
+            new ClientOptions(2, Duration.ofSeconds(10), Duration.ofSeconds(30), Duration.ofMillis(5), null);
 
     public ClientOptions {
         OptionChecks.checkRange("threadCount", threadCount, 1, 1024);
@@ -23,18 +30,22 @@ public record ClientOptions(int threadCount, Duration connectTimeout, Duration r
     }
 
     public ClientOptions withThreadCount(int count) {
-        return new ClientOptions(count, connectTimeout, requestTimeout, maxBatchDelay);
+        return new ClientOptions(count, connectTimeout, requestTimeout, maxBatchDelay, credentials);
     }
 
     public ClientOptions withConnectTimeout(Duration timeout) {
-        return new ClientOptions(threadCount, timeout, requestTimeout, maxBatchDelay);
+        return new ClientOptions(threadCount, timeout, requestTimeout, maxBatchDelay, credentials);
     }
 
     public ClientOptions withRequestTimeout(Duration timeout) {
-        return new ClientOptions(threadCount, connectTimeout, timeout, maxBatchDelay);
+        return new ClientOptions(threadCount, connectTimeout, timeout, maxBatchDelay, credentials);
     }
 
     public ClientOptions withMaxBatchDelay(Duration delay) {
-        return new ClientOptions(threadCount, connectTimeout, requestTimeout, delay);
+        return new ClientOptions(threadCount, connectTimeout, requestTimeout, delay, credentials);
+    }
+
+    public ClientOptions withCredentials(@Nullable Credentials newCredentials) {
+        return new ClientOptions(threadCount, connectTimeout, requestTimeout, maxBatchDelay, newCredentials);
     }
 }

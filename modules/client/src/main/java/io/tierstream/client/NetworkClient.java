@@ -6,7 +6,9 @@ import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.netty.NettyRuntime;
+import io.tierstream.protocol.netty.Tls;
 import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.protocol.security.TokenLoop;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -22,7 +24,7 @@ final class NetworkClient implements TierstreamClient {
     private static final int MAX_DECODER_THREAD_COUNT = 8;
     private static final int DECODER_IDLE_TIMEOUT_SECONDS = 10;
 
-    private final NettyRuntime runtime = new NettyRuntime(this::handleFatalError);
+    private final NettyRuntime runtime;
     private final List<ClientLoop> loops = new CopyOnWriteArrayList<>();
     private final ThreadPoolExecutor decoders;
     private final Admin admin;
@@ -30,9 +32,16 @@ final class NetworkClient implements TierstreamClient {
     private final AtomicInteger readerCount = new AtomicInteger();
 
     private NetworkClient(List<Address> endpoints, ClientOptions options) {
+        Credentials credentials = options.credentials();
+        runtime = new NettyRuntime(
+                this::handleFatalError, credentials == null ? null : Tls.createForClient(credentials.caFile()));
         for (int index = 0; index < options.threadCount(); index++) {
             EventLoop loop = runtime.createLoop("tierstream-client-" + index);
-            loops.add(new ClientLoop(loop, endpoints, options, () -> !runtime.isLoopThread()));
+            loops.add(new ClientLoop(
+                    credentials == null ? loop : new TokenLoop(loop, credentials.token()),
+                    endpoints,
+                    options,
+                    () -> !runtime.isLoopThread()));
         }
         int decoderCount = Math.min(Runtime.getRuntime().availableProcessors(), MAX_DECODER_THREAD_COUNT);
         decoders = new ThreadPoolExecutor(

@@ -20,6 +20,7 @@ import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.ExpectCluster;
 import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.Message.Success;
+import io.tierstream.protocol.message.SecurityMessage.TokenTableCopy;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ClusterView;
@@ -95,6 +96,11 @@ public final class Controller {
     /** Returns whether this voter believes that it leads. */
     public boolean isLeader() {
         return leader != null;
+    }
+
+    /** Returns the table as far as this voter has applied the log. */
+    TokenTableCopy getTokenTable() {
+        return new TokenTableCopy(state.getView().clusterId(), state.getTokens());
     }
 
     public void close() {

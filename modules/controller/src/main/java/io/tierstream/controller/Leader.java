@@ -36,6 +36,10 @@ import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.RetentionMessage.DeleteStream;
 import io.tierstream.protocol.message.RetentionMessage.TruncateStream;
+import io.tierstream.protocol.message.SecurityMessage.CreateToken;
+import io.tierstream.protocol.message.SecurityMessage.ListTokens;
+import io.tierstream.protocol.message.SecurityMessage.RevokeToken;
+import io.tierstream.protocol.message.SecurityMessage.Tokens;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ClusterView.Member;
 import io.tierstream.protocol.model.ContainerStatus;
@@ -127,6 +131,12 @@ final class Leader {
                         new Command.RemoveStream(name, streamId),
                         Replies.continueOnSuccess(
                                 reply, () -> streamRequests.awaitExpiry(streamId, Long.MIN_VALUE, reply)));
+            case CreateToken create ->
+                proposer.submitCommand(
+                        new Command.AddToken(create.principal(), create.permissions(), create.secretHash()), reply);
+            case RevokeToken(long tokenId) -> proposer.submitCommand(new Command.RemoveToken(tokenId), reply);
+            case ListTokens _ ->
+                answerAfterBarrier(reply, () -> new Tokens(state.getTokens().listTokens()));
             case AllocateSessionEpoch _ -> proposer.submitCommand(new Command.IncrementSessionEpoch(), reply);
             case UpdateExtents(int containerId, long ownerEpoch, Extents extents) ->
                 proposer.submitCommand(new Command.ReplaceExtents(containerId, ownerEpoch, extents), reply);

@@ -1,6 +1,8 @@
 package io.tierstream.server;
 
 import io.tierstream.controller.ControllerConfig.Voter;
+import io.tierstream.controller.state.MetadataFormat;
+import io.tierstream.protocol.message.SecurityMessage.TokenTableCopy;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
@@ -8,6 +10,7 @@ import java.io.IOException;
 import java.io.Reader;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +20,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Properties;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's data directory, locked against other processes until it is closed. Thread-safe.
@@ -34,6 +38,7 @@ final class DataDirectory implements AutoCloseable {
     /** The space that the journal leaves for the Raft log, without which a voter cannot start. */
     private static final long HEADROOM_BYTES = 256 << 20;
 
+    private static final String TOKEN_FILE = "tokens";
     private static final String VOTER_PREFIX = "voter.";
 
     private final Path path;
@@ -115,6 +120,16 @@ final class DataDirectory implements AutoCloseable {
         }
     }
 
+    /** Returns the token table that the node last learned, or null. */
+    synchronized @Nullable TokenTableCopy loadTokenTable() throws IOException {
+        Path file = path.resolve(TOKEN_FILE);
+        return Files.exists(file) ? MetadataFormat.decode(TokenTableCopy.class, Files.readAllBytes(file)) : null;
+    }
+
+    synchronized void saveTokenTable(TokenTableCopy copy) throws IOException {
+        replaceFile(path.resolve(TOKEN_FILE), MetadataFormat.encode(TokenTableCopy.class, copy));
+    }
+
     @Override
     public void close() throws IOException {
         lockFile.close();
@@ -170,18 +185,25 @@ final class DataDirectory implements AutoCloseable {
     }
 
     private void writeIdentity() throws IOException {
-        Path temporaryPath = path.resolve("identity.tmp");
         String voterLines = voters.stream()
                 .map(voter -> VOTER_PREFIX + voter.nodeId() + "=" + voter.address() + "\n")
                 .collect(Collectors.joining());
-        Files.writeString(
+        replaceFile(
+                getIdentityPath(),
+                ("format.version=" + FORMAT_VERSION + "\nnode.id=" + nodeId + "\ncluster.id=" + clusterId + "\n"
+                                + voterLines)
+                        .getBytes(StandardCharsets.UTF_8));
+    }
+
+    private void replaceFile(Path file, byte[] content) throws IOException {
+        Path temporaryPath = path.resolve(file.getFileName() + ".tmp");
+        Files.write(
                 temporaryPath,
-                "format.version=" + FORMAT_VERSION + "\nnode.id=" + nodeId + "\ncluster.id=" + clusterId + "\n"
-                        + voterLines,
+                content,
                 StandardOpenOption.CREATE,
                 StandardOpenOption.TRUNCATE_EXISTING,
                 StandardOpenOption.SYNC);
-        Files.move(temporaryPath, getIdentityPath(), StandardCopyOption.ATOMIC_MOVE);
+        Files.move(temporaryPath, file, StandardCopyOption.ATOMIC_MOVE);
         syncDirectory(path);
     }
 

@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 import io.tierstream.controller.Controller;
 import io.tierstream.controller.ControllerConfig.Voter;
 import io.tierstream.controller.NodeAgent;
+import io.tierstream.controller.TokenSynchronizer;
 import io.tierstream.journal.log.ReplicatedLogFactory;
 import io.tierstream.journal.replica.JournalReplica;
+import io.tierstream.protocol.message.SecurityMessage.TokenTableCopy;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ContainerStatus;
 import io.tierstream.protocol.model.NodeInfo.Role;
@@ -17,6 +19,7 @@ import io.tierstream.protocol.runtime.ObjectStore;
 import io.tierstream.store.HistoryService;
 import io.tierstream.store.SegmentStore;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +44,7 @@ public final class NodeAssembly {
     private @Nullable LoopConfined<JournalReplica> replica;
     private @Nullable LoopConfined<HistoryService> history;
     private @Nullable HandoverMonitor handover;
+    private @Nullable TokenSynchronizer tokenSynchronizer;
 
     /** The events that the node's process must act on. Called on the control loop. */
     public interface Listener {
@@ -81,10 +85,25 @@ public final class NodeAssembly {
         controlLoop.execute(() -> requireNonNull(agent).setWarmingUp(warmingUp));
     }
 
+    /** Passes each newer token table to {@code tableListener}, on the control loop. Called once on a secured node. */
+    public void synchronizeTokens(@Nullable TokenTableCopy savedCopy, Consumer<TokenTableCopy> tableListener) {
+        controlLoop.execute(() -> tokenSynchronizer = new TokenSynchronizer(
+                controlLoop,
+                resources.registry(),
+                requireNonNull(agent),
+                controller,
+                spec.controller().getVoterAddresses(),
+                savedCopy,
+                tableListener));
+    }
+
     /** Closes the components. {@code callback} runs once every loop has the task that closes its own. */
     public void close(Runnable callback) {
         controlLoop.execute(() -> {
             requireNonNull(agent).close();
+            if (tokenSynchronizer != null) {
+                tokenSynchronizer.close();
+            }
             if (handover != null) {
                 handover.close();
             }

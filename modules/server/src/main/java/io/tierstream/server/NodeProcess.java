@@ -54,6 +54,7 @@ public final class NodeProcess implements AutoCloseable {
     private final ResourceStack resources;
     private final DataDirectory dataDirectory;
     private final ExecutorService workers;
+    private final NodeSecurity security;
     private final NodeAssembly assembly;
 
     private NodeProcess(NodeConfig config, Consumer<Throwable> fatalErrorHandler, ResourceStack resources)
@@ -64,6 +65,7 @@ public final class NodeProcess implements AutoCloseable {
         checkMemoryBudget(config.getValue(Settings.MEMORY_BUDGET));
         this.dataDirectory = resources.addResource(
                 DataDirectory.open(config.getValue(Settings.DATA_DIRECTORY), config.getValue(Settings.NODE_ID)));
+        this.security = new NodeSecurity(config);
         this.workers = resources.addResource(createWorkers());
         NodeSpec spec = NodeSpec.of(
                 config,
@@ -73,6 +75,7 @@ public final class NodeProcess implements AutoCloseable {
                 dataDirectory.getVoters());
         this.assembly = new NodeAssembly(spec, openResources(), new AssemblyListener());
         resources.addResource((AutoCloseable) () -> waitForCallback(assembly::close, CLOSE_TIMEOUT));
+        security.startTokenUpdates(assembly, dataDirectory, workers);
         LOGGER.info("Started {}", spec.self());
     }
 
@@ -152,7 +155,7 @@ public final class NodeProcess implements AutoCloseable {
 
     /** Opens the slow resources in parallel, and the event loops last, so that the loops are closed before them. */
     private NodeResources openResources() throws IOException, ExecutionException {
-        var runtime = new NettyRuntime(fatalErrorHandler);
+        var runtime = new NettyRuntime(fatalErrorHandler, security.createNodePortTls());
         try (ExecutorService starter = Executors.newCachedThreadPool()) {
             Future<@Nullable RatisConsensus> consensus = starter.submit(this::openConsensus);
             Future<@Nullable ObjectStore> objectStore = starter.submit(this::openObjectStore);
@@ -162,7 +165,12 @@ public final class NodeProcess implements AutoCloseable {
                     config.getValue(Settings.LISTEN_PORT),
                     config.getValue(Settings.ADVERTISED_HOST));
             return new NodeResources(
-                    runtime::createLoop, server, disk.get(), objectStore.get(), consensus.get(), workers);
+                    runtime::createLoop,
+                    security.protectServer(server),
+                    disk.get(),
+                    objectStore.get(),
+                    consensus.get(),
+                    workers);
         } catch (InterruptedException exception) {
             Thread.currentThread().interrupt();
             throw new IOException("the starting thread was interrupted", exception);
@@ -179,7 +187,8 @@ public final class NodeProcess implements AutoCloseable {
                 config.getValue(Settings.NODE_ID),
                 config.getValue(Settings.VOTERS).stream().collect(Collectors.toMap(Voter::nodeId, Voter::raftAddress)),
                 config.getValue(Settings.LISTEN_HOST),
-                dataDirectory.getRaftPath());
+                dataDirectory.getRaftPath(),
+                security.createRaftPortTls());
         return resources.addResource(new RatisConsensus(ratisConfig, fatalErrorHandler));
     }
 

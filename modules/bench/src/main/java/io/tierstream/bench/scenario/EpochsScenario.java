@@ -73,7 +73,8 @@ public final class EpochsScenario {
         report.put("scenario", "epochs");
         report.put("seed", options.seed());
         try (BenchCluster cluster = launcher.launchCluster(Map.of(), (long) epochCount * options.estimateValueBytes());
-                TierstreamClient client = TierstreamClient.connect(cluster.getEndpoints())) {
+                TierstreamClient client =
+                        TierstreamClient.connect(cluster.getEndpoints(), cluster.getClientOptions())) {
             var warmup = new EpochsScenario(options, client, "warmup");
             warmup.runEpochs(Math.min(MAX_WARMUP_EPOCH_COUNT, epochCount / 10));
             warmup.measureOperations();

@@ -34,7 +34,7 @@ final class IdleConnectionMemory {
     static Map<String, Long> measureConnections(BenchCluster cluster, KeySpace keySpace, List<Bytes> splitKeys)
             throws IOException, InterruptedException {
         System.err.printf("Measuring the memory of %d idle connections.%n", keySpace.getKeyCount());
-        try (var client = TierstreamClient.connect(cluster.getEndpoints())) {
+        try (var client = TierstreamClient.connect(cluster.getEndpoints(), cluster.getClientOptions())) {
             client.getAdmin().createStream(STREAM_NAME, StreamConfig.DEFAULT, splitKeys);
             // The first appends allocate the buffers that a node needs for any number of connections.
             try (EventWriter writer = client.createWriter(STREAM_NAME)) {

@@ -97,7 +97,7 @@ final class LoadRun implements AutoCloseable {
         int minGroupCount = Math.max(KeySpace.REGION_COUNT, shard.count() * MIN_GROUPS_PER_SHARD);
         List<KeyGroup> groups = KeyGroup.divideKeys(keySpace, Math.ceilDiv(keySpace.getKeyCount(), minGroupCount));
         this.ownGroups = KeyGroup.selectGroups(groups, shard);
-        ClientOptions clientOptions = ClientOptions.DEFAULT
+        ClientOptions clientOptions = cluster.getClientOptions()
                 .withRequestTimeout(REQUEST_TIMEOUT)
                 .withThreadCount(Measurement.getMaxThreadCount());
         writerClient = TierstreamClient.connect(

@@ -28,7 +28,7 @@ public final class ManyStreamsScenario {
     public static Report runScenario(BenchOptions options, int creationsPerSecond, BenchCluster.Launcher launcher)
             throws IOException, InterruptedException {
         BenchOptions.checkRange("creation rate", creationsPerSecond, 1, 10_000);
-        ClientOptions clientOptions = ClientOptions.DEFAULT.withThreadCount(Measurement.getMaxThreadCount());
+        ClientOptions clientOptions = cluster.getClientOptions().withThreadCount(Measurement.getMaxThreadCount());
         try (BenchCluster cluster = launcher.launchCluster(Map.of(), options.estimateAppendedBytes());
                 TierstreamClient client = TierstreamClient.connect(cluster.getEndpoints(), clientOptions)) {
             var keySpace = new KeySpace(options.keyCount(), options.skew(), options.seed());

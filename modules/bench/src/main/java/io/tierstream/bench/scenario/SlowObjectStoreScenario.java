@@ -51,7 +51,8 @@ public final class SlowObjectStoreScenario {
             try (LoadRun run = createRun(
                             "slow-object-store", options.withDuration(maxDuration), Priority.NORMAL, cluster);
                     LoadRun dispatch = createRun("dispatch", dispatchOptions, Priority.HIGH, cluster);
-                    TierstreamClient client = TierstreamClient.connect(cluster.getEndpoints())) {
+                    TierstreamClient client =
+                            TierstreamClient.connect(cluster.getEndpoints(), cluster.getClientOptions())) {
                 var phases = new ObjectStorePhases(options, faults, run, dispatch, client);
                 phases.runPhases();
                 dispatch.stopLoad();

@@ -5,6 +5,7 @@ import io.tierstream.bench.FaultControl;
 import io.tierstream.cli.Output;
 import io.tierstream.cli.cluster.LocalCluster;
 import io.tierstream.cli.cluster.TemporaryCluster;
+import io.tierstream.client.ClientOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -53,6 +54,11 @@ public final class LocalBenchCluster implements BenchCluster {
         this.temporary = temporary;
         this.cluster = temporary.getCluster();
         this.faultControl = new LocalFaultControl(cluster);
+    }
+
+    @Override
+    public ClientOptions getClientOptions() {
+        return ClientOptions.DEFAULT.withCredentials(cluster.findAdminCredentials());
     }
 
     @Override

@@ -1,6 +1,8 @@
 package io.tierstream.cli.bench;
 
 import io.tierstream.bench.FaultControl;
+import io.tierstream.bench.FaultControl.ObjectStoreCounters;
+import io.tierstream.bench.FaultControl.ObjectStoreFaults;
 import io.tierstream.cli.cluster.ClusterProbe;
 import io.tierstream.cli.cluster.Directories;
 import io.tierstream.cli.cluster.LocalCluster;
@@ -27,7 +29,7 @@ final class LocalFaultControl implements FaultControl, AutoCloseable {
 
     LocalFaultControl(LocalCluster cluster) {
         this.cluster = cluster;
-        this.probe = new ClusterProbe(cluster.getEndpoints());
+        this.probe = new ClusterProbe(cluster.getEndpoints(), cluster.findAdminCredentials());
     }
 
     @Override

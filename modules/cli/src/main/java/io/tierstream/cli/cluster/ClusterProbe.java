@@ -1,5 +1,6 @@
 package io.tierstream.cli.cluster;
 
+import io.tierstream.client.Credentials;
 import io.tierstream.protocol.message.ControllerMessage.ClusterStatus;
 import io.tierstream.protocol.message.ControllerMessage.DeclareNodeLost;
 import io.tierstream.protocol.message.ControllerMessage.Drain;
@@ -12,15 +13,19 @@ import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ClusterView.Ownership;
 import io.tierstream.protocol.model.ContainerStatus;
+import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.netty.NettyRuntime;
+import io.tierstream.protocol.netty.Tls;
 import io.tierstream.protocol.rpc.ControllerClient;
 import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.protocol.security.TokenLoop;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the state of a cluster that may be starting or without a quorum. Unlike the client, it needs no node to be
@@ -28,12 +33,22 @@ import java.util.stream.Stream;
  */
 public final class ClusterProbe implements AutoCloseable {
     private final CompletableFuture<Message> fatalError = new CompletableFuture<>();
-    private final NettyRuntime runtime = new NettyRuntime(fatalError::completeExceptionally);
-    private final EventLoop loop = runtime.createLoop("cluster-probe");
+    private final NettyRuntime runtime;
+    private final EventLoop loop;
     private final ControllerClient controller;
 
     /** Creates a probe of {@code host:port,...}. */
     public ClusterProbe(String endpoints) {
+        this(endpoints, null);
+    }
+
+    /** Creates a probe of a cluster that may be secured. Its methods throw when the cluster refuses {@code credentials}. */
+    public ClusterProbe(String endpoints, @Nullable Credentials credentials) {
+        runtime = new NettyRuntime(
+                fatalError::completeExceptionally,
+                credentials == null ? null : Tls.createForClient(credentials.caFile()));
+        EventLoop plainLoop = runtime.createLoop("cluster-probe");
+        loop = credentials == null ? plainLoop : new TokenLoop(plainLoop, credentials.token());
         controller = new ControllerClient(loop, Address.parseList(endpoints));
     }
 
@@ -119,6 +134,11 @@ public final class ClusterProbe implements AutoCloseable {
     private Object sendRequest(Message request, Duration timeout) {
         var result = new CompletableFuture<Message>();
         loop.execute(() -> controller.sendRequest(request, timeout.toNanos(), result::complete));
-        return CompletableFuture.anyOf(result, fatalError).join();
+        Object answer = CompletableFuture.anyOf(result, fatalError).join();
+        if (answer instanceof Failure failure
+                && (failure.code() == ErrorCode.UNAUTHENTICATED || failure.code() == ErrorCode.PERMISSION_DENIED)) {
+            throw failure.toException();
+        }
+        return answer;
     }
 }

@@ -51,6 +51,7 @@ public record ClusterSpec(
             Settings.LISTEN_HOST,
             Settings.LISTEN_PORT,
             Settings.ADVERTISED_HOST,
+            Settings.SECURITY_DIRECTORY,
             Settings.DATA_DIRECTORY);
 
     public ClusterSpec {
@@ -94,6 +95,19 @@ public record ClusterSpec(
                                     getVoterCount()));
         }
         return grown;
+    }
+
+    /** Returns the settings of {@code --set}, with the one that {@code --secure} stands for. */
+    public static Map<String, String> parseOverrides(List<String> overrides, boolean secure) {
+        Map<String, String> settings = NodeConfig.parseOverrides(overrides);
+        if (secure) {
+            settings.put(Settings.SECURITY_ENABLED.name(), "true");
+        }
+        return settings;
+    }
+
+    public boolean isSecure() {
+        return Boolean.parseBoolean(overrides.get(Settings.SECURITY_ENABLED.name()));
     }
 
     public List<Integer> getNodeIds() {

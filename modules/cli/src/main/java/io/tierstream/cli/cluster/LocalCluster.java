@@ -1,5 +1,6 @@
 package io.tierstream.cli.cluster;
 
+import io.tierstream.client.Credentials;
 import io.tierstream.protocol.message.ControllerMessage.ClusterStatus;
 import io.tierstream.protocol.model.ClusterView.Member;
 import io.tierstream.protocol.model.ErrorCode;
@@ -7,6 +8,7 @@ import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.s3emulator.S3EmulatorClient;
 import io.tierstream.server.config.NodeConfig;
 import io.tierstream.server.config.Settings;
+import io.tierstream.server.security.ClusterAuthority;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -15,9 +17,11 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Node processes and an S3 emulator on loopback. All state is in one directory, so any process can open the cluster:
@@ -27,6 +31,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
  * config/              node-N.properties, generated at each start
  * data/node-N/         a node's data directory, which holds nothing that the launcher needs
  * objects/             the emulator's default data directory
+ * security/            the files of a {@link ClusterAuthority}, if the cluster is secured
  * logs/, pids/         one file for each process
  * </pre>
  *
@@ -107,7 +112,19 @@ public final class LocalCluster {
 
     /** Returns the validated settings of a node. */
     public NodeConfig getNodeConfig(int nodeId) {
-        return NodeConfig.of(spec.getNodeSettings(nodeId, getNodeDataDirectory(nodeId)));
+        return NodeConfig.of(getNodeSettings(nodeId));
+    }
+
+    public ClusterAuthority getAuthority() {
+        return new ClusterAuthority(directory.resolve("security"));
+    }
+
+    /** Returns null unless the cluster is secured. */
+    public @Nullable Credentials findAdminCredentials() {
+        return spec.isSecure()
+                ? Credentials.readFiles(
+                        getAuthority().getCaFile(), getAuthority().getAdminTokenFile())
+                : null;
     }
 
     public ManagedProcess getObjectStore() {
@@ -238,19 +255,32 @@ public final class LocalCluster {
         }
     }
 
+    private Map<String, String> getNodeSettings(int nodeId) {
+        Map<String, String> settings = spec.getNodeSettings(nodeId, getNodeDataDirectory(nodeId));
+        if (spec.isSecure()) {
+            settings.put(
+                    Settings.SECURITY_DIRECTORY.name(),
+                    getAuthority().getNodeDirectory(ClusterSpec.HOST).toString());
+        }
+        return settings;
+    }
+
     private void writeConfiguration() throws IOException {
+        if (spec.isSecure()) {
+            getAuthority().generateFiles(List.of(ClusterSpec.HOST));
+        }
         Optional<String> bucket = getNodeConfig(1).getValue(Settings.OBJECT_STORE_BUCKET);
         Files.createDirectories(getObjectStoreDirectory().resolve(bucket.orElse("")));
         for (int nodeId : spec.getNodeIds()) {
             Directories.writeProperties(
                     getConfigFile(nodeId),
-                    spec.getNodeSettings(nodeId, getNodeDataDirectory(nodeId)),
+                    getNodeSettings(nodeId),
                     "Generated at each start. Change a setting with `tierstream cluster start --set KEY=VALUE`.");
         }
     }
 
     private void waitUntilReady(List<ManagedProcess> startedProcesses) throws IOException {
-        try (var probe = new ClusterProbe(getEndpoints())) {
+        try (var probe = new ClusterProbe(getEndpoints(), findAdminCredentials())) {
             if (!Polling.waitUntil(
                     () -> findPendingStep(startedProcesses, probe).isEmpty(), START_TIMEOUT)) {
                 throw new IOException("the cluster was not ready within %d s: %s; see the logs in %s"

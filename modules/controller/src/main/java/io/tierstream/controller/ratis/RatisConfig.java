@@ -2,11 +2,13 @@ package io.tierstream.controller.ratis;
 
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.RaftVoter;
+import io.tierstream.protocol.netty.Tls;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The settings of one voter's Raft server.
@@ -16,13 +18,15 @@ import java.util.TreeMap;
  * @param listenHost the only interface on which the Raft port is opened
  * @param directory holds the log and snapshots; created if absent
  * @param snapshotIntervalEntries the number of log entries between snapshots
+ * @param tls null for plaintext. Its server context must require a certificate, since the port checks no tokens.
  */
 public record RatisConfig(
         int nodeId,
         Map<Integer, Address> raftAddresses,
         String listenHost,
         Path directory,
-        int snapshotIntervalEntries) {
+        int snapshotIntervalEntries,
+        @Nullable Tls tls) {
     public RatisConfig {
         raftAddresses = Map.copyOf(raftAddresses);
         if (!raftAddresses.containsKey(nodeId)) {
@@ -30,8 +34,9 @@ public record RatisConfig(
         }
     }
 
-    public RatisConfig(int nodeId, Map<Integer, Address> raftAddresses, String listenHost, Path directory) {
-        this(nodeId, raftAddresses, listenHost, directory, 10_000);
+    public RatisConfig(
+            int nodeId, Map<Integer, Address> raftAddresses, String listenHost, Path directory, @Nullable Tls tls) {
+        this(nodeId, raftAddresses, listenHost, directory, 10_000, tls);
     }
 
     List<RaftVoter> getVoters() {

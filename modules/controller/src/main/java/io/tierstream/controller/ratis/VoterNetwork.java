@@ -54,7 +54,7 @@ final class VoterNetwork implements AutoCloseable {
     VoterNetwork(RatisConfig config, Consumer<Throwable> fatalErrorHandler) throws IOException {
         clusterIdFile = config.directory().resolve("cluster-id");
         clusterId = Files.exists(clusterIdFile) ? Files.readString(clusterIdFile) : "";
-        runtime = new NettyRuntime(fatalErrorHandler);
+        runtime = new NettyRuntime(fatalErrorHandler, config.tls());
         Address address = config.getOwnAddress();
         try {
             registry = runtime.listen(config.listenHost(), address.port(), address.host());

@@ -7,6 +7,7 @@ import io.tierstream.protocol.model.ClusterView.Member;
 import io.tierstream.protocol.model.LineageMark;
 import io.tierstream.protocol.model.Priority;
 import io.tierstream.protocol.model.StreamConfig;
+import io.tierstream.protocol.security.Permission;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -104,4 +105,10 @@ public sealed interface Command {
     /** Frees the name of a stream, and starts the operation that removes it from its containers. */
     @TypeId(31)
     record RemoveStream(String name, long streamId) implements Command {}
+
+    @TypeId(50)
+    record AddToken(String principal, List<Permission> permissions, Bytes secretHash) implements Command {}
+
+    @TypeId(51)
+    record RemoveToken(long tokenId) implements Command {}
 }

@@ -4,10 +4,13 @@ import io.tierstream.protocol.message.ControllerMessage.SessionEpoch;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.Message.Success;
+import io.tierstream.protocol.message.SecurityMessage.Tokens;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.security.TokenTable;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 
 /**
@@ -20,6 +23,7 @@ public final class MetadataState {
     private ClusterState cluster;
     private StreamCatalog streams;
     private long sessionEpoch;
+    private TokenTable tokens = TokenTable.INITIAL;
 
     /** Receives changes while a command is applied, once the state is consistent. Not called for a snapshot. */
     public interface Observer {
@@ -32,7 +36,8 @@ public final class MetadataState {
         default void onPhaseFinished(Operation operation) {}
     }
 
-    private record Snapshot(ClusterState.Snapshot cluster, StreamCatalog.Snapshot streams, long sessionEpoch) {}
+    private record Snapshot(
+            ClusterState.Snapshot cluster, StreamCatalog.Snapshot streams, long sessionEpoch, TokenTable tokens) {}
 
     public MetadataState(List<Address> voters, Observer observer) {
         this.voters = voters;
@@ -55,6 +60,10 @@ public final class MetadataState {
         return streams;
     }
 
+    public TokenTable getTokens() {
+        return tokens;
+    }
+
     /** Applies {@code command} and returns its result. After a {@code Failure}, nothing has changed. */
     public Message applyCommand(Command command) {
         int containerCount = getView().containers().size();
@@ -75,6 +84,11 @@ public final class MetadataState {
                 case Command.ChangeStreamConfig change -> {
                     return streams.changeConfig(change);
                 }
+                case Command.RemoveToken(long tokenId) -> tokens = tokens.removeToken(tokenId);
+                case Command.AddToken add -> {
+                    tokens = tokens.addToken(add.principal(), add.permissions(), add.secretHash());
+                    return new Tokens(List.of(Objects.requireNonNull(tokens.findByHash(add.secretHash()))));
+                }
                 case Command.IncrementSessionEpoch _ -> {
                     return new SessionEpoch(++sessionEpoch);
                 }
@@ -87,7 +101,7 @@ public final class MetadataState {
 
     /** Copies references to the immutable parts of the state. The result encodes them, on any thread. */
     public Supplier<byte[]> captureSnapshot() {
-        var snapshot = new Snapshot(cluster.captureSnapshot(), streams.captureSnapshot(), sessionEpoch);
+        var snapshot = new Snapshot(cluster.captureSnapshot(), streams.captureSnapshot(), sessionEpoch, tokens);
         return () -> MetadataFormat.encode(Snapshot.class, snapshot);
     }
 
@@ -96,5 +110,6 @@ public final class MetadataState {
         cluster = new ClusterState(snapshot.cluster, voters, observer);
         streams = new StreamCatalog(snapshot.streams, observer);
         sessionEpoch = snapshot.sessionEpoch;
+        tokens = snapshot.tokens;
     }
 }

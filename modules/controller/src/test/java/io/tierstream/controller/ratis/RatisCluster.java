@@ -50,7 +50,7 @@ final class RatisCluster implements AutoCloseable {
         Voter(int nodeId, Map<Integer, Address> voterAddresses) throws IOException {
             this.nodeId = nodeId;
             var config = new RatisConfig(
-                    nodeId, voterAddresses, "127.0.0.1", getDirectory(nodeId), SNAPSHOT_INTERVAL_ENTRIES);
+                    nodeId, voterAddresses, "127.0.0.1", getDirectory(nodeId), SNAPSHOT_INTERVAL_ENTRIES, null);
             consensus = new RatisConsensus(config, fatalErrors::add);
             log = CompletableFuture.supplyAsync(() -> consensus.openLog(loop, this), loop)
                     .join();

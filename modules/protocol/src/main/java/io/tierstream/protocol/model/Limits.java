@@ -27,6 +27,11 @@ public final class Limits {
     public static final int MAX_STREAM_NAME_LENGTH = 249;
     public static final int MAX_WRITER_ID_LENGTH = 249;
 
+    public static final int MAX_PRINCIPAL_LENGTH = 64;
+
+    /** The limit on a writer id as stored, which on a secured cluster includes its principal. */
+    public static final int MAX_STORED_WRITER_ID_LENGTH = MAX_WRITER_ID_LENGTH + 1 + MAX_PRINCIPAL_LENGTH;
+
     /** The limit on the names of reader groups and of their members. */
     public static final int MAX_GROUP_NAME_LENGTH = 249;
 

@@ -15,6 +15,9 @@ public record Service(Kind kind, int id) {
     /** Serves tiered slices. Served by every store node, independently of container ownership. */
     public static final Service HISTORY = new Service(Kind.HISTORY, 0);
 
+    /** Serves a secured node's copy of the token table to other nodes. */
+    public static final Service TOKEN_TABLE = new Service(Kind.TOKEN_TABLE, 0);
+
     /** Encoded by ordinal: add constants only at the end. */
     public enum Kind {
         CONTROLLER,
@@ -22,7 +25,8 @@ public record Service(Kind kind, int id) {
         HISTORY,
         CONTAINER,
         /** The owner's end of a container's log, which journal replicas ask to truncate. */
-        CONTAINER_LOG
+        CONTAINER_LOG,
+        TOKEN_TABLE
     }
 
     public static Service ofContainer(int containerId) {

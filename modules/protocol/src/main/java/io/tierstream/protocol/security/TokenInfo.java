@@ -9,8 +9,6 @@ import java.util.List;
  * @param principal owns writer ids and reader groups. Several tokens can have the same one, which allows rotation.
  */
 public record TokenInfo(long tokenId, String principal, List<Permission> permissions) {
-    public static final int MAX_PRINCIPAL_LENGTH = 64;
-
     /** Separates the principal from a writer id or a group name. A principal cannot contain it. */
     public static final char OWNER_SEPARATOR = '/';
 

@@ -53,7 +53,7 @@ public record TokenTable(long version, List<Entry> entries) {
 
     /** Returns the table with the token, or this one if it has the token already. */
     public TokenTable addToken(String principal, List<Permission> permissions, Bytes secretHash) {
-        checkName("principal", principal, 1, TokenInfo.MAX_PRINCIPAL_LENGTH);
+        checkName("principal", principal, 1, Limits.MAX_PRINCIPAL_LENGTH);
         checkRange("the permission count", permissions.size(), 1, MAX_PERMISSION_COUNT);
         permissions.forEach(permission -> checkName("prefix", permission.prefix(), 0, Limits.MAX_STREAM_NAME_LENGTH));
         checkRange("the length of secretHash", secretHash.getLength(), HASH_BYTES, HASH_BYTES);

@@ -43,6 +43,7 @@ public final class NodeConfig {
         validateVoter();
         validateAdvertisedHost();
         validateObjectStore();
+        validateSecurity();
     }
 
     /** Validates {@code settings}, which maps names to texts. */
@@ -137,6 +138,15 @@ public final class NodeConfig {
         String host = getValue(Settings.ADVERTISED_HOST);
         if (List.of("0.0.0.0", "::", "[::]").contains(host)) {
             throw createRefusal("setting advertised.host: '%s' is not an address that other processes can reach", host);
+        }
+    }
+
+    private void validateSecurity() {
+        if (getValue(Settings.SECURITY_ENABLED)
+                && getValue(Settings.SECURITY_DIRECTORY).isEmpty()) {
+            throw createRefusal(
+                    "setting security.directory: a value is required for listen.host=%s; run `tierstream security init`, or set security.enabled=false to serve without TLS and authentication",
+                    getValue(Settings.LISTEN_HOST));
         }
     }
 

@@ -1,6 +1,8 @@
 package io.tierstream.server.config;
 
+import io.netty.util.NetUtil;
 import io.tierstream.protocol.model.NodeInfo.Role;
+import java.net.InetAddress;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -59,6 +61,24 @@ public final class Settings {
             "a voter's host in `controller.voters`, otherwise `listen.host`",
             config -> config.findVoter().map(voter -> voter.address().host()).orElse(config.getValue(LISTEN_HOST)),
             "The host name or address under which clients and other nodes reach this node.");
+
+    public static final Setting<Optional<Path>> SECURITY_DIRECTORY = defineOptional(
+            "security.directory",
+            SettingType.PATH,
+            "This node's certificates, from `tierstream security init`. Required while security is enabled.");
+
+    public static final Setting<Boolean> SECURITY_ENABLED = defineDerived(
+            "security.enabled",
+            SettingType.BOOLEAN,
+            "`true` with `security.directory`, or a `listen.host` beyond loopback",
+            config -> config.getValue(SECURITY_DIRECTORY).isPresent() || !isLoopback(config.getValue(LISTEN_HOST)),
+            "TLS and authentication on every port. With `false`, anyone who reaches a port can read, change and delete all data.");
+
+    public static final Setting<Integer> MAX_CONNECTIONS = define(
+            "limits.max-connections",
+            SettingType.ofInteger(16, 100_000_000),
+            "500000",
+            "The client connections of the node's port. It is lowered to three quarters of the process's limit on open files.");
 
     public static final Setting<Path> DATA_DIRECTORY = defineRequired(
             "data.directory",
@@ -171,6 +191,11 @@ public final class Settings {
     /** Returns the settings in declaration order. */
     public static List<Setting<?>> getAll() {
         return Collections.unmodifiableList(TABLE);
+    }
+
+    private static boolean isLoopback(String host) {
+        InetAddress address = NetUtil.createInetAddressFromIpAddressString(host);
+        return address == null ? host.equals("localhost") : address.isLoopbackAddress();
     }
 
     private static <T> Setting<T> define(String name, SettingType<T> type, String defaultText, String description) {

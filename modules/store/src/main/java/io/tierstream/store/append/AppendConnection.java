@@ -113,10 +113,10 @@ public final class AppendConnection {
 
     private void openWriter(int writerHandle, WriterSession session) {
         int idLength = session.writerId().length();
-        if (idLength == 0 || idLength > Limits.MAX_WRITER_ID_LENGTH) {
+        if (idLength == 0 || idLength > Limits.MAX_STORED_WRITER_ID_LENGTH) {
             throw new TierstreamException(
                     ErrorCode.INVALID_ARGUMENT,
-                    "writerId length=%d is outside [1, %d]".formatted(idLength, Limits.MAX_WRITER_ID_LENGTH));
+                    "writerId length=%d is outside [1, %d]".formatted(idLength, Limits.MAX_STORED_WRITER_ID_LENGTH));
         }
         if (sessions.size() >= MAX_OPEN_WRITERS) {
             throw new TierstreamException(

@@ -124,7 +124,7 @@ public final class PartitionAppender {
     private static int validateBatch(PartitionBatch batch, ByteBuf records) {
         String writerId = batch.session().writerId();
         if (!writerId.startsWith(PartitionMessage.WRITER_ID_PREFIX)
-                || writerId.length() > Limits.MAX_WRITER_ID_LENGTH
+                || writerId.length() > Limits.MAX_STORED_WRITER_ID_LENGTH
                 || batch.session().callerSequences()
                 || batch.firstSequence() < 0) {
             throw new TierstreamException(
@@ -132,7 +132,7 @@ public final class PartitionAppender {
                     "a partition batch needs a writerId with prefix '%s' of at most %d characters, callerSequences=false and firstSequence=%d >= 0"
                             .formatted(
                                     PartitionMessage.WRITER_ID_PREFIX,
-                                    Limits.MAX_WRITER_ID_LENGTH,
+                                    Limits.MAX_STORED_WRITER_ID_LENGTH,
                                     batch.firstSequence()));
         }
         int byteCount = records.readableBytes();

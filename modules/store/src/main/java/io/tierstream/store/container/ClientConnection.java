@@ -11,15 +11,17 @@ import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.runtime.Connection;
 import io.tierstream.protocol.runtime.ConnectionHandler;
+import io.tierstream.protocol.security.StreamResolver;
 import io.tierstream.store.append.AppendConnection;
 import io.tierstream.store.read.ReadCursor;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One connection to a container. It holds its input until the container has recovered, then dispatches it. */
-final class ClientConnection implements ConnectionHandler {
+final class ClientConnection implements ConnectionHandler, StreamResolver {
     private final Connection connection;
     private final String clusterId;
     private final Consumer<ClientConnection> closeCallback;
@@ -27,6 +29,8 @@ final class ClientConnection implements ConnectionHandler {
     private @Nullable ContainerServices services;
     private @Nullable AppendConnection appendConnection;
     private @Nullable ReadCursor readCursor;
+
+    private Runnable readyTask = () -> {};
 
     ClientConnection(Connection connection, String clusterId, Consumer<ClientConnection> closeCallback) {
         this.connection = connection;
@@ -37,9 +41,29 @@ final class ClientConnection implements ConnectionHandler {
     void start(ContainerServices recoveredServices) {
         services = recoveredServices;
         connection.setReadPaused(false);
+        readyTask.run();
         while (!heldMessages.isEmpty()) {
             onMessage(connection, heldMessages.removeFirst());
         }
+    }
+
+    @Override
+    public void runWhenReady(Runnable task) {
+        if (services == null) {
+            readyTask = task;
+        } else {
+            task.run();
+        }
+    }
+
+    @Override
+    public @Nullable String findStreamName(long streamId) {
+        return Objects.requireNonNull(services).findStreamName(streamId);
+    }
+
+    @Override
+    public @Nullable String findSegmentStreamName(long segmentId) {
+        return Objects.requireNonNull(services).findSegmentStreamName(segmentId);
     }
 
     @Override

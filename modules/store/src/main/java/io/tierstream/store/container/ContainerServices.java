@@ -37,10 +37,13 @@ import io.tierstream.store.log.ContainerContext;
 import io.tierstream.store.log.LogTruncator;
 import io.tierstream.store.read.ReadService;
 import io.tierstream.store.retention.RetentionService;
+import io.tierstream.store.state.Segment;
+import io.tierstream.store.state.StoredStream;
 import io.tierstream.store.table.TableService;
 import io.tierstream.store.tiering.Tierer;
 import io.tierstream.store.tiering.TieringTarget;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The parts of a recovered container, and the dispatch of commits and requests to them. */
 final class ContainerServices {
@@ -74,6 +77,18 @@ final class ContainerServices {
         this.queries = new StreamQueries(context.state(), target.objectStore());
         this.groupService = new GroupService(context);
         this.retention = new RetentionService(context, appendService, groupService, target.objectStore());
+    }
+
+    @Nullable
+    String findStreamName(long streamId) {
+        StoredStream stream = context.state().findStream(streamId);
+        return stream == null ? null : stream.getInfo().name();
+    }
+
+    @Nullable
+    String findSegmentStreamName(long segmentId) {
+        Segment segment = context.state().findSegment(segmentId);
+        return segment == null ? null : segment.getStream().name();
     }
 
     GroupService getGroupService() {

@@ -10,6 +10,7 @@ import io.tierstream.protocol.model.SegmentFrontier;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.SegmentPosition;
 import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.security.TokenInfo;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -23,7 +24,9 @@ final class GroupValidation {
 
     private GroupValidation() {}
 
-    static void checkGroupName(String name) {
+    static void checkGroupName(String storedName) {
+        int nameIndex = storedName.indexOf(TokenInfo.OWNER_SEPARATOR) + 1; // A secured cluster prepends the principal.
+        String name = storedName.substring(nameIndex <= Limits.MAX_PRINCIPAL_LENGTH + 1 ? nameIndex : 0);
         checkRange("the length of the group name", name.length(), 1, Limits.MAX_GROUP_NAME_LENGTH);
         if (!GROUP_NAME.matcher(name).matches()) {
             throw createError("group name='%s' must consist of [A-Za-z0-9._-]".formatted(name));
