@@ -1,5 +1,6 @@
 package io.tierstream.bench.chaos;
 
+import io.tierstream.bench.BenchCluster;
 import io.tierstream.bench.BenchOptions;
 import io.tierstream.bench.Report;
 import io.tierstream.bench.chaos.RandomReads.Kind;
@@ -60,10 +61,11 @@ final class ChaosClients implements AutoCloseable {
     private final List<Activity> activities = new ArrayList<>();
 
     /** Creates the streams, restarts {@code clock}, and starts all clients. */
-    ChaosClients(BenchOptions options, String endpoints, RunClock clock, RunLog log) {
+    ChaosClients(BenchOptions options, BenchCluster cluster, RunClock clock, RunLog log) {
         this.clock = clock;
         this.log = log;
-        ClientOptions clientOptions = ClientOptions.DEFAULT.withRequestTimeout(REQUEST_TIMEOUT);
+        String endpoints = cluster.getEndpoints();
+        ClientOptions clientOptions = cluster.getClientOptions().withRequestTimeout(REQUEST_TIMEOUT);
         writerClient = TierstreamClient.connect(endpoints, clientOptions);
         readerClient = TierstreamClient.connect(endpoints, clientOptions);
         var random = new SplittableRandom(options.seed());

@@ -56,7 +56,7 @@ public final class ChaosScenario {
         var scenario = new ChaosScenario(options);
         try (BenchCluster cluster =
                         launcher.launchCluster(SETTINGS, options.estimateAppendedBytes() / compressionFactor);
-                var clients = new ChaosClients(options, cluster.getEndpoints(), scenario.clock, scenario.log)) {
+                var clients = new ChaosClients(options, cluster, scenario.clock, scenario.log)) {
             scenario.log.printLine("seed=%d endpoints=%s".formatted(options.seed(), cluster.getEndpoints()));
             scenario.report.put("journal_storage", cluster.describeStorage());
             scenario.checkCluster(clients, cluster.findFaultControl().orElse(null));

@@ -10,7 +10,6 @@ import io.tierstream.bench.load.KeySpace;
 import io.tierstream.bench.load.LatencyRecorder.Latencies;
 import io.tierstream.bench.load.RunClock;
 import io.tierstream.bench.load.WriterSet;
-import io.tierstream.client.ClientOptions;
 import io.tierstream.client.TierstreamClient;
 import io.tierstream.protocol.message.ControllerMessage.ClusterStatus;
 import io.tierstream.protocol.model.ContainerStatus;
@@ -28,9 +27,10 @@ public final class ManyStreamsScenario {
     public static Report runScenario(BenchOptions options, int creationsPerSecond, BenchCluster.Launcher launcher)
             throws IOException, InterruptedException {
         BenchOptions.checkRange("creation rate", creationsPerSecond, 1, 10_000);
-        ClientOptions clientOptions = cluster.getClientOptions().withThreadCount(Measurement.getMaxThreadCount());
         try (BenchCluster cluster = launcher.launchCluster(Map.of(), options.estimateAppendedBytes());
-                TierstreamClient client = TierstreamClient.connect(cluster.getEndpoints(), clientOptions)) {
+                TierstreamClient client = TierstreamClient.connect(
+                        cluster.getEndpoints(),
+                        cluster.getClientOptions().withThreadCount(Measurement.getMaxThreadCount()))) {
             var keySpace = new KeySpace(options.keyCount(), options.skew(), options.seed());
             var streams = new StreamSet(options, keySpace, client);
             var setupClock = new RunClock();

@@ -153,6 +153,7 @@ public final class Measurement {
         samples = monitor.stop();
         var figures = new RunFigures(options, getLatencies(), samples);
         figures.addLoadFigures(report, completionSeconds);
+        report.put("tls", cluster.getClientOptions().credentials() != null);
         report.put("overloaded", generator.isAbandoned());
         report.put("refused_append_count", generator.getRefusalCount());
         figures.addResourceFigures(report);

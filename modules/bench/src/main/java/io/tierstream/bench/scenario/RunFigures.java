@@ -99,7 +99,6 @@ final class RunFigures {
                 "received_bytes_per_event",
                 computeRate(sample -> sample.resources().receivedBytes()) / throughput);
         report.put("generator_processor_count", Runtime.getRuntime().availableProcessors());
-        report.put("tls", cluster.getClientOptions().credentials() != null);
     }
 
     /** Adds a row for each consecutive window of the measured time, and one for each second, warm-up included. */
