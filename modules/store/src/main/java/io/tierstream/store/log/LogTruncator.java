@@ -1,5 +1,6 @@
 package io.tierstream.store.log;
 
+import io.tierstream.protocol.event.EventRecord;
 import io.tierstream.chunk.SliceInput;
 import io.tierstream.protocol.log.ContainerLog;
 import io.tierstream.store.state.ContainerState;
@@ -21,7 +22,7 @@ public final class LogTruncator {
     private final ContainerState state;
     private final ContainerBudget budget;
     private final long checkpointIntervalBytes;
-    private final int sliceBytes;
+    private final long minFullSliceBytes;
     private long requestedIndex = -1;
     private long truncationIndex;
 
@@ -30,7 +31,7 @@ public final class LogTruncator {
         this.writer = context.writer();
         this.state = context.state();
         this.budget = context.budget();
-        this.sliceBytes = context.config().sliceBytes();
+        this.minFullSliceBytes = Math.min(context.config().sliceBytes(), (long) SliceInput.FULL_EVENT_COUNT * EventRecord.HEADER_BYTES);
         this.checkpointIntervalBytes = context.config().checkpointIntervalBytes();
     }
 
@@ -69,10 +70,7 @@ public final class LogTruncator {
     private long estimateReleaseBytes() {
         long sliceCount = 0;
         for (Window window : state.getWindows()) {
-            sliceCount += window.getRuns().size() + window.getByteCount() / sliceBytes;
-            sliceCount += window.getRuns().stream()
-                    .mapToLong(run -> (run.getEndOffset() - run.getFirstOffset()) / SliceInput.FULL_EVENT_COUNT)
-                    .sum();
+            sliceCount += window.getRuns().size() + window.getByteCount() / minFullSliceBytes;
         }
         return writer.estimateNextCheckpointBytes() + 2 * sliceCount * SLICE_RECORD_BYTES;
     }
