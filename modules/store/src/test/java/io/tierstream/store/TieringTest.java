@@ -18,6 +18,7 @@ import io.tierstream.protocol.model.Slice;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.runtime.Service;
+import io.tierstream.testkit.Latency;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -71,6 +72,26 @@ class TieringTest extends StoreFixture {
         assertThat(slices.stream().mapToInt(Slice::eventCount).sum()).isEqualTo(2000);
         assertThat(bucket.getKeys())
                 .containsAll(slices.stream().map(Slice::objectKey).toList());
+    }
+
+    @Test
+    void repeatsAStalledUploadThatLaterOnesHaveOvertaken() {
+        TestConnection writer = connect().openWriter(SESSION);
+        bucket.setLatency(Latency.between(Duration.ofMinutes(10), Duration.ofMinutes(11)));
+        appendEvents(writer, 0, 8);
+        journal.requestTruncation(journal.getEndIndex());
+        world.runFor(Duration.ofSeconds(1));
+        bucket.setLatency(Latency.between(Duration.ofMillis(1), Duration.ofMillis(2)));
+
+        appendEvents(writer, 8, 3000);
+        flushStream();
+        world.runFor(Duration.ofMinutes(12));
+
+        assertThat(getSlices(0, Long.MIN_VALUE).stream()
+                        .mapToInt(Slice::eventCount)
+                        .sum())
+                .isEqualTo(3008);
+        assertThat(bucket.getPutCount()).isGreaterThan(bucket.getKeys().size());
     }
 
     @Test

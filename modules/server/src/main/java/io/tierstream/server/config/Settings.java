@@ -147,7 +147,7 @@ public final class Settings {
             "tiering.window-size",
             SettingType.ofSize("64KiB", "256MiB"),
             "64MiB",
-            "A container uploads its untiered events when they reach this size.");
+            "A container uploads its untiered events when they reach this size, or twice that if they compress well.");
 
     public static final Setting<Duration> TIERING_WINDOW_AGE = define(
             "tiering.window-age",

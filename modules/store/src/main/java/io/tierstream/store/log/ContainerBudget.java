@@ -35,10 +35,14 @@ public final class ContainerBudget {
         return config.memoryBytes() / 2 / localContainerCount;
     }
 
-    /** Returns the window size: small enough that open windows fill only a part of the memory and of the journal. */
     public long getWindowBytes() {
+        return limitWindowBytes(config.windowBytes());
+    }
+
+    /** Limits a window size, so that open windows fill only a part of the memory and of the journal. */
+    public long limitWindowBytes(long windowBytes) {
         long journalShareBytes = log.getSpace().capacityBytes() / log.getSharingLogCount();
-        return Math.min(config.windowBytes(), Math.min(getMemoryBytes() / 2, journalShareBytes / 4));
+        return Math.min(windowBytes, Math.min(getMemoryBytes() / 2, journalShareBytes / 4));
     }
 
     /** Returns the uncommitted bytes above which the container stops reading appends. */

@@ -1,7 +1,7 @@
 package io.tierstream.store.log;
 
-import io.tierstream.protocol.event.EventRecord;
 import io.tierstream.chunk.SliceInput;
+import io.tierstream.protocol.event.EventRecord;
 import io.tierstream.protocol.log.ContainerLog;
 import io.tierstream.store.state.ContainerState;
 import io.tierstream.store.state.Window;
@@ -31,7 +31,8 @@ public final class LogTruncator {
         this.writer = context.writer();
         this.state = context.state();
         this.budget = context.budget();
-        this.minFullSliceBytes = Math.min(context.config().sliceBytes(), (long) SliceInput.FULL_EVENT_COUNT * EventRecord.HEADER_BYTES);
+        this.minFullSliceBytes =
+                Math.min(context.config().sliceBytes(), (long) SliceInput.FULL_EVENT_COUNT * EventRecord.HEADER_BYTES);
         this.checkpointIntervalBytes = context.config().checkpointIntervalBytes();
     }
 

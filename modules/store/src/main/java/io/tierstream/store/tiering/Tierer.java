@@ -21,6 +21,12 @@ public final class Tierer {
     private static final int MIN_FIRST_LIMIT_PERCENT = 10;
     private static final int MIN_LIMIT_PERCENT = 75;
 
+    /** Compressible events get larger windows: more events of each key compress better, and objects stay large. */
+    private static final int COMPRESSIBLE_WINDOW_FACTOR = 2;
+
+    /** An upload is repeated when later ones of this multiple of its size have completed. */
+    private static final int OVERTAKING_FACTOR = 3;
+
     /** Reading a recovered backlog back would compete with the writers' resends, and with the recovery of other containers. */
     private static final long BACKLOG_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -40,6 +46,7 @@ public final class Tierer {
     private int limitPercent;
 
     private long uploadingBytes;
+    private boolean compressible;
     private @Nullable Timer ageTimer;
     private @Nullable Timer backlogTimer;
 
@@ -65,8 +72,7 @@ public final class Tierer {
             long ageNanos = scaleLimit(context.config().windowAgeNanos());
             ageTimer = context.loop().schedule(ageNanos, () -> closeWindowBelow(Long.MAX_VALUE));
         }
-        if (window != null
-                && window.getByteCount() >= scaleLimit(context.budget().getWindowBytes())) {
+        if (window != null && window.getByteCount() >= scaleLimit(getWindowBytes())) {
             closeWindowBelow(Long.MAX_VALUE);
         }
         startUploads();
@@ -104,6 +110,11 @@ public final class Tierer {
         uploads.forEach(WindowUpload::cancel);
     }
 
+    private long getWindowBytes() {
+        return context.budget()
+                .limitWindowBytes(context.config().windowBytes() * (compressible ? COMPRESSIBLE_WINDOW_FACTOR : 1));
+    }
+
     private long scaleLimit(long limit) {
         return limit / 100 * limitPercent;
     }
@@ -115,7 +126,7 @@ public final class Tierer {
                     && uploadingBytes + byteCount > context.budget().getMemoryBytes()) {
                 return;
             }
-            var upload = new WindowUpload(context, target, queuedWindows.removeFirst(), () -> commitUploads(byteCount));
+            var upload = new WindowUpload(context, target, queuedWindows.removeFirst(), this::commitUploads);
             uploads.addLast(upload);
             uploadingBytes += byteCount;
             upload.loadEntries();
@@ -123,13 +134,27 @@ public final class Tierer {
     }
 
     /** A complete upload holds no memory, so one slow request does not stop the windows behind it from uploading. */
-    private void commitUploads(long completedBytes) {
-        uploadingBytes -= completedBytes;
+    private void commitUploads(WindowUpload completed) {
+        uploadingBytes -= completed.getWindowBytes();
+        compressible = completed.getStoredBytes() < completed.getWindowBytes() / COMPRESSIBLE_WINDOW_FACTOR;
         while (!uploads.isEmpty() && uploads.getFirst().isComplete()) {
             context.writer().appendRecord(uploads.removeFirst().createRecord());
         }
+        repeatOvertakenUpload();
         runSatisfiedWaiters();
         startUploads();
+    }
+
+    /** A stalled request would otherwise hold back every later commit, and so the journal, until its timeout. */
+    private void repeatOvertakenUpload() {
+        long overtakingBytes = uploads.stream()
+                .filter(WindowUpload::isComplete)
+                .mapToLong(WindowUpload::getStoredBytes)
+                .sum();
+        if (!uploads.isEmpty()
+                && overtakingBytes > OVERTAKING_FACTOR * uploads.getFirst().getStoredBytes()) {
+            uploads.getFirst().repeatRequests();
+        }
     }
 
     private void runSatisfiedWaiters() {

@@ -11,6 +11,7 @@ import io.tierstream.store.tiering.ChunkEncoder.Chunk;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,19 +26,31 @@ final class WindowUpload {
     private final ContainerContext context;
     private final TieringTarget target;
     private final Window window;
-    private final Runnable completionCallback;
+    private final Consumer<WindowUpload> completionCallback;
     private final List<SegmentSlice> slices = new ArrayList<>();
     private final List<Chunk> unsentChunks = new ArrayList<>();
     private List<ByteBuf> entries = new ArrayList<>();
+    private long storedBytes;
+    private boolean repeated;
     private boolean complete;
     private boolean cancelled;
     private boolean failureLogged;
 
-    WindowUpload(ContainerContext context, TieringTarget target, Window window, Runnable completionCallback) {
+    WindowUpload(
+            ContainerContext context, TieringTarget target, Window window, Consumer<WindowUpload> completionCallback) {
         this.context = context;
         this.target = target;
         this.window = window;
         this.completionCallback = completionCallback;
+    }
+
+    long getWindowBytes() {
+        return window.getByteCount();
+    }
+
+    /** Returns the size of the chunks, or 0 before they are encoded. */
+    long getStoredBytes() {
+        return storedBytes;
     }
 
     boolean isComplete() {
@@ -64,6 +77,14 @@ final class WindowUpload {
             entries.add(entry.retain());
         }
         encodeEntries();
+    }
+
+    /** Sends the unfinished requests a second time, once. The first answer counts. */
+    void repeatRequests() {
+        if (!repeated && !unsentChunks.isEmpty()) {
+            repeated = true;
+            unsentChunks.forEach(this::startPut);
+        }
     }
 
     /** Stops the upload. A write in progress may still create an object, which is then an orphan. */
@@ -100,14 +121,24 @@ final class WindowUpload {
             } else {
                 unsentChunks.add(chunk);
                 slices.addAll(chunk.slices());
-                putChunk(chunk, new Backoff(context.loop(), INITIAL_RETRY_DELAY_NANOS, MAX_RETRY_DELAY_NANOS));
+                storedBytes += chunk.content().readableBytes();
+                startPut(chunk);
             }
         }
     }
 
+    private boolean isUnsent(Chunk chunk) {
+        return !cancelled
+                && unsentChunks.stream().anyMatch(unsent -> unsent.objectKey().equals(chunk.objectKey()));
+    }
+
+    private void startPut(Chunk chunk) {
+        putChunk(chunk, new Backoff(context.loop(), INITIAL_RETRY_DELAY_NANOS, MAX_RETRY_DELAY_NANOS));
+    }
+
     /** Every attempt writes the same bytes, so a late one is harmless. */
     private void putChunk(Chunk chunk, Backoff backoff) {
-        if (cancelled) {
+        if (!isUnsent(chunk)) {
             return;
         }
         var _ = target.objectStore()
@@ -116,7 +147,7 @@ final class WindowUpload {
     }
 
     private void handlePutResult(Chunk chunk, Backoff backoff, @Nullable Throwable failure) {
-        if (cancelled) {
+        if (!isUnsent(chunk)) {
             return;
         }
         if (failure != null) {
@@ -131,7 +162,7 @@ final class WindowUpload {
         chunk.content().release();
         if (unsentChunks.isEmpty()) {
             complete = true;
-            completionCallback.run();
+            completionCallback.accept(this);
         }
     }
 }
