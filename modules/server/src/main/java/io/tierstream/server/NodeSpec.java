@@ -7,6 +7,7 @@ import io.tierstream.protocol.model.NodeInfo.Role;
 import io.tierstream.server.config.NodeConfig;
 import io.tierstream.server.config.Settings;
 import io.tierstream.store.StoreConfig;
+import io.tierstream.store.catalog.CatalogConfig;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -63,7 +64,12 @@ public record NodeSpec(
                 StoreConfig.createDefault(memoryBytes / 2)
                         .withWindow(
                                 config.getValue(Settings.TIERING_WINDOW_SIZE),
-                                config.getValue(Settings.TIERING_WINDOW_AGE).toNanos()),
+                                config.getValue(Settings.TIERING_WINDOW_AGE).toNanos())
+                        .withCatalog(CatalogConfig.create(
+                                config.getValue(Settings.CATALOG_INTERVAL).toNanos(),
+                                config.getValue(Settings.DELETION_DELAY).toNanos(),
+                                config.getValue(Settings.COMPACTION_AGE).toNanos(),
+                                config.getValue(Settings.COMPACTION_RATE))),
                 memoryBytes / 8);
     }
 }

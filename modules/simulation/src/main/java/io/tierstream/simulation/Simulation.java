@@ -13,6 +13,7 @@ import io.tierstream.simulation.cluster.ClusterConfig;
 import io.tierstream.simulation.cluster.SimulatedCluster;
 import io.tierstream.simulation.cluster.SimulatedNode;
 import io.tierstream.simulation.fault.FaultScheduler;
+import io.tierstream.simulation.history.BucketChecker;
 import io.tierstream.simulation.history.Violation;
 import io.tierstream.simulation.swarm.Choices;
 import io.tierstream.simulation.swarm.Coverage;
@@ -42,6 +43,7 @@ final class Simulation {
     private final SimulatedCluster cluster;
     private final Verifier verifier;
     private final TailProbe tailProbe;
+    private final BucketChecker bucketChecker;
     private @Nullable FaultScheduler faults;
 
     private Simulation(SimulatedWorld world, Coverage coverage) {
@@ -55,6 +57,7 @@ final class Simulation {
         coverage.incrementCounter("cluster.replicationFactor" + config.journal().replicationFactor());
         this.cluster = new SimulatedCluster(world, config);
         this.verifier = new Verifier(world, cluster.getAddresses());
+        this.bucketChecker = new BucketChecker(world, cluster.getObjectStore(), coverage);
         this.tailProbe = new TailProbe(world, cluster.getAddresses(), coverage);
     }
 
@@ -155,6 +158,7 @@ final class Simulation {
         workload.checkHistories();
         verifier.checkAccounting(workload, cluster.getObjectStore());
         waitUntilClusterIsReady();
+        bucketChecker.waitForCollection();
     }
 
     private void checkBufferRelease(Workload workload) {

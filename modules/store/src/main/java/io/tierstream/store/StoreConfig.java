@@ -1,5 +1,6 @@
 package io.tierstream.store;
 
+import io.tierstream.store.catalog.CatalogConfig;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -22,10 +23,19 @@ public record StoreConfig(
         long windowBytes,
         long windowAgeNanos,
         int sliceBytes,
-        long journalReadBytesPerSecond) {
+        long journalReadBytesPerSecond,
+        CatalogConfig catalog) {
     public static StoreConfig createDefault(long memoryBytes) {
         return new StoreConfig(
-                memoryBytes, 512 << 10, 16 << 20, 8 << 20, 64 << 20, TimeUnit.SECONDS.toNanos(30), 16 << 20, 256 << 20);
+                memoryBytes,
+                512 << 10,
+                16 << 20,
+                8 << 20,
+                64 << 20,
+                TimeUnit.SECONDS.toNanos(30),
+                16 << 20,
+                256 << 20,
+                CatalogConfig.DEFAULT);
     }
 
     public StoreConfig withWindow(long newWindowBytes, long newWindowAgeNanos) {
@@ -37,6 +47,20 @@ public record StoreConfig(
                 newWindowBytes,
                 newWindowAgeNanos,
                 sliceBytes,
-                journalReadBytesPerSecond);
+                journalReadBytesPerSecond,
+                catalog);
+    }
+
+    public StoreConfig withCatalog(CatalogConfig newCatalog) {
+        return new StoreConfig(
+                memoryBytes,
+                entryBytes,
+                maxUncommittedBytes,
+                checkpointIntervalBytes,
+                windowBytes,
+                windowAgeNanos,
+                sliceBytes,
+                journalReadBytesPerSecond,
+                newCatalog);
     }
 }

@@ -27,6 +27,7 @@ import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.WriterSession;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.Service;
+import io.tierstream.store.catalog.CatalogConfig;
 import io.tierstream.testkit.SimulatedObjectStore;
 import io.tierstream.testkit.SimulatedProcess;
 import io.tierstream.testkit.SimulatedWorld;
@@ -46,8 +47,16 @@ abstract class StoreFixture {
     static final WriterSession SESSION = new WriterSession("gateway", 1, false);
     static final long UNLIMITED_CREDIT = 1L << 30;
     static final Duration WINDOW_AGE = Duration.ofHours(1);
-    static final StoreConfig CONFIG =
-            new StoreConfig(256 << 10, 1 << 10, 16 << 10, 8 << 10, 32 << 10, WINDOW_AGE.toNanos(), 8 << 10, 1 << 30);
+    static final StoreConfig CONFIG = new StoreConfig(
+            256 << 10,
+            1 << 10,
+            16 << 10,
+            8 << 10,
+            32 << 10,
+            WINDOW_AGE.toNanos(),
+            8 << 10,
+            1 << 30,
+            CatalogConfig.create(Duration.ofDays(30).toNanos(), 0, 0, 0));
 
     final SimulatedWorld world = new SimulatedWorld(1);
     final InMemoryJournal journal = new InMemoryJournal();
@@ -57,7 +66,7 @@ abstract class StoreFixture {
     private final NodeInfo self = new NodeInfo(1, 1, node.getAddress(), "zone", List.of(NodeInfo.Role.STORE), 1);
     final SegmentStore store = new SegmentStore(
             self,
-            CONFIG,
+            getConfig(),
             List.of(node.createEventLoop()),
             node.getServiceRegistry(),
             journal,
@@ -76,6 +85,11 @@ abstract class StoreFixture {
         store.close();
         world.runFor(Duration.ofSeconds(1));
         node.getAllocator().checkNoLeaks();
+    }
+
+    /** By default, the catalog does no background work within a test's duration. */
+    StoreConfig getConfig() {
+        return CONFIG;
     }
 
     /** Replaces the container by one that recovers from the journal. */

@@ -9,6 +9,7 @@ import io.tierstream.protocol.message.ReadMessage.GrantCredit;
 import io.tierstream.protocol.message.ReadMessage.SliceData;
 import io.tierstream.protocol.message.ReadMessage.Subscribe;
 import io.tierstream.protocol.message.ReadMessage.TieredSlices;
+import io.tierstream.protocol.message.SegmentMessage.ChunkCursor;
 import io.tierstream.protocol.message.SegmentMessage.ChunkUrls;
 import io.tierstream.protocol.message.SegmentMessage.ListChunks;
 import io.tierstream.protocol.model.ErrorCode;
@@ -158,7 +159,8 @@ class TieringTest extends StoreFixture {
         Slice last = slices.getLast();
 
         assertThat(getSlices(0, slices.get(3).lastAppendTimeMicros())).isEqualTo(slices.subList(3, slices.size()));
-        var request = new ListChunks(STREAM.streamId(), KeyRange.ALL, last.firstAppendTimeMicros(), Long.MAX_VALUE);
+        var request = new ListChunks(
+                STREAM.streamId(), KeyRange.ALL, last.firstAppendTimeMicros(), Long.MAX_VALUE, ChunkCursor.START);
         assertThat(((ChunkUrls) connect().sendRequest(request)).urls())
                 .singleElement()
                 .asString()

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,7 @@ public final class SimulatedObjectStore {
     private double errorProbability;
     private double lostReplyProbability;
     private double lateWriteProbability;
+    private Consumer<String> deletionObserver = key -> {};
     private boolean outage;
     private long putCount;
     private long getCount;
@@ -72,6 +74,11 @@ public final class SimulatedObjectStore {
         this.outage = outage;
     }
 
+    /** Sets a callback that runs before each object is deleted. */
+    public void setDeletionObserver(Consumer<String> observer) {
+        deletionObserver = observer;
+    }
+
     /** Returns the keys of all objects, in order. */
     public List<String> getKeys() {
         return List.copyOf(objects.keySet());
@@ -111,6 +118,9 @@ public final class SimulatedObjectStore {
             if (random.nextDouble() < errorProbability) {
                 failedKeys.add(key);
             } else {
+                if (objects.containsKey(key)) {
+                    deletionObserver.accept(key);
+                }
                 objects.remove(key);
             }
         }

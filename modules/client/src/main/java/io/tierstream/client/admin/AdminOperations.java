@@ -24,7 +24,7 @@ import io.tierstream.protocol.message.Message.Success;
 import io.tierstream.protocol.message.RetentionMessage.DeleteStream;
 import io.tierstream.protocol.message.RetentionMessage.TruncateStream;
 import io.tierstream.protocol.message.SegmentMessage.AwaitTiered;
-import io.tierstream.protocol.message.SegmentMessage.ChunkUrls;
+import io.tierstream.protocol.message.SegmentMessage.ChunkCursor;
 import io.tierstream.protocol.message.SegmentMessage.FlushStarted;
 import io.tierstream.protocol.message.SegmentMessage.FlushStream;
 import io.tierstream.protocol.message.SegmentMessage.GetStreamTotals;
@@ -42,6 +42,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -157,11 +158,14 @@ public final class AdminOperations {
                             layout.stream().streamId(),
                             range,
                             Math.max(times.fromMicros(), layout.startTimeMicros()),
-                            times.toMicros());
-                    return callContainers(layout, request, ChunkUrls.class);
+                            times.toMicros(),
+                            ChunkCursor.START);
+                    return Futures.collectResults(layout.containerIds().stream()
+                            .map(containerId -> new ChunkListing(cluster, containerId, request).collectUrls())
+                            .toList());
                 })
                 .thenApply(results -> results.stream()
-                        .flatMap(result -> result.urls().stream())
+                        .flatMap(Set::stream)
                         .sorted()
                         .distinct()
                         .toList());

@@ -13,6 +13,7 @@ import io.tierstream.protocol.message.ControllerMessage.Streams;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Success;
 import io.tierstream.protocol.message.SegmentMessage.AwaitTiered;
+import io.tierstream.protocol.message.SegmentMessage.ChunkCursor;
 import io.tierstream.protocol.message.SegmentMessage.ChunkUrls;
 import io.tierstream.protocol.message.SegmentMessage.FlushStarted;
 import io.tierstream.protocol.message.SegmentMessage.FlushStream;
@@ -101,8 +102,10 @@ class AdminOperationsTest {
         cluster.createStream("m");
         Bytes prefix = Bytes.ofUtf8("region");
         cluster.containerScript = (containerId, request) -> {
-            assertThat(request).isEqualTo(new ListChunks(1, KeyRange.ofPrefix(prefix), 2_000_001, Long.MAX_VALUE));
-            return new ChunkUrls(List.of("s3://b/shared", "s3://b/" + containerId));
+            assertThat(request)
+                    .isEqualTo(
+                            new ListChunks(1, KeyRange.ofPrefix(prefix), 2_000_001, Long.MAX_VALUE, ChunkCursor.START));
+            return new ChunkUrls(List.of("s3://b/shared", "s3://b/" + containerId), null, 0);
         };
 
         List<String> urls = fixture.awaitResult(

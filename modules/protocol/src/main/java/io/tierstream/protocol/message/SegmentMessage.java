@@ -145,11 +145,24 @@ public sealed interface SegmentMessage extends Message {
 
     /**
      * Lists the committed chunks with a slice of the stream whose segment overlaps {@code range} and whose append times
-     * overlap [{@code fromMicros}, {@code toMicros}). The result is {@link ChunkUrls}.
+     * overlap [{@code fromMicros}, {@code toMicros}), from {@code cursor} on. The result is {@link ChunkUrls}.
      */
     @TypeId(83)
-    record ListChunks(long streamId, KeyRange range, long fromMicros, long toMicros) implements SegmentMessage {}
+    record ListChunks(long streamId, KeyRange range, long fromMicros, long toMicros, ChunkCursor cursor)
+            implements SegmentMessage {}
 
+    /** A position in the order of segment ids and then offsets. */
+    record ChunkCursor(long segmentId, long offset) {
+        public static final ChunkCursor START = new ChunkCursor(0, 0);
+    }
+
+    /**
+     * One page of a chunk list. Pages can repeat a chunk.
+     *
+     * @param nextCursor null after the last page
+     * @param compactionCount pages with different values may list the same events in different chunks
+     */
     @TypeId(84)
-    record ChunkUrls(List<String> urls) implements SegmentMessage {}
+    record ChunkUrls(List<String> urls, @Nullable ChunkCursor nextCursor, long compactionCount)
+            implements SegmentMessage {}
 }

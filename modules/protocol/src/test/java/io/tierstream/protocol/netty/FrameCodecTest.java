@@ -141,7 +141,7 @@ class FrameCodecTest {
     @Test
     void replacesAResponseBeyondTheFrameLimitWithAFailure() {
         encoder.addMessage(new Response(
-                7, new ChunkUrls(Collections.nCopies(Limits.MAX_FRAME_BYTES >> 10, "u".repeat(1 << 10)))));
+                7, new ChunkUrls(Collections.nCopies(Limits.MAX_FRAME_BYTES >> 10, "u".repeat(1 << 10)), null, 0)));
         ByteBuf output = Unpooled.buffer();
         encoder.drainBuffers(buffer -> {
             output.writeBytes(buffer);

@@ -155,6 +155,30 @@ public final class Settings {
             "30s",
             "A container uploads its untiered events when the oldest reaches this age.");
 
+    public static final Setting<Duration> CATALOG_INTERVAL = define(
+            "catalog.interval",
+            SettingType.ofDuration("100ms", "1h"),
+            "30s",
+            "How often a container writes its manifest, drops expired slices and deletes unreferenced objects.");
+
+    public static final Setting<Duration> DELETION_DELAY = define(
+            "catalog.deletion-delay",
+            SettingType.ofDuration("0ms", "1d"),
+            "5m",
+            "An object is kept this long after its last reference, for SQL queries that have listed it.");
+
+    public static final Setting<Duration> COMPACTION_AGE = define(
+            "compaction.max-age",
+            SettingType.ofDuration("100ms", "365d"),
+            "1d",
+            "A stream's shared and small chunks are compacted when they reach 16 MiB or this age.");
+
+    public static final Setting<Long> COMPACTION_RATE = define(
+            "compaction.rate",
+            SettingType.ofSize("0B", "1GiB"),
+            "2MiB",
+            "The uncompressed bytes that each container compacts in a second, at most. 0 disables compaction.");
+
     public static final Setting<Integer> TIERING_WORKER_COUNT = defineDerived(
             "tiering.worker-count",
             SettingType.ofInteger(1, 256),

@@ -7,6 +7,7 @@ import io.tierstream.journal.JournalConfig;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.simulation.swarm.Choices;
 import io.tierstream.store.StoreConfig;
+import io.tierstream.store.catalog.CatalogConfig;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -57,7 +58,8 @@ public record ClusterConfig(
                 store.windowBytes(),
                 store.windowAgeNanos(),
                 choices.chooseInt(store.sliceBytes() / 2, 2 * store.sliceBytes()),
-                store.journalReadBytesPerSecond());
+                store.journalReadBytesPerSecond(),
+                store.catalog());
     }
 
     private static ControllerConfig chooseControllerConfig(Choices choices, int voterCount) {
@@ -104,6 +106,19 @@ public record ClusterConfig(
                 choices.chooseMagnitude(4 * KIB, 128 * KIB),
                 choices.chooseNanos(200, 10_000),
                 choices.chooseMagnitude(2 * KIB, 32 * KIB),
-                choices.chooseMagnitude(256 * KIB, 16_384 * KIB));
+                choices.chooseMagnitude(256 * KIB, 16_384 * KIB),
+                chooseCatalogConfig(choices));
+    }
+
+    private static CatalogConfig chooseCatalogConfig(Choices choices) {
+        return new CatalogConfig(
+                choices.chooseOne(List.of(2, 3, 4, 16)),
+                choices.chooseMagnitude(1, 32),
+                choices.chooseMagnitude(2, 64),
+                choices.chooseNanos(200, 1500),
+                choices.chooseOne(List.of(0L, choices.chooseNanos(100, 2000))),
+                choices.chooseMagnitude(2 * KIB, 64 * KIB),
+                choices.chooseNanos(1000, 20_000),
+                choices.chooseOne(List.of(0, 256 * KIB, 4096 * KIB, 4096 * KIB)));
     }
 }

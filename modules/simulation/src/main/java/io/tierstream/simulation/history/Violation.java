@@ -36,6 +36,10 @@ public final class Violation extends AssertionError {
         UNEXPECTED_ERROR,
         /** An operation did not complete after all faults had healed. */
         NO_PROGRESS,
+        /** A container's newest manifest refers to an object that does not exist. */
+        MISSING_OBJECT,
+        /** An object to which nothing refers has outlived collection. */
+        ORPHAN_OBJECT,
         /** The totals or the chunk list of a stream disagree with its events, or journal space was not released. */
         WRONG_ACCOUNTING
     }

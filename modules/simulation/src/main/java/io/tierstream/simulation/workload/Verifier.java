@@ -16,6 +16,7 @@ import io.tierstream.simulation.history.Violation;
 import io.tierstream.simulation.swarm.Choices;
 import io.tierstream.testkit.SimulatedObjectStore;
 import io.tierstream.testkit.SimulatedWorld;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -67,15 +68,15 @@ public final class Verifier {
 
     /** Compares the totals and the chunk list of each flushed stream with its last read and with the bucket. */
     public void checkAccounting(Workload workload, SimulatedObjectStore bucket) {
-        List<String> storedUrls = bucket.getKeys().stream()
-                .map(bucket.createClient(client.process())::getUrl)
-                .toList();
         for (TestStream stream : workload.getStreams()) {
             int eventCount = stream.history.getReads().getLast().getEventCount();
             StreamDescription description =
                     runOperation("describeStream", () -> client.admin().describeStream(stream.name));
+            // Compaction can replace a chunk while the list is on its way.
+            List<String> storedUrls = new ArrayList<>(listStoredUrls(bucket));
             List<String> urls = runOperation(
                     "listChunkUrls", () -> client.admin().listChunkUrls(stream.name, Bytes.EMPTY, null, null));
+            storedUrls.addAll(listStoredUrls(bucket));
             stream.coverage.addToCounter(
                     "scaling.automaticEpochsAtLeast", description.epoch() - stream.manualScaleCount);
             if (description.untieredBytes() != 0
@@ -97,6 +98,12 @@ public final class Verifier {
     /** Closes the client, and requires that it has released every buffer. */
     public void checkNoLeaks() {
         client.process().getAllocator().checkNoLeaks();
+    }
+
+    private List<String> listStoredUrls(SimulatedObjectStore bucket) {
+        return bucket.getKeys().stream()
+                .map(bucket.createClient(client.process())::getUrl)
+                .toList();
     }
 
     private void readStream(TestStream stream) {

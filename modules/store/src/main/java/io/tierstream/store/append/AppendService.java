@@ -132,6 +132,12 @@ public final class AppendService {
         LoggedSession session = connection.getSession(AppendBatch.getWriterHandle(batches, index));
         long segmentId = AppendBatch.getSegmentId(batches, index);
         Segment segment = context.state().findSegment(segmentId);
+        if (segment == null && context.state().mayBeArchived(segmentId)) {
+            // The writer asks the controller for the successors, so that an append never waits for the object store.
+            connection.refuseBatch(
+                    new Failure(ErrorCode.SEGMENT_SEALED, "segmentId=" + segmentId + " is not active"), List.of());
+            return;
+        }
         if (segment == null || segment.getStatus() == Segment.Status.PENDING) {
             connectionsByAwaitedSegment
                     .computeIfAbsent(segmentId, _ -> new LinkedHashSet<>())

@@ -56,6 +56,9 @@ public final class PartitionAppender {
 
     private PartitionResult appendBatch(long streamId, PartitionBatch batch) {
         Segment segment = context.state().findSegment(batch.segmentId());
+        if (segment == null && context.state().mayBeArchived(batch.segmentId())) {
+            return refuseBatch(ErrorCode.SEGMENT_SEALED, "segmentId=" + batch.segmentId() + " is not active");
+        }
         if (segment == null || segment.getStatus() == Segment.Status.PENDING) {
             return refuseBatch(ErrorCode.SEGMENT_NOT_READY, "segmentId=" + batch.segmentId() + " is not active yet");
         }

@@ -10,6 +10,7 @@ import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.Service;
 import io.tierstream.protocol.runtime.ServiceRegistry;
 import io.tierstream.store.StoreConfig;
+import io.tierstream.store.catalog.ObjectKeys;
 import io.tierstream.store.log.ContainerBudget;
 import io.tierstream.store.log.ContainerContext;
 import io.tierstream.store.log.EntryCache;
@@ -40,6 +41,7 @@ public final class Container implements ContainerLog.Listener {
     private final StoreConfig config;
     private final String clusterId;
     private final Ownership ownership;
+    private final ObjectKeys objectKeys;
     private final TieringTarget target;
     private final Consumer<ContainerStatus> statusListener;
     private final ContainerState state = new ContainerState();
@@ -71,8 +73,8 @@ public final class Container implements ContainerLog.Listener {
         this.statusListener = statusListener;
         this.startNanos = loop.getNanos();
         int containerId = ownership.containerId();
-        this.target = TieringTarget.create(
-                environment.objectStore(), environment.workers(), view.clusterId(), containerId, ownership.epoch());
+        this.objectKeys = new ObjectKeys(containerId, ownership.epoch());
+        this.target = new TieringTarget(environment.objectStore(), environment.workers(), objectKeys.getChunkPrefix());
         this.log = environment.logFactory().openLog(loop, containerId, ownership.epoch(), view, this);
         this.budget = new ContainerBudget(config, log);
         this.registration =
@@ -152,8 +154,8 @@ public final class Container implements ContainerLog.Listener {
 
     private void startServing(LogRecovery.Result recovery) {
         var writer = new LogWriter(loop, log, state, cache, config.entryBytes(), recovery);
-        var recoveredServices =
-                new ContainerServices(new ContainerContext(loop, config, budget, log, state, cache, writer), target);
+        var recoveredServices = new ContainerServices(
+                new ContainerContext(loop, config, budget, log, state, cache, writer), target, objectKeys);
         services = recoveredServices;
         replay = null;
         LOGGER.info(

@@ -27,12 +27,16 @@ import io.tierstream.protocol.message.SegmentMessage.SealSegment;
 import io.tierstream.protocol.message.SegmentMessage.UpdateStream;
 import io.tierstream.protocol.message.TableMessage;
 import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.runtime.Connection;
 import io.tierstream.store.append.AppendService;
 import io.tierstream.store.append.LoadMeter;
 import io.tierstream.store.append.PartitionAppender;
+import io.tierstream.store.catalog.Catalog;
+import io.tierstream.store.catalog.ObjectKeys;
 import io.tierstream.store.group.GroupService;
+import io.tierstream.store.index.Tasks;
 import io.tierstream.store.log.ContainerContext;
 import io.tierstream.store.log.LogTruncator;
 import io.tierstream.store.read.ReadService;
@@ -42,6 +46,7 @@ import io.tierstream.store.state.StoredStream;
 import io.tierstream.store.table.TableService;
 import io.tierstream.store.tiering.Tierer;
 import io.tierstream.store.tiering.TieringTarget;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +59,7 @@ final class ContainerServices {
             new Failure(ErrorCode.THROTTLED, "the journal is full until tiering to the object store catches up");
 
     private final ContainerContext context;
+    private final Catalog catalog;
     private final LoadMeter loadMeter;
     private final AppendService appendService;
     private final PartitionAppender partitionAppender;
@@ -65,16 +71,17 @@ final class ContainerServices {
     private final GroupService groupService;
     private final RetentionService retention;
 
-    ContainerServices(ContainerContext context, TieringTarget target) {
+    ContainerServices(ContainerContext context, TieringTarget target, ObjectKeys keys) {
         this.context = context;
+        this.catalog = new Catalog(context, target.objectStore(), target.workers(), keys);
         this.loadMeter = new LoadMeter(context.loop());
         this.appendService = new AppendService(context, loadMeter);
         this.partitionAppender = new PartitionAppender(context, appendService);
-        this.readService = new ReadService(context);
+        this.readService = new ReadService(context, catalog);
         this.tierer = new Tierer(context, target);
         this.truncator = new LogTruncator(context);
         this.lifecycle = new SegmentLifecycle(context, appendService, readService);
-        this.queries = new StreamQueries(context.state(), target.objectStore());
+        this.queries = new StreamQueries(context.state());
         this.groupService = new GroupService(context);
         this.retention = new RetentionService(context, appendService, groupService, target.objectStore());
     }
@@ -125,6 +132,39 @@ final class ContainerServices {
 
     /** Answers a request from the present state, once that state is known to be committed and current. */
     void handleRequest(Connection connection, Request request) {
+        Consumer<Message> sender = result -> sendConfirmedResult(connection, request, result);
+        Consumer<TierstreamException> errorSender = error -> sender.accept(Failure.of(error));
+        if (request.body() instanceof ListChunks listing) {
+            Tasks.handleOutcome(context.loop(), catalog.listChunks(listing), sender::accept, errorSender);
+        } else {
+            catalog.runWithSegments(
+                    getSegmentIds(request.body()), () -> dispatchRequest(connection, request), errorSender);
+        }
+    }
+
+    /** Sends a result that added nothing to the log, once the state that it reflects is known to be committed and current. */
+    private void sendConfirmedResult(Connection connection, Request request, Message result) {
+        context.writer()
+                .runAfterCommit(() -> context.log()
+                        .confirmOwnership(() -> connection.send(new Response(request.requestId(), result))));
+    }
+
+    /** Returns the segments that a request must find even if they have left memory. */
+    private static List<Long> getSegmentIds(Message body) {
+        return switch (body) {
+            case CreateSegments request ->
+                request.segments().stream().map(SegmentInfo::segmentId).toList();
+            case ActivateSegment request -> List.of(request.segmentId());
+            case SealSegment request -> List.of(request.segmentId());
+            case GetHandoffPage request -> List.of(request.segmentId());
+            case InheritWriterEntries request -> List.of(request.segmentId());
+            case GetSegmentTails request -> request.segmentIds();
+            case GetTailsAfterTime request -> request.segmentIds();
+            default -> List.of();
+        };
+    }
+
+    private void dispatchRequest(Connection connection, Request request) {
         Consumer<Message> sender = result -> connection.send(new Response(request.requestId(), result));
         Consumer<Message> checkedSender =
                 result -> context.writer().runAfterOwnershipCheck(() -> sender.accept(result));
@@ -133,10 +173,7 @@ final class ContainerServices {
                 case Message body
                 when RetentionService.isMarkRequest(body) -> retention.handleMarkRequest(body, sender);
                 case Message body
-                when isReadOnly(body) -> {
-                    Message result = executeRequest(body);
-                    context.writer().runAfterCommit(() -> context.log().confirmOwnership(() -> sender.accept(result)));
-                }
+                when isReadOnly(body) -> sendConfirmedResult(connection, request, executeRequest(body));
                 // This includes GetLoad: without reports, the controller starts no operation that it cannot finish.
                 case Message _ when isJournalFull() -> sender.accept(JOURNAL_FULL);
                 case AppendToPartitions append -> {
@@ -161,6 +198,7 @@ final class ContainerServices {
     }
 
     void close() {
+        catalog.close();
         readService.close();
         tierer.close();
         groupService.close();
@@ -170,7 +208,7 @@ final class ContainerServices {
     /** Returns whether a request adds nothing to the log, and is therefore served even when the journal is full. */
     private boolean isReadOnly(Message body) {
         return switch (body) {
-            case GetSegmentTails _, GetStreamTotals _, ListChunks _ -> true;
+            case GetSegmentTails _, GetStreamTotals _ -> true;
             case GetTailsAfterTime request ->
                 request.timeMicros() <= context.state().getMinAppendTimeMicros();
             default -> false;
@@ -198,7 +236,6 @@ final class ContainerServices {
                 yield queries.getTails(request.segmentIds());
             }
             case GetStreamTotals request -> queries.getTotals(request.streamId());
-            case ListChunks request -> queries.listChunks(request);
             case TableMessage request -> new TableService(context).executeRequest(request);
             case GetRetentionReport request -> retention.createReport(request);
             case ExpireStream request -> runStep(() -> retention.expireStream(request));

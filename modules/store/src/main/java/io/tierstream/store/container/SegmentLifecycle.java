@@ -161,7 +161,9 @@ final class SegmentLifecycle {
 
     void releaseHandoff(long segmentId) {
         Segment segment = context.state().findSegment(segmentId);
-        if (segment != null && segment.getStatus() == Segment.Status.SEALED) {
+        if (segment != null
+                && segment.getStatus() == Segment.Status.SEALED
+                && context.state().isUnfinished(segment)) {
             context.writer().appendRecord(new HandoffReleased(segmentId));
         }
     }

@@ -1,12 +1,8 @@
 package io.tierstream.store.container;
 
-import io.tierstream.protocol.message.SegmentMessage.ChunkUrls;
-import io.tierstream.protocol.message.SegmentMessage.ListChunks;
 import io.tierstream.protocol.message.SegmentMessage.SegmentTail;
 import io.tierstream.protocol.message.SegmentMessage.SegmentTails;
 import io.tierstream.protocol.message.SegmentMessage.StreamTotals;
-import io.tierstream.protocol.model.Slice;
-import io.tierstream.protocol.runtime.ObjectStore;
 import io.tierstream.store.state.ContainerState;
 import io.tierstream.store.state.Segment;
 import io.tierstream.store.state.StoredStream;
@@ -17,11 +13,9 @@ import java.util.stream.Stream;
 /** Read-only questions about a container's state. */
 final class StreamQueries {
     private final ContainerState state;
-    private final ObjectStore objectStore;
 
-    StreamQueries(ContainerState state, ObjectStore objectStore) {
+    StreamQueries(ContainerState state) {
         this.state = state;
-        this.objectStore = objectStore;
     }
 
     /** Fails with a retryable error while any of the segments is not active yet. */
@@ -55,18 +49,5 @@ final class StreamQueries {
                 .mapToLong(run -> run.getWindow().getEndIndex())
                 .max()
                 .orElse(0);
-    }
-
-    ChunkUrls listChunks(ListChunks request) {
-        return new ChunkUrls(Stream.ofNullable(state.findStream(request.streamId()))
-                .flatMap(StoredStream::streamAllSegments)
-                .filter(segment -> segment.getRange().overlaps(request.range()))
-                .flatMap(segment ->
-                        segment.getSliceIndex().findSlices(0, request.fromMicros(), Integer.MAX_VALUE).stream())
-                .filter(slice -> slice.firstAppendTimeMicros() < request.toMicros())
-                .map(Slice::objectKey)
-                .distinct()
-                .map(objectStore::getUrl)
-                .toList());
     }
 }

@@ -2,6 +2,8 @@ package io.tierstream.store.read;
 
 import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.event.EventBlock;
+import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.ReadMessage;
 import io.tierstream.protocol.message.ReadMessage.Events;
 import io.tierstream.protocol.message.ReadMessage.GrantCredit;
@@ -10,12 +12,15 @@ import io.tierstream.protocol.message.ReadMessage.Unsubscribe;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.runtime.Connection;
+import io.tierstream.store.catalog.Catalog;
+import io.tierstream.store.index.Tasks;
 import io.tierstream.store.log.ContainerContext;
 import io.tierstream.store.log.LogEntry;
 import io.tierstream.store.state.Segment;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongIterator;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -35,15 +40,20 @@ public final class ReadCursor {
     private static final int MAX_SUBSCRIPTIONS = 1 << 17;
     private static final int MAX_QUEUED_BYTES = 16 << 20;
     private static final long MAX_CREDIT_BYTES = 1L << 40;
+    private static final long LOOKUP_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final long QUEUE_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
     /** The cursor yields the loop after scanning this many bytes. */
     private static final int MAX_SCAN_BYTES = 4 << 20;
 
     private final ContainerContext context;
+    private final Catalog catalog;
     private final JournalReadQueue journalReads;
     private final Connection connection;
     private final Long2ObjectMap<Subscription> subscriptions = new Long2ObjectLinkedOpenHashMap<>();
+
+    /** The subscriptions that wait for the index. They are not in {@link #subscriptions} meanwhile. */
+    private final Long2ObjectMap<Subscription> lookups = new Long2ObjectOpenHashMap<>();
 
     /** Segment ids of the subscriptions that may have to end, or to move the cursor back. */
     private final LongSet unresolvedIds = new LongLinkedOpenHashSet();
@@ -59,8 +69,9 @@ public final class ReadCursor {
     private boolean resumeScheduled;
     private boolean closed;
 
-    ReadCursor(ContainerContext context, JournalReadQueue journalReads, Connection connection) {
+    ReadCursor(ContainerContext context, Catalog catalog, JournalReadQueue journalReads, Connection connection) {
         this.context = context;
+        this.catalog = catalog;
         this.journalReads = journalReads;
         this.connection = connection;
         this.nextIndex = context.writer().getCommittedIndex();
@@ -70,12 +81,14 @@ public final class ReadCursor {
     public void handleMessage(ReadMessage message) {
         switch (message) {
             case Subscribe request
-            when request.offset() >= 0 && subscriptions.size() < MAX_SUBSCRIPTIONS -> {
+            when request.offset() >= 0 && subscriptions.size() + lookups.size() < MAX_SUBSCRIPTIONS -> {
+                lookups.remove(request.segmentId());
                 subscriptions.put(request.segmentId(), new Subscription(request));
                 unresolvedIds.add(request.segmentId());
             }
             case Unsubscribe(long segmentId) -> {
                 subscriptions.remove(segmentId);
+                lookups.remove(segmentId);
                 unresolvedIds.remove(segmentId);
             }
             case GrantCredit(long byteCount)
@@ -143,11 +156,17 @@ public final class ReadCursor {
         for (LongIterator iterator = unresolvedIds.iterator(); iterator.hasNext(); ) {
             Subscription subscription = subscriptions.get(iterator.nextLong());
             Segment segment = context.state().findSegment(subscription.getSegmentId());
-            if (segment != null) {
-                if (segment.getLastRecordIndex() >= committedIndex) {
-                    continue;
-                }
-                ReadMessage finalMessage = subscription.findFinalMessage(segment);
+            if (segment != null && segment.getLastRecordIndex() >= committedIndex) {
+                continue;
+            }
+            if (segment == null
+                    ? subscription.needsSegmentLookup(context.state())
+                    : subscription.needsTieredEvents(segment)) {
+                subscriptions.remove(subscription.getSegmentId());
+                lookups.put(subscription.getSegmentId(), subscription);
+                context.loop().execute(() -> startLookup(subscription));
+            } else if (segment != null) {
+                ReadMessage finalMessage = subscription.findSegmentEnd(segment);
                 if (finalMessage != null) {
                     subscriptions.remove(subscription.getSegmentId());
                     connection.send(finalMessage);
@@ -158,6 +177,48 @@ public final class ReadCursor {
             iterator.remove();
         }
         return neededIndex;
+    }
+
+    private void startLookup(Subscription subscription) {
+        if (!isAwaitingLookup(subscription)) {
+            return;
+        }
+        long updateCount = context.state().getCatalog().getUpdateCount();
+        Tasks.handleOutcome(
+                context.loop(),
+                TieredLookup.findFinalMessage(catalog, subscription),
+                message -> {
+                    subscription.recordLookup(updateCount);
+                    context.writer().runAfterCommit(() -> finishLookup(subscription, message.orElse(null)));
+                },
+                error -> {
+                    if (error.isRetryable()) {
+                        context.loop().schedule(LOOKUP_RETRY_DELAY_NANOS, () -> startLookup(subscription));
+                    } else {
+                        // A page that this owner misses may have been superseded by a later owner.
+                        context.writer()
+                                .runAfterCommit(() -> context.log()
+                                        .confirmOwnership(() -> finishLookup(subscription, Failure.of(error))));
+                    }
+                });
+    }
+
+    private void finishLookup(Subscription subscription, @Nullable Message finalMessage) {
+        if (!isAwaitingLookup(subscription)) {
+            return;
+        }
+        lookups.remove(subscription.getSegmentId());
+        if (finalMessage != null) {
+            connection.send(finalMessage);
+        } else {
+            subscriptions.put(subscription.getSegmentId(), subscription);
+            unresolvedIds.add(subscription.getSegmentId());
+            scheduleResume(0);
+        }
+    }
+
+    private boolean isAwaitingLookup(Subscription subscription) {
+        return !closed && subscription.equals(lookups.get(subscription.getSegmentId()));
     }
 
     /** Handles a cache miss. Returns whether the cursor moved; otherwise it waits for a journal read. */
@@ -214,7 +275,8 @@ public final class ReadCursor {
                 selectedRanges.add(blockEndIndex);
                 selectedBytes += blockEndIndex - index;
             }
-            if (subscription.isAtEnd(context.state().getSegment(subscription.getSegmentId()))) {
+            Segment segment = context.state().findSegment(subscription.getSegmentId());
+            if (segment == null || subscription.isAtEnd(segment)) {
                 unresolvedIds.add(subscription.getSegmentId());
             }
         }

@@ -1,6 +1,7 @@
 package io.tierstream.store.read;
 
 import io.tierstream.protocol.runtime.Connection;
+import io.tierstream.store.catalog.Catalog;
 import io.tierstream.store.log.ContainerContext;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -8,16 +9,18 @@ import java.util.Set;
 /** The readers of a container. */
 public final class ReadService {
     private final ContainerContext context;
+    private final Catalog catalog;
     private final JournalReadQueue journalReads;
     private final Set<ReadCursor> cursors = new LinkedHashSet<>();
 
-    public ReadService(ContainerContext context) {
+    public ReadService(ContainerContext context, Catalog catalog) {
+        this.catalog = catalog;
         this.context = context;
         this.journalReads = new JournalReadQueue(context);
     }
 
     public ReadCursor createCursor(Connection connection) {
-        var cursor = new ReadCursor(context, journalReads, connection);
+        var cursor = new ReadCursor(context, catalog, journalReads, connection);
         cursors.add(cursor);
         return cursor;
     }

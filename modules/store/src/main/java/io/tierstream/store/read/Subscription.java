@@ -5,21 +5,20 @@ import io.tierstream.protocol.event.EventBlock;
 import io.tierstream.protocol.message.ReadMessage;
 import io.tierstream.protocol.message.ReadMessage.SegmentEnd;
 import io.tierstream.protocol.message.ReadMessage.Subscribe;
-import io.tierstream.protocol.message.ReadMessage.TieredSlices;
-import io.tierstream.protocol.model.Slice;
+import io.tierstream.store.state.ContainerState;
 import io.tierstream.store.state.Run;
 import io.tierstream.store.state.Segment;
-import io.tierstream.store.state.SliceIndex;
-import java.util.List;
+import io.tierstream.store.state.StoreRecord.TieredPrefix;
 import org.jspecify.annotations.Nullable;
 
 /** One reader's position in one segment. Every event below the offset has been sent, or is too old for the reader. */
 final class Subscription {
-    private static final int MAX_SLICES_PER_MESSAGE = 256;
-
     private final long segmentId;
     private final long minAppendTimeMicros;
     private long offset;
+
+    /** The update count of the index in which the segment was last found to be absent, or -1. */
+    private long absentAtUpdateCount = -1;
 
     Subscription(Subscribe request) {
         this.segmentId = request.segmentId();
@@ -29,6 +28,29 @@ final class Subscription {
 
     long getSegmentId() {
         return segmentId;
+    }
+
+    long getOffset() {
+        return offset;
+    }
+
+    long getMinAppendTimeMicros() {
+        return minAppendTimeMicros;
+    }
+
+    void recordLookup(long updateCount) {
+        absentAtUpdateCount = updateCount;
+    }
+
+    /** Returns whether the segment, which is not in memory, has to be searched in the index. */
+    boolean needsSegmentLookup(ContainerState state) {
+        return state.mayBeArchived(segmentId)
+                && absentAtUpdateCount != state.getCatalog().getUpdateCount();
+    }
+
+    boolean needsTieredEvents(Segment segment) {
+        TieredPrefix tiered = segment.getTieredPrefix();
+        return offset < tiered.endOffset() && tiered.lastAppendTimeMicros() >= minAppendTimeMicros;
     }
 
     /** Advances past a block of the segment if it holds the next event, and returns whether to send that block. */
@@ -47,19 +69,12 @@ final class Subscription {
     }
 
     /**
-     * Skips what is too old. Returns the message that ends the subscription if its next events are tiered or there are no
-     * more, and null if it continues in the log.
+     * Skips what is too old, for a subscription that {@linkplain #needsTieredEvents needs no tiered event}. Returns the
+     * message that ends it if there are no more events, and null if it continues in the log.
      */
     @Nullable
-    ReadMessage findFinalMessage(Segment segment) {
-        SliceIndex sliceIndex = segment.getSliceIndex();
-        if (offset < sliceIndex.getEndOffset()) {
-            List<Slice> slices = sliceIndex.findSlices(offset, minAppendTimeMicros, MAX_SLICES_PER_MESSAGE);
-            if (!slices.isEmpty()) {
-                return new TieredSlices(segmentId, slices);
-            }
-            offset = sliceIndex.getEndOffset();
-        }
+    ReadMessage findSegmentEnd(Segment segment) {
+        offset = Math.max(offset, segment.getTieredPrefix().endOffset());
         for (Run run : segment.getRuns()) {
             if (run.getLastAppendTimeMicros() >= minAppendTimeMicros) {
                 break;

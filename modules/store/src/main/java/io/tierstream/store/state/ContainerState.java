@@ -7,22 +7,34 @@ import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.PartitionState;
 import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.model.Slice;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.WriterEntry;
 import io.tierstream.store.group.GroupCatalog;
+import io.tierstream.store.index.IndexEntry;
+import io.tierstream.store.index.IndexEntry.SegmentEntry;
+import io.tierstream.store.index.IndexEntry.SegmentLink;
+import io.tierstream.store.index.IndexEntry.SliceEntry;
 import io.tierstream.store.retention.RetentionState;
 import io.tierstream.store.state.StoreRecord.AppendTimeAdvanced;
 import io.tierstream.store.state.StoreRecord.Checkpoint;
+import io.tierstream.store.state.StoreRecord.EncodedStream;
 import io.tierstream.store.state.StoreRecord.GroupChanged;
 import io.tierstream.store.state.StoreRecord.HandoffReleased;
+import io.tierstream.store.state.StoreRecord.IndexUpdated;
+import io.tierstream.store.state.StoreRecord.ObjectsDeleted;
 import io.tierstream.store.state.StoreRecord.RunSnapshot;
 import io.tierstream.store.state.StoreRecord.SegmentActivated;
 import io.tierstream.store.state.StoreRecord.SegmentCreated;
+import io.tierstream.store.state.StoreRecord.SegmentRemoval;
 import io.tierstream.store.state.StoreRecord.SegmentSealed;
 import io.tierstream.store.state.StoreRecord.SegmentSlice;
 import io.tierstream.store.state.StoreRecord.SegmentSnapshot;
+import io.tierstream.store.state.StoreRecord.SegmentsRemoved;
+import io.tierstream.store.state.StoreRecord.StreamChange;
 import io.tierstream.store.state.StoreRecord.StreamConfigured;
-import io.tierstream.store.state.StoreRecord.StreamSnapshot;
+import io.tierstream.store.state.StoreRecord.StreamDropped;
+import io.tierstream.store.state.StoreRecord.StreamTruncated;
 import io.tierstream.store.state.StoreRecord.WindowClosed;
 import io.tierstream.store.state.StoreRecord.WindowSnapshot;
 import io.tierstream.store.state.StoreRecord.WindowTiered;
@@ -32,9 +44,11 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -46,12 +60,16 @@ import org.jspecify.annotations.Nullable;
  * whose log is fenced discards the whole state.
  */
 public final class ContainerState {
+    /** The uncompressed size below which a chunk is compacted. Every owner must use the same value to replay the log. */
+    private static final long SMALL_CHUNK_BYTES = 4 << 20;
+
     private final Long2ObjectMap<StoredStream> streams = new Long2ObjectLinkedOpenHashMap<>();
     private final Long2ObjectMap<Segment> segments = new Long2ObjectOpenHashMap<>();
     private final Deque<Window> windows = new ArrayDeque<>();
     private final GroupCatalog groups = new GroupCatalog();
     private final RetentionState retention = new RetentionState();
     private final TableCatalog tables = new TableCatalog();
+    private final CatalogState catalog = new CatalogState();
     private int activeSegmentCount;
     private long minAppendTimeMicros;
 
@@ -71,6 +89,49 @@ public final class ContainerState {
         return streams.get(streamId);
     }
 
+    /** Returns the streams in creation order. The caller must not modify them. */
+    public Collection<StoredStream> getStreams() {
+        return streams.values();
+    }
+
+    public CatalogState getCatalog() {
+        return catalog;
+    }
+
+    /** Returns whether a segment that is not in memory may be a finished one in the index, rather than a future one. */
+    public boolean mayBeArchived(long segmentId) {
+        return segmentId <= catalog.getMaxArchivedSegmentId() && !segments.containsKey(segmentId);
+    }
+
+    /** Returns whether records may still change {@code segment}. */
+    public boolean isUnfinished(Segment segment) {
+        return segment.getStoredStream().getUnfinishedSegments().contains(segment);
+    }
+
+    /** Returns the segment of an index entry, or null if its stream has been dropped. */
+    public @Nullable Segment decodeSegment(SegmentEntry entry) {
+        StoredStream stream = streams.get(entry.streamId());
+        return stream == null
+                ? null
+                : new Segment(
+                        stream,
+                        RecordCodec.decode(
+                                SegmentSnapshot.class, entry.snapshot().getArray()),
+                        List.of(),
+                        0);
+    }
+
+    /** Runs {@code task}, during which {@link #findSegment} also finds {@code archivedSegments}. */
+    public void runWithSegments(List<Segment> archivedSegments, Runnable task) {
+        archivedSegments.forEach(segment -> segments.put(segment.getId(), segment));
+        try {
+            task.run();
+        } finally {
+            archivedSegments.forEach(segment -> segments.remove(segment.getId()));
+        }
+    }
+
+    /** Returns null for a segment that has not been created, or that {@linkplain #mayBeArchived has left memory}. */
     public @Nullable Segment findSegment(long segmentId) {
         return segments.get(segmentId);
     }
@@ -127,7 +188,7 @@ public final class ContainerState {
             long nowNanos) {
         Window window = findOpenWindow();
         if (window == null) {
-            window = new Window(entryIndex, entryIndex, false);
+            window = new Window(entryIndex, entryIndex, Long.MAX_VALUE, false);
             windows.addLast(window);
         }
         segment.addBlock(window, entryIndex, buffer, blockIndex);
@@ -148,19 +209,33 @@ public final class ContainerState {
                     long lastAppendTimeMicros,
                     List<WriterEntry> writerEntries,
                     PartitionState partition) -> {
-                getSegment(segmentId).activate(lastAppendTimeMicros, writerEntries, partition, nowNanos);
+                getSegmentForUpdate(segmentId).activate(lastAppendTimeMicros, writerEntries, partition, nowNanos);
                 activeSegmentCount++;
             }
             case SegmentSealed(long segmentId, List<SegmentInfo> successors) -> {
-                getSegment(segmentId).seal(successors, entryIndex);
+                getSegmentForUpdate(segmentId).seal(successors, entryIndex);
                 activeSegmentCount--;
             }
-            case HandoffReleased(long segmentId) -> getSegment(segmentId).releaseWriters();
+            case HandoffReleased(long segmentId) -> {
+                getSegmentForUpdate(segmentId).releaseWriters();
+                indexIfFinished(getSegment(segmentId));
+            }
             case WindowClosed _ -> windows.getLast().close();
             case WindowTiered tiered -> removeTieredWindow(tiered, entryIndex);
             case AppendTimeAdvanced advanced -> minAppendTimeMicros = advanced.minAppendTimeMicros();
             case WriterEntriesInherited(long segmentId, List<WriterEntry> writerEntries) ->
-                getSegment(segmentId).addWriterEntries(writerEntries, nowNanos);
+                getSegmentForUpdate(segmentId).addWriterEntries(writerEntries, nowNanos);
+            case StreamTruncated(long streamId, long startMicros) ->
+                getStream(streamId).raiseStartTime(startMicros);
+            case SegmentsRemoved(long streamId, SegmentRemoval removal) ->
+                removeSegments(getStream(streamId), removal, entryIndex);
+            case StreamDropped(long streamId) -> {
+                getStream(streamId).markDropped();
+                removeSegments(
+                        getStream(streamId), new SegmentRemoval(Long.MIN_VALUE, Long.MAX_VALUE, List.of()), entryIndex);
+            }
+            case IndexUpdated update -> applyIndexUpdate(update);
+            case ObjectsDeleted(List<String> objectKeys) -> catalog.removeGarbageKeys(objectKeys);
             case GroupChanged changed -> groups.applyRecord(changed.group(), changed.change());
             case StoreRecord.TableChanged changed -> tables.applyUpdate(changed.update(), nowNanos);
             case StoreRecord.RetentionChanged changed -> retention.applyRecord(changed.change());
@@ -169,17 +244,38 @@ public final class ContainerState {
     }
 
     public Checkpoint createCheckpoint(long nowNanos) {
-        List<StreamSnapshot> streamSnapshots = new ArrayList<>(streams.size());
-        var packer = new WriterEntryPacker();
-        streams.values().forEach(stream -> streamSnapshots.add(stream.createSnapshot(packer, nowNanos)));
         return new Checkpoint(
-                packer.getSessions(),
-                streamSnapshots,
+                streams.values().stream()
+                        .map(stream -> stream.encodeSnapshot(nowNanos))
+                        .toList(),
+                catalog.createSnapshot(),
                 windows.stream().map(Window::createSnapshot).toList(),
                 groups.createSnapshot(),
                 retention.createSnapshot(),
                 tables.createSnapshot(nowNanos),
                 minAppendTimeMicros);
+    }
+
+    /** Reduces a state that no container uses to its tiered events, as a restore from the bucket finds them. */
+    public void discardUntieredState() {
+        windows.clear();
+        for (StoredStream stream : streams.values()) {
+            stream.invalidateEncoding();
+            for (Segment segment : List.copyOf(stream.getUnfinishedSegments())) {
+                segment.discardUntieredState();
+                indexIfFinished(segment);
+            }
+        }
+    }
+
+    private StoredStream getStream(long streamId) {
+        return Objects.requireNonNull(streams.get(streamId));
+    }
+
+    private Segment getSegmentForUpdate(long segmentId) {
+        Segment segment = getSegment(segmentId);
+        segment.getStoredStream().invalidateEncoding();
+        return segment;
     }
 
     private void restoreCheckpoint(Checkpoint checkpoint, long nowNanos) {
@@ -190,20 +286,20 @@ public final class ContainerState {
         retention.restoreSnapshot(checkpoint.retention());
         tables.restoreSnapshot(checkpoint.tables(), nowNanos);
         minAppendTimeMicros = checkpoint.minAppendTimeMicros();
-        for (StreamSnapshot streamSnapshot : checkpoint.streams()) {
-            StoredStream stream = putStream(streamSnapshot.stream());
-            for (SegmentSnapshot snapshot : streamSnapshot.segments()) {
-                addSegment(stream, new Segment(stream, snapshot, checkpoint.sessions(), nowNanos));
-            }
-            for (Bytes encoded : streamSnapshot.finishedSegments()) {
-                SegmentSnapshot snapshot = RecordCodec.decode(SegmentSnapshot.class, encoded.getArray());
-                var segment = new Segment(stream, snapshot, List.of(), nowNanos);
-                stream.addFinishedSegment(segment, encoded);
-                segments.put(segment.getId(), segment);
+        for (EncodedStream encoded : checkpoint.streams()) {
+            var stream = StoredStream.decodeSnapshot(encoded, nowNanos);
+            streams.put(stream.getInfo().streamId(), stream);
+            stream.getUnfinishedSegments().forEach(this::registerSegment);
+        }
+        catalog.restoreSnapshot(checkpoint.catalog());
+        for (IndexEntry entry : checkpoint.catalog().recentEntries()) {
+            if (entry instanceof SegmentEntry finished) {
+                registerSegment(Objects.requireNonNull(decodeSegment(finished)));
             }
         }
         for (WindowSnapshot snapshot : checkpoint.windows()) {
-            var window = new Window(snapshot.firstIndex(), snapshot.endIndex(), snapshot.closed());
+            var window = new Window(
+                    snapshot.firstIndex(), snapshot.endIndex(), snapshot.minAppendTimeMicros(), snapshot.closed());
             windows.addLast(window);
             for (RunSnapshot runSnapshot : snapshot.runs()) {
                 Segment segment = getSegment(runSnapshot.segmentId());
@@ -220,6 +316,10 @@ public final class ContainerState {
 
     private void addSegment(StoredStream stream, Segment segment) {
         stream.addSegment(segment);
+        registerSegment(segment);
+    }
+
+    private void registerSegment(Segment segment) {
         segments.put(segment.getId(), segment);
         if (segment.getStatus() == Segment.Status.ACTIVE) {
             activeSegmentCount++;
@@ -237,9 +337,75 @@ public final class ContainerState {
                         slice -> getSegment(slice.segmentId()).getStream().streamId(),
                         Collectors.mapping(SegmentSlice::slice, Collectors.toList())))
                 .forEach(retention::addSlices);
-        for (SegmentSlice slice : tiered.slices()) {
-            getSegment(slice.segmentId()).getSliceIndex().addSlice(slice.slice());
+        addSlices(tiered.slices());
+        for (Run run : window.getRuns()) {
+            run.getSegment().removeTieredRun(entryIndex);
+            indexIfFinished(run.getSegment());
         }
-        window.getRuns().forEach(run -> run.getSegment().removeTieredRun(entryIndex));
+    }
+
+    /** A stream's slices await compaction unless they have a chunk of their own that is large enough. */
+    private void addSlices(List<SegmentSlice> slices) {
+        Map<String, Map<Long, Long>> bytesByChunkAndStream = new HashMap<>();
+        for (SegmentSlice tiered : slices) {
+            Slice slice = tiered.slice();
+            bytesByChunkAndStream
+                    .computeIfAbsent(slice.objectKey(), _ -> new HashMap<>())
+                    .merge(
+                            getSegment(tiered.segmentId()).getStream().streamId(),
+                            (long) slice.recordBytes(),
+                            Long::sum);
+        }
+        catalog.countWindow();
+        for (SegmentSlice tiered : slices) {
+            Slice slice = tiered.slice();
+            Segment segment = getSegmentForUpdate(tiered.segmentId());
+            long streamId = segment.getStream().streamId();
+            Map<Long, Long> bytesByStream = Objects.requireNonNull(bytesByChunkAndStream.get(slice.objectKey()));
+            boolean compactable =
+                    bytesByStream.size() > 1 || bytesByStream.getOrDefault(streamId, 0L) < SMALL_CHUNK_BYTES;
+            var entry = new SliceEntry(
+                    streamId, segment.getId(), slice, compactable ? catalog.getWindowCount() : SliceEntry.FINAL);
+            segment.addSlice(slice);
+            segment.getStoredStream().addSlice(entry);
+            catalog.addEntry(entry);
+        }
+    }
+
+    /** Makes a segment that has just finished an index entry. It leaves memory with the next index update. */
+    private void indexIfFinished(Segment segment) {
+        if (segment.isFinished() && segment.getStoredStream().finishSegment(segment)) {
+            long streamId = segment.getStream().streamId();
+            byte[] snapshot = RecordCodec.encodeToArray(SegmentSnapshot.class, segment.createSnapshot(Bytes.EMPTY));
+            catalog.addEntry(new SegmentEntry(streamId, segment.getId(), Bytes.wrap(snapshot)));
+            catalog.addEntry(new SegmentLink(streamId, segment.getId()));
+        }
+    }
+
+    private void removeSegments(StoredStream stream, SegmentRemoval removal, long entryIndex) {
+        stream.addRemoval(removal);
+        for (Segment segment : List.copyOf(stream.getUnfinishedSegments())) {
+            if (removal.containsSegment(segment.getId())) {
+                if (segment.getStatus() == Segment.Status.ACTIVE) {
+                    activeSegmentCount--;
+                }
+                segment.seal(segment.getSuccessors(), entryIndex);
+                segment.releaseWriters();
+                indexIfFinished(segment);
+            }
+        }
+    }
+
+    private void applyIndexUpdate(IndexUpdated update) {
+        catalog.applyUpdate(update).forEach(segmentId -> segments.remove((long) segmentId));
+        for (StreamChange change : update.streamChanges()) {
+            StoredStream stream = getStream(change.streamId());
+            stream.applyChange(change);
+            if (stream.isDropped()
+                    && stream.getPendingRemovals().isEmpty()
+                    && stream.getUnfinishedSegments().isEmpty()) {
+                streams.remove(change.streamId());
+            }
+        }
     }
 }

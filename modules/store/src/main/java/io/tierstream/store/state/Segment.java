@@ -7,10 +7,12 @@ import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.KeyRouter;
 import io.tierstream.protocol.model.PartitionState;
 import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.model.Slice;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.WriterEntry;
 import io.tierstream.protocol.model.WriterSession;
 import io.tierstream.store.state.StoreRecord.SegmentSnapshot;
+import io.tierstream.store.state.StoreRecord.TieredPrefix;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -32,11 +34,11 @@ public final class Segment {
     private final SegmentInfo info;
     private final KeyRouter router;
     private final Map<String, SegmentWriter> writers = new HashMap<>();
-    private final SliceIndex sliceIndex = new SliceIndex();
     private final Deque<Run> runs = new ArrayDeque<>(1);
     private Status status = Status.PENDING;
     private List<SegmentInfo> successors = List.of();
     private @Nullable PartitionOffsets partition;
+    private TieredPrefix tiered = new TieredPrefix(0, Long.MIN_VALUE);
     private long endOffset;
     private long appendedBytes;
     private long lastAppendTimeMicros;
@@ -66,7 +68,7 @@ public final class Segment {
         successors = snapshot.successors();
         endOffset = snapshot.endOffset();
         appendedBytes = snapshot.appendedBytes();
-        sliceIndex.restoreSlices(snapshot.slices());
+        tiered = snapshot.tiered();
     }
 
     public long getId() {
@@ -126,8 +128,13 @@ public final class Segment {
         return lastRecordIndex;
     }
 
-    public SliceIndex getSliceIndex() {
-        return sliceIndex;
+    public TieredPrefix getTieredPrefix() {
+        return tiered;
+    }
+
+    /** Returns the time before which the stream's events have expired. */
+    public long getStartMicros() {
+        return stream.getStartMicros();
     }
 
     /** Returns the untiered runs in offset order. The caller must not modify them. */
@@ -185,7 +192,8 @@ public final class Segment {
             addRun(new Run(this, window));
         }
         runs.getLast().addBlock(entryIndex, firstOffset, eventCount, recordBytes, lastAppendTimeMicros);
-        window.addBlock(entryIndex, recordBytes);
+        window.addBlock(entryIndex, recordBytes, lastAppendTimeMicros);
+        stream.invalidateEncoding();
     }
 
     void recordPartitionBlock(SegmentWriter writer, ByteBuf buffer, int blockIndex) {
@@ -199,15 +207,39 @@ public final class Segment {
         run.getWindow().addRun(run);
     }
 
+    StoredStream getStoredStream() {
+        return stream;
+    }
+
+    void addSlice(Slice slice) {
+        if (slice.firstOffset() != tiered.endOffset()) {
+            throw new IllegalStateException(
+                    "slice=%s does not start at offset=%d".formatted(slice, tiered.endOffset()));
+        }
+        tiered = new TieredPrefix(slice.getEndOffset(), slice.lastAppendTimeMicros());
+    }
+
+    /** Reduces the segment to its tiered events. A seal that followed untiered events is undone. */
+    void discardUntieredState() {
+        writers.clear();
+        if (!runs.isEmpty()) {
+            appendedBytes -= runs.stream().mapToLong(Run::getByteCount).sum();
+            runs.clear();
+            endOffset = tiered.endOffset();
+            lastAppendTimeMicros = Math.max(tiered.lastAppendTimeMicros(), 0);
+            status = successors.isEmpty() ? status : Status.ACTIVE;
+            successors = List.of();
+        }
+    }
+
     /** Replaces the oldest run by the slices that were just added to the index. */
     void removeTieredRun(long entryIndex) {
         long runEndOffset = runs.removeFirst().getEndOffset();
-        if (runEndOffset != sliceIndex.getEndOffset()) {
+        if (runEndOffset != tiered.endOffset()) {
             throw new IllegalStateException("the slices of segmentId=%d end at offset=%d, expected %d"
-                    .formatted(getId(), sliceIndex.getEndOffset(), runEndOffset));
+                    .formatted(getId(), tiered.endOffset(), runEndOffset));
         }
         lastRecordIndex = entryIndex;
-        stream.archiveIfFinished(this);
     }
 
     void seal(List<SegmentInfo> newSuccessors, long entryIndex) {
@@ -221,7 +253,6 @@ public final class Segment {
         if (partition != null) {
             partition = new PartitionOffsets(new PartitionState(partition.getBaseOffset(), List.of()));
         }
-        stream.archiveIfFinished(this);
     }
 
     /** Returns whether the segment is sealed, tiered and without writer entries, after which nothing changes it. */
@@ -239,6 +270,6 @@ public final class Segment {
                 successors,
                 packedWriterEntries,
                 partition == null ? null : partition.createState(0, lastAppendTimeMicros),
-                sliceIndex.encodeSlices());
+                tiered);
     }
 }

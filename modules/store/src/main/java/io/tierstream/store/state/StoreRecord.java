@@ -12,6 +12,9 @@ import io.tierstream.protocol.model.WriterEntry;
 import io.tierstream.protocol.model.WriterSession;
 import io.tierstream.store.group.GroupCatalog;
 import io.tierstream.store.group.GroupRecord;
+import io.tierstream.store.index.IndexEntry;
+import io.tierstream.store.index.IndexEntry.ObjectEntry;
+import io.tierstream.store.index.PageReference;
 import io.tierstream.store.retention.RetentionRecord;
 import io.tierstream.store.retention.RetentionState;
 import io.tierstream.store.table.TableCatalog;
@@ -54,8 +57,8 @@ public sealed interface StoreRecord {
     /** The whole state as of the end of the preceding entry. {@code windows} are in log order. */
     @TypeId(8)
     record Checkpoint(
-            List<WriterSession> sessions,
-            List<StreamSnapshot> streams,
+            List<EncodedStream> streams,
+            CatalogSnapshot catalog,
             List<WindowSnapshot> windows,
             GroupCatalog.Snapshot groups,
             RetentionState.Snapshot retention,
@@ -71,6 +74,37 @@ public sealed interface StoreRecord {
     @TypeId(10)
     record WriterEntriesInherited(long segmentId, List<WriterEntry> writerEntries) implements StoreRecord {}
 
+    /** Raises a stream's start time. Slices that end before it are dropped in the background, also if tiered later. */
+    @TypeId(11)
+    record StreamTruncated(long streamId, long startMicros) implements StoreRecord {}
+
+    /** Seals segments without successors. They and their slices are dropped in the background, once they are tiered. */
+    @TypeId(12)
+    record SegmentsRemoved(long streamId, SegmentRemoval removal) implements StoreRecord {}
+
+    /** Removes every segment of a stream, as {@link SegmentsRemoved} does, and then the stream. */
+    @TypeId(13)
+    record StreamDropped(long streamId) implements StoreRecord {}
+
+    /**
+     * Replaces the index tree by one whose pages have been uploaded.
+     *
+     * @param flushedEntryCount the oldest recent entries, which the new tree reflects
+     * @param packChanges the pages that this update added to and superseded in each pack
+     * @param garbageKeys the objects to which nothing refers any more
+     */
+    @TypeId(14)
+    record IndexUpdated(
+            @Nullable PageReference root,
+            int flushedEntryCount,
+            List<ObjectEntry> packChanges,
+            List<String> garbageKeys,
+            List<StreamChange> streamChanges)
+            implements StoreRecord {}
+
+    @TypeId(15)
+    record ObjectsDeleted(List<String> objectKeys) implements StoreRecord {}
+
     @TypeId(30)
     record GroupChanged(GroupKey group, GroupRecord change) implements StoreRecord {}
 
@@ -82,14 +116,55 @@ public sealed interface StoreRecord {
 
     record SegmentSlice(long segmentId, Slice slice) {}
 
-    /** Each of {@code finishedSegments} is an encoded {@link SegmentSnapshot} without writer entries. */
-    record StreamSnapshot(StreamInfo stream, List<SegmentSnapshot> segments, List<Bytes> finishedSegments) {}
+    /** The segments with ids in [{@code fromSegmentId}, {@code toSegmentId}), other than {@code keptIds}. */
+    record SegmentRemoval(long fromSegmentId, long toSegmentId, List<Long> keptIds) {
+        public boolean containsSegment(long segmentId) {
+            return segmentId >= fromSegmentId && segmentId < toSegmentId && !keptIds.contains(segmentId);
+        }
+    }
+
+    /**
+     * What an index update did to a stream.
+     *
+     * @param minLastTimeMicros the new value of that of {@link SliceTotals}, or null if it is unchanged
+     * @param compactedUntilMicros the time of the last compacted event, or {@link Long#MIN_VALUE} if there is none
+     * @param removalCompleted whether the oldest pending {@link SegmentRemoval} has nothing left to remove
+     */
+    record StreamChange(
+            long streamId,
+            long storedBytesChange,
+            long compactableBytesChange,
+            @Nullable Long minLastTimeMicros,
+            long compactedUntilMicros,
+            boolean removalCompleted) {}
+
+    record CatalogSnapshot(
+            @Nullable PageReference root,
+            List<IndexEntry> recentEntries,
+            List<ObjectEntry> packChanges,
+            List<String> garbageKeys,
+            long windowCount,
+            long maxArchivedSegmentId) {}
+
+    /** A {@link StreamSnapshot} that was encoded {@code ageMillis} before its checkpoint, and has not changed since. */
+    record EncodedStream(Bytes snapshot, long ageMillis) {}
+
+    /** {@code segments} are the unfinished ones; the others are index entries, and counted in the two totals. */
+    record StreamSnapshot(
+            StreamInfo stream,
+            List<WriterSession> sessions,
+            List<SegmentSnapshot> segments,
+            long finishedEventCount,
+            long finishedAppendedBytes,
+            SliceTotals sliceTotals,
+            long startMicros,
+            List<SegmentRemoval> pendingRemovals,
+            boolean dropped) {}
 
     /**
      * The state of a segment, without its untiered runs.
      *
-     * @param writerEntries packed by {@link WriterEntryPacker}, with indexes into the checkpoint's sessions
-     * @param slices each an encoded {@link Slice}
+     * @param writerEntries packed by {@link WriterEntryPacker}, with indexes into the sessions of its stream
      */
     record SegmentSnapshot(
             SegmentInfo segment,
@@ -100,9 +175,13 @@ public sealed interface StoreRecord {
             List<SegmentInfo> successors,
             Bytes writerEntries,
             @Nullable PartitionState partition,
-            List<Bytes> slices) {}
+            TieredPrefix tiered) {}
 
-    record WindowSnapshot(long firstIndex, long endIndex, boolean closed, List<RunSnapshot> runs) {}
+    /** The events of a segment that have been tiered, whether or not they have been dropped since. */
+    record TieredPrefix(long endOffset, long lastAppendTimeMicros) {}
+
+    record WindowSnapshot(
+            long firstIndex, long endIndex, long minAppendTimeMicros, boolean closed, List<RunSnapshot> runs) {}
 
     record RunSnapshot(
             long segmentId,

@@ -4,28 +4,60 @@ import io.tierstream.protocol.codec.RecordCodec;
 import io.tierstream.protocol.message.SegmentMessage.StreamTotals;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.StreamInfo;
+import io.tierstream.store.index.IndexEntry.SliceEntry;
+import io.tierstream.store.state.StoreRecord.EncodedStream;
+import io.tierstream.store.state.StoreRecord.SegmentRemoval;
 import io.tierstream.store.state.StoreRecord.SegmentSnapshot;
+import io.tierstream.store.state.StoreRecord.StreamChange;
 import io.tierstream.store.state.StoreRecord.StreamSnapshot;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The part of a stream that one container holds. A {@linkplain Segment#isFinished finished} segment is encoded and counted
- * once, so that totals and flushes skip it, and a checkpoint only copies its bytes.
+ * The part of a stream that one container holds in memory: its unfinished segments, and totals of what is in the index. A
+ * checkpoint encodes it again only if it has changed.
  */
 public final class StoredStream {
+    /** An unchanged stream is still encoded at this interval, which discards its expired writer entries. */
+    private static final long MAX_ENCODING_AGE_NANOS = TimeUnit.DAYS.toNanos(1);
+
     private final Set<Segment> unfinishedSegments = new LinkedHashSet<>(2);
-    private final List<Segment> finishedSegments = new ArrayList<>(0);
-    private final List<Bytes> finishedSnapshots = new ArrayList<>(0);
-    private StreamTotals finishedTotals = new StreamTotals(0, 0, 0, 0);
+    private final List<SegmentRemoval> pendingRemovals = new ArrayList<>(0);
     private StreamInfo info;
+    private long finishedEventCount;
+    private long finishedAppendedBytes;
+    private SliceTotals sliceTotals = SliceTotals.EMPTY;
+    private long startMicros = Long.MIN_VALUE;
+    private boolean dropped;
+    private long minAddedTimeMicros = Long.MAX_VALUE;
+    private @Nullable Bytes encoding;
+    private long encodingNanos;
 
     StoredStream(StreamInfo info) {
         this.info = info;
+    }
+
+    static StoredStream decodeSnapshot(EncodedStream encoded, long nowNanos) {
+        var snapshot =
+                RecordCodec.decode(StreamSnapshot.class, encoded.snapshot().getArray());
+        var stream = new StoredStream(snapshot.stream());
+        stream.encodingNanos = nowNanos - TimeUnit.MILLISECONDS.toNanos(encoded.ageMillis());
+        for (SegmentSnapshot segment : snapshot.segments()) {
+            stream.addSegment(new Segment(stream, segment, snapshot.sessions(), stream.encodingNanos));
+        }
+        stream.finishedEventCount = snapshot.finishedEventCount();
+        stream.finishedAppendedBytes = snapshot.finishedAppendedBytes();
+        stream.sliceTotals = snapshot.sliceTotals();
+        stream.startMicros = snapshot.startMicros();
+        stream.pendingRemovals.addAll(snapshot.pendingRemovals());
+        stream.dropped = snapshot.dropped();
+        stream.encoding = encoded.snapshot();
+        return stream;
     }
 
     public StreamInfo getInfo() {
@@ -37,59 +69,124 @@ public final class StoredStream {
         return unfinishedSegments;
     }
 
-    public Stream<Segment> streamAllSegments() {
-        return Stream.concat(finishedSegments.stream(), unfinishedSegments.stream());
+    public SliceTotals getSliceTotals() {
+        return sliceTotals;
     }
 
+    /** Returns the time before which events have expired. */
+    public long getStartMicros() {
+        return startMicros;
+    }
+
+    public boolean isDropped() {
+        return dropped;
+    }
+
+    /** Returns the removals that may still have entries in the index, oldest first. The caller must not modify them. */
+    public List<SegmentRemoval> getPendingRemovals() {
+        return pendingRemovals;
+    }
+
+    /** Returns the least end time of the slices that were tiered since the previous call. It is not persistent. */
+    public long takeMinAddedTimeMicros() {
+        long timeMicros = minAddedTimeMicros;
+        minAddedTimeMicros = Long.MAX_VALUE;
+        return timeMicros;
+    }
+
+    /** Returns the totals. Only the stored bytes fall when slices are dropped. */
     public StreamTotals getTotals() {
-        StreamTotals totals = finishedTotals;
+        long eventCount = finishedEventCount;
+        long appendedBytes = finishedAppendedBytes;
+        long untieredBytes = 0;
         for (Segment segment : unfinishedSegments) {
-            totals = addTotals(totals, segment);
+            eventCount += segment.getEndOffset();
+            appendedBytes += segment.getAppendedBytes();
+            untieredBytes +=
+                    segment.getRuns().stream().mapToLong(Run::getByteCount).sum();
         }
-        return totals;
+        return new StreamTotals(eventCount, appendedBytes, untieredBytes, sliceTotals.storedBytes());
+    }
+
+    /** Must be called whenever a segment of this stream changes. */
+    void invalidateEncoding() {
+        encoding = null;
     }
 
     void setInfo(StreamInfo newInfo) {
         info = newInfo;
+        invalidateEncoding();
     }
 
     void addSegment(Segment segment) {
         unfinishedSegments.add(segment);
+        invalidateEncoding();
     }
 
-    /** Adds a finished segment, whose encoded {@link SegmentSnapshot} is {@code snapshot}. */
-    void addFinishedSegment(Segment segment, Bytes snapshot) {
-        finishedSegments.add(segment);
-        finishedSnapshots.add(snapshot);
-        finishedTotals = addTotals(finishedTotals, segment);
-        segment.getSliceIndex().discardEncodedSlices();
-    }
-
-    /** Moves {@code segment} to the finished ones, if it has just become one. */
-    void archiveIfFinished(Segment segment) {
-        if (segment.isFinished() && unfinishedSegments.remove(segment)) {
-            SegmentSnapshot snapshot = segment.createSnapshot(Bytes.EMPTY);
-            addFinishedSegment(segment, Bytes.wrap(RecordCodec.encodeToArray(SegmentSnapshot.class, snapshot)));
+    /** Moves a segment into the totals. Returns false if that has been done before. */
+    boolean finishSegment(Segment segment) {
+        if (!unfinishedSegments.remove(segment)) {
+            return false;
         }
+        finishedEventCount += segment.getEndOffset();
+        finishedAppendedBytes += segment.getAppendedBytes();
+        invalidateEncoding();
+        return true;
     }
 
-    StreamSnapshot createSnapshot(WriterEntryPacker packer, long nowNanos) {
+    void addSlice(SliceEntry entry) {
+        sliceTotals = sliceTotals.addSlice(entry);
+        minAddedTimeMicros = Math.min(minAddedTimeMicros, entry.slice().lastAppendTimeMicros());
+        invalidateEncoding();
+    }
+
+    void raiseStartTime(long newStartMicros) {
+        startMicros = Math.max(startMicros, newStartMicros);
+        invalidateEncoding();
+    }
+
+    void markDropped() {
+        dropped = true;
+        raiseStartTime(Long.MAX_VALUE);
+    }
+
+    void addRemoval(SegmentRemoval removal) {
+        pendingRemovals.add(removal);
+        invalidateEncoding();
+    }
+
+    void applyChange(StreamChange change) {
+        sliceTotals = sliceTotals.applyChange(change);
+        if (change.removalCompleted()) {
+            pendingRemovals.removeFirst();
+        }
+        invalidateEncoding();
+    }
+
+    EncodedStream encodeSnapshot(long nowNanos) {
+        if (encoding == null || nowNanos - encodingNanos > MAX_ENCODING_AGE_NANOS) {
+            encoding = Bytes.wrap(RecordCodec.encodeToArray(StreamSnapshot.class, createSnapshot(nowNanos)));
+            encodingNanos = nowNanos;
+        }
+        return new EncodedStream(encoding, TimeUnit.NANOSECONDS.toMillis(nowNanos - encodingNanos));
+    }
+
+    private StreamSnapshot createSnapshot(long nowNanos) {
+        var packer = new WriterEntryPacker();
         List<SegmentSnapshot> snapshots = new ArrayList<>(unfinishedSegments.size());
         for (Segment segment : unfinishedSegments) {
             Bytes entries = packer.packEntries(segment.getRange().start(), segment.collectWriterEntries(nowNanos));
             snapshots.add(segment.createSnapshot(entries));
         }
-        return new StreamSnapshot(info, snapshots, List.copyOf(finishedSnapshots));
-    }
-
-    private static StreamTotals addTotals(StreamTotals totals, Segment segment) {
-        return new StreamTotals(
-                totals.eventCount() + segment.getEndOffset(),
-                totals.appendedBytes() + segment.getAppendedBytes(),
-                totals.untieredBytes()
-                        + segment.getRuns().stream()
-                                .mapToLong(Run::getByteCount)
-                                .sum(),
-                totals.storedBytes() + segment.getSliceIndex().getStoredBytes());
+        return new StreamSnapshot(
+                info,
+                packer.getSessions(),
+                snapshots,
+                finishedEventCount,
+                finishedAppendedBytes,
+                sliceTotals,
+                startMicros,
+                pendingRemovals,
+                dropped);
     }
 }

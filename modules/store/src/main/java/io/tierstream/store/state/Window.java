@@ -10,9 +10,11 @@ public final class Window {
     private final List<Run> runs = new ArrayList<>();
     private long endIndex;
     private long byteCount;
+    private long minAppendTimeMicros;
     private boolean closed;
 
-    Window(long firstIndex, long endIndex, boolean closed) {
+    Window(long firstIndex, long endIndex, long minAppendTimeMicros, boolean closed) {
+        this.minAppendTimeMicros = minAppendTimeMicros;
         this.firstIndex = firstIndex;
         this.endIndex = endIndex;
         this.closed = closed;
@@ -31,6 +33,10 @@ public final class Window {
         return byteCount;
     }
 
+    public long getMinAppendTimeMicros() {
+        return minAppendTimeMicros;
+    }
+
     public boolean isClosed() {
         return closed;
     }
@@ -45,7 +51,8 @@ public final class Window {
         byteCount += run.getByteCount();
     }
 
-    void addBlock(long entryIndex, int recordBytes) {
+    void addBlock(long entryIndex, int recordBytes, long appendTimeMicros) {
+        minAppendTimeMicros = Math.min(minAppendTimeMicros, appendTimeMicros);
         endIndex = entryIndex + 1;
         byteCount += recordBytes;
     }
@@ -58,6 +65,7 @@ public final class Window {
         return new WindowSnapshot(
                 firstIndex,
                 endIndex,
+                minAppendTimeMicros,
                 closed,
                 runs.stream().map(Run::createSnapshot).toList());
     }

@@ -17,7 +17,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Packs the writer entries of one checkpoint. They number segments times writers, so each session is stated once, and a key
+ * Packs the writer entries of one stream in a checkpoint. They number segments times writers, so each session is stated once, and a key
  * only where it differs from the preceding one. Not thread-safe.
  *
  * <pre>

@@ -9,10 +9,4 @@ import java.util.concurrent.Executor;
  * @param workers the threads that encode chunks
  * @param keyPrefix includes the owner epoch, so that a fenced owner can never overwrite a committed chunk
  */
-public record TieringTarget(ObjectStore objectStore, Executor workers, String keyPrefix) {
-    public static TieringTarget create(
-            ObjectStore objectStore, Executor workers, String clusterId, int containerId, long ownerEpoch) {
-        return new TieringTarget(
-                objectStore, workers, "data/" + clusterId + "/container-" + containerId + "/epoch-" + ownerEpoch + "/");
-    }
-}
+public record TieringTarget(ObjectStore objectStore, Executor workers, String keyPrefix) {}

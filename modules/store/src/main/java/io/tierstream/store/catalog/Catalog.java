@@ -1,0 +1,185 @@
+package io.tierstream.store.catalog;
+
+import io.tierstream.protocol.message.SegmentMessage.ChunkUrls;
+import io.tierstream.protocol.message.SegmentMessage.ListChunks;
+import io.tierstream.protocol.model.Slice;
+import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.runtime.ObjectStore;
+import io.tierstream.store.index.BucketClient;
+import io.tierstream.store.index.IndexEntry.SegmentEntry;
+import io.tierstream.store.index.IndexEntry.SliceEntry;
+import io.tierstream.store.index.IndexKey;
+import io.tierstream.store.index.IndexRange;
+import io.tierstream.store.index.IndexReader;
+import io.tierstream.store.index.IndexSummary;
+import io.tierstream.store.index.PageCache;
+import io.tierstream.store.index.Tasks;
+import io.tierstream.store.log.ContainerContext;
+import io.tierstream.store.state.ContainerState;
+import io.tierstream.store.state.Segment;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A container's tiered history: answers questions from its index, and schedules the background work on it. Results reflect
+ * uncommitted records too. Confined to the container's loop, on which its futures complete, unless it is closed first.
+ */
+public final class Catalog {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Catalog.class);
+
+    /** The page cache is this part of the size of the container's entry cache. */
+    private static final int PAGE_CACHE_DIVISOR = 16;
+
+    private static final int FLUSH_CHECKS_PER_INTERVAL = 30;
+
+    private final CatalogContext context;
+    private final IndexUpdater updater;
+    private final ChunkLister lister;
+    private boolean closed;
+
+    public Catalog(ContainerContext container, ObjectStore objectStore, Executor workers, ObjectKeys keys) {
+        var bucket = new BucketClient(container.loop(), objectStore, workers);
+        var pages = new PageCache(bucket, () -> container.budget().getMemoryBytes() / PAGE_CACHE_DIVISOR);
+        context = new CatalogContext(
+                container,
+                keys,
+                bucket,
+                pages,
+                new IndexReader(container.state().getCatalog(), pages));
+        updater = new IndexUpdater(context);
+        var compactor = new Compactor(context, updater);
+        var dropper = new SliceDropper(context, updater);
+        var garbageCollector = new GarbageCollector(context);
+        var orphanCollector = new OrphanCollector(context, updater, garbageCollector);
+        lister = new ChunkLister(context, compactor, this::loadSegment, objectStore::getUrl);
+        long intervalNanos = context.getConfig().intervalNanos();
+        long shortDelayNanos = intervalNanos / FLUSH_CHECKS_PER_INTERVAL;
+        startTask("index flush", () -> flushIfDue().thenApply(_ -> shortDelayNanos));
+        startTask("retention", () -> dropper.dropSlices().thenApply(due -> due ? shortDelayNanos : intervalNanos));
+        startTask("compaction", compactor::compactNextStream);
+        startTask("garbage collection", () -> garbageCollector.collectGarbage().thenApply(_ -> intervalNanos));
+        startTask("orphan collection", orphanCollector::advanceCollection);
+    }
+
+    /** Returns a segment from memory or from the index. It is absent if it has not been created, or has been removed. */
+    public CompletableFuture<Optional<Segment>> loadSegment(long segmentId) {
+        ContainerState state = context.getState();
+        if (!state.mayBeArchived(segmentId)) {
+            return CompletableFuture.completedFuture(Optional.ofNullable(state.findSegment(segmentId)));
+        }
+        long updateCount = state.getCatalog().getUpdateCount();
+        return context.index().findEntry(IndexKey.ofSegment(segmentId)).thenCompose(entry -> {
+            if (entry.isEmpty()
+                    && (updateCount != state.getCatalog().getUpdateCount() || !state.mayBeArchived(segmentId))) {
+                return loadSegment(segmentId); // It may have been created during the search.
+            }
+            return CompletableFuture.completedFuture(entry.map(found -> state.decodeSegment((SegmentEntry) found)));
+        });
+    }
+
+    /**
+     * Runs {@code task}, during which the state also has those of {@code segmentIds} that have left memory. It runs now,
+     * and without the object store, if none can have.
+     */
+    public void runWithSegments(List<Long> segmentIds, Runnable task, Consumer<TierstreamException> onError) {
+        ContainerState state = context.getState();
+        List<Long> archivedIds =
+                segmentIds.stream().filter(state::mayBeArchived).distinct().toList();
+        if (archivedIds.isEmpty()) {
+            task.run();
+            return;
+        }
+        long updateCount = state.getCatalog().getUpdateCount();
+        Tasks.handleOutcome(
+                context.getLoop(),
+                Tasks.mapInParallel(archivedIds, this::loadSegment),
+                results -> {
+                    List<Segment> segments = results.stream()
+                            .flatMap(Optional::stream)
+                            .filter(segment -> state.mayBeArchived(segment.getId()))
+                            .toList();
+                    Set<Long> unresolvedIds = new HashSet<>(segmentIds);
+                    segments.forEach(segment -> unresolvedIds.remove(segment.getId()));
+                    if (updateCount != state.getCatalog().getUpdateCount()
+                            && unresolvedIds.stream().anyMatch(state::mayBeArchived)) {
+                        runWithSegments(segmentIds, task, onError); // One of them may have left memory meanwhile.
+                    } else {
+                        state.runWithSegments(segments, task);
+                    }
+                },
+                onError);
+    }
+
+    /** Returns up to {@code maxCount} live slices, from the first that has an event at or after both lower bounds. */
+    public CompletableFuture<List<Slice>> findSlices(
+            Segment segment, long offset, long minAppendTimeMicros, int maxCount) {
+        var range = IndexRange.ofSegmentFrom(segment.getStream().streamId(), segment.getId(), offset);
+        Predicate<IndexSummary> filter = summary -> summary.maxLastTimeMicros() >= minAppendTimeMicros;
+        List<SliceEntry> recent = context.index().findRecentSlices(range, filter, maxCount);
+        boolean startsInRecent = !recent.isEmpty()
+                && (recent.getFirst().slice().firstOffset() <= offset
+                        || recent.getFirst().slice().firstAppendTimeMicros() < minAppendTimeMicros);
+        return (startsInRecent
+                        ? CompletableFuture.completedFuture(recent)
+                        : context.index().findSlices(range, filter, maxCount))
+                .thenApply(entries -> entries.stream().map(SliceEntry::slice).toList());
+    }
+
+    /** Returns the stored size of a stream's slices whose last event is at or after {@code sinceMicros}. */
+    public CompletableFuture<Long> sumStoredBytes(long streamId, long sinceMicros) {
+        return context.index()
+                .summarizeSlices(IndexRange.ofStream(streamId), sinceMicros)
+                .thenApply(IndexSummary::storedBytes);
+    }
+
+    public CompletableFuture<ChunkUrls> listChunks(ListChunks request) {
+        return lister.listChunks(request);
+    }
+
+    public void close() {
+        closed = true;
+        context.bucket().close();
+    }
+
+    private CompletableFuture<Void> flushIfDue() {
+        return updater.runExclusively(() -> updater.isFlushDue()
+                ? updater.commitChanges(new IndexChanges())
+                : CompletableFuture.completedFuture(null));
+    }
+
+    /** Repeats {@code step}, which returns the delay until its next run. The first delay is random, to spread containers. */
+    private void startTask(String name, Supplier<CompletableFuture<Long>> step) {
+        long intervalNanos = context.getConfig().intervalNanos();
+        scheduleStep(name, step, context.getLoop().getRandom().nextLong(intervalNanos / 4, intervalNanos));
+    }
+
+    private void scheduleStep(String name, Supplier<CompletableFuture<Long>> step, long delayNanos) {
+        long intervalNanos = context.getConfig().intervalNanos();
+        context.getLoop().schedule(delayNanos, () -> {
+            if (closed) {
+                return;
+            }
+            Tasks.handleOutcome(
+                    context.getLoop(),
+                    context.hasJournalSpace() ? step.get() : CompletableFuture.completedFuture(intervalNanos),
+                    nextDelayNanos -> scheduleStep(name, step, nextDelayNanos),
+                    error -> {
+                        LOGGER.warn(
+                                "The {} of containerId={} failed and will be repeated: {}",
+                                name,
+                                context.keys().getContainerId(),
+                                error.getMessage());
+                        scheduleStep(name, step, intervalNanos);
+                    });
+        });
+    }
+}

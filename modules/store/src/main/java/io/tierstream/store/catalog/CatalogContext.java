@@ -1,0 +1,42 @@
+package io.tierstream.store.catalog;
+
+import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.store.index.BucketClient;
+import io.tierstream.store.index.IndexReader;
+import io.tierstream.store.index.PageCache;
+import io.tierstream.store.log.ContainerContext;
+import io.tierstream.store.state.CatalogState;
+import io.tierstream.store.state.ContainerState;
+import java.util.concurrent.CompletableFuture;
+
+/** What the parts of one container's catalog share. All of it is confined to the container's loop. */
+record CatalogContext(
+        ContainerContext container, ObjectKeys keys, BucketClient bucket, PageCache pages, IndexReader index) {
+    EventLoop getLoop() {
+        return container.loop();
+    }
+
+    CatalogConfig getConfig() {
+        return container.config().catalog();
+    }
+
+    ContainerState getState() {
+        return container.state();
+    }
+
+    CatalogState getCatalogState() {
+        return container.state().getCatalog();
+    }
+
+    /** Completes when every change so far is committed; never, if this owner is fenced first. */
+    CompletableFuture<Void> awaitCommit() {
+        var result = new CompletableFuture<Void>();
+        container.writer().runAfterCommit(() -> result.complete(null));
+        return result;
+    }
+
+    /** Returns whether background work may add records, which must not use the journal's final reserve. */
+    boolean hasJournalSpace() {
+        return container.writer().getUncommittedBytes() < container.budget().getAdmissibleRequestBytes();
+    }
+}

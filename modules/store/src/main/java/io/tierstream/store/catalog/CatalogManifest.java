@@ -1,0 +1,72 @@
+package io.tierstream.store.catalog;
+
+import io.netty.buffer.ByteBuf;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.store.index.BucketClient;
+import io.tierstream.store.index.FrameCodec;
+import io.tierstream.store.index.Tasks;
+import io.tierstream.store.state.ContainerState;
+import io.tierstream.store.state.StoreRecord.Checkpoint;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A committed state of a container, stored in the bucket. Every object to which a container's newest manifest refers
+ * exists, so the bucket alone holds the tiered history.
+ *
+ * @param completeBeforeMicros every event that the container had accepted with an earlier append time is tiered
+ */
+public record CatalogManifest(int containerId, long completeBeforeMicros, Checkpoint checkpoint) {
+    private static final int MAX_READ_ATTEMPTS = 5;
+
+    public static CompletableFuture<Optional<CatalogManifest>> readNewest(BucketClient bucket, int containerId) {
+        return readNewest(bucket, ObjectKeys.getManifestPrefix(containerId), MAX_READ_ATTEMPTS)
+                .thenApply(manifests -> manifests.stream().findFirst());
+    }
+
+    /** Returns the newest manifest of every container that has one. */
+    public static CompletableFuture<List<CatalogManifest>> readAllNewest(BucketClient bucket) {
+        return readNewest(bucket, ObjectKeys.MANIFEST_PREFIX, MAX_READ_ATTEMPTS);
+    }
+
+    public static CatalogManifest decodeManifest(String objectKey, ByteBuf content) {
+        return FrameCodec.decodeFrame(CatalogManifest.class, content, "the manifest with objectKey=" + objectKey);
+    }
+
+    /** Returns the state without its untiered events and writer entries, to be the first record of an empty log. */
+    public Checkpoint createTieredCheckpoint() {
+        var state = new ContainerState();
+        state.applyRecord(checkpoint, 0, 0);
+        state.discardUntieredState();
+        return state.createCheckpoint(0);
+    }
+
+    /** Returns all keys with {@code prefix}, in order. */
+    static CompletableFuture<List<String>> listKeys(BucketClient bucket, String prefix) {
+        List<String> keys = new ArrayList<>();
+        return Tasks.repeatWhileTrue(() -> bucket.listKeys(prefix, keys.isEmpty() ? "" : keys.getLast())
+                        .thenApply(keys::addAll))
+                .thenApply(_ -> keys);
+    }
+
+    /** A running owner may replace a manifest between the listing and the read. */
+    private static CompletableFuture<List<CatalogManifest>> readNewest(
+            BucketClient bucket, String prefix, int attemptCount) {
+        return listKeys(bucket, prefix)
+                .thenCompose(keys -> {
+                    Map<String, String> newestKeys = new TreeMap<>();
+                    keys.forEach(key -> newestKeys.put(key.substring(0, key.lastIndexOf('/')), key));
+                    return Tasks.mapInParallel(
+                            List.copyOf(newestKeys.values()),
+                            key -> bucket.readObject(key, content -> decodeManifest(key, content)));
+                })
+                .exceptionallyCompose(
+                        failure -> attemptCount > 1 && BucketClient.hasCode(failure, ErrorCode.OBJECT_NOT_FOUND)
+                                ? readNewest(bucket, prefix, attemptCount - 1)
+                                : CompletableFuture.failedFuture(failure));
+    }
+}

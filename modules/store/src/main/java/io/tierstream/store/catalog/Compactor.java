@@ -1,0 +1,193 @@
+package io.tierstream.store.catalog;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
+import io.tierstream.chunk.ChunkWriter;
+import io.tierstream.chunk.EncodedChunk;
+import io.tierstream.chunk.SliceInput;
+import io.tierstream.chunk.SliceReader;
+import io.tierstream.protocol.model.Slice;
+import io.tierstream.store.index.IndexEntry.SliceEntry;
+import io.tierstream.store.index.IndexRange;
+import io.tierstream.store.index.Tasks;
+import io.tierstream.store.state.SliceTotals;
+import io.tierstream.store.state.StoredStream;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Rewrites a stream's slices in shared and small chunks as one chunk of its own, with merged slices. Each byte is rewritten
+ * at most once. It takes whole windows, so a chunk never has both live and replaced slices of one stream, which SQL would
+ * read twice.
+ */
+final class Compactor {
+    /** What one read request counts as, against the rate limit. */
+    private static final long MIN_SLICE_COST_BYTES = 8 << 10;
+
+    /** With more untiered windows, tiering is behind, and gets the object store to itself. */
+    private static final int MAX_UNTIERED_WINDOWS = 4;
+
+    private static final long LISTING_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(10);
+    private static final int FAILURE_PAUSE_INTERVALS = 20;
+
+    private final CatalogContext context;
+    private final IndexUpdater updater;
+    private final CatalogConfig config;
+    private final Map<Long, Long> resumeNanosByStreamId = new HashMap<>();
+
+    private record CompactedChunk(byte[] content, List<SliceEntry> slices) {}
+
+    Compactor(CatalogContext context, IndexUpdater updater) {
+        this.context = context;
+        this.updater = updater;
+        this.config = context.getConfig();
+    }
+
+    /** Starts no compaction of a stream for a while, since that would make a paged list of its chunks start again. */
+    void pauseForListing(long streamId) {
+        resumeNanosByStreamId.put(streamId, context.getLoop().getNanos() + LISTING_PAUSE_NANOS);
+    }
+
+    /** Compacts the stream that needs it most, if any does. Returns the delay that keeps the rate within its limit. */
+    CompletableFuture<Long> compactNextStream() {
+        return updater.runExclusively(() -> {
+            long nowNanos = context.getLoop().getNanos();
+            resumeNanosByStreamId.values().removeIf(resumeNanos -> nowNanos - resumeNanos >= 0);
+            if (config.compactionBytesPerSecond() == 0
+                    || context.getState().getWindows().size() > MAX_UNTIERED_WINDOWS) {
+                return CompletableFuture.completedFuture(config.intervalNanos());
+            }
+            long dueMicros =
+                    context.getLoop().getWallTimeMicros() - TimeUnit.NANOSECONDS.toMicros(config.compactionAgeNanos());
+            return context.getState().getStreams().stream()
+                    .filter(stream -> isDue(stream, dueMicros))
+                    .min(Comparator.comparingLong(
+                            stream -> stream.getSliceTotals().compactableSinceMicros()))
+                    .map(this::compactStream)
+                    .orElseGet(() -> CompletableFuture.completedFuture(config.intervalNanos()));
+        });
+    }
+
+    private boolean isDue(StoredStream stream, long dueMicros) {
+        SliceTotals totals = stream.getSliceTotals();
+        return totals.compactableBytes() > 0
+                && (totals.compactableBytes() >= config.compactionBytes()
+                        || totals.compactableSinceMicros() <= dueMicros)
+                && stream.getPendingRemovals().isEmpty()
+                && !resumeNanosByStreamId.containsKey(stream.getInfo().streamId());
+    }
+
+    private CompletableFuture<Long> compactStream(StoredStream stream) {
+        long streamId = stream.getInfo().streamId();
+        var range = IndexRange.ofStream(streamId);
+        return context.index()
+                .summarizeSlices(range, Long.MIN_VALUE)
+                .thenCompose(summary -> selectSlices(
+                        range,
+                        summary.minWindowNumber(),
+                        context.getCatalogState().getWindowCount()))
+                .thenCompose(sources -> rewriteSlices(stream, sources).thenApply(_ -> computeDelayNanos(sources)))
+                .whenComplete((_, failure) -> {
+                    if (failure != null) { // A damaged chunk must not hold up the other streams.
+                        resumeNanosByStreamId.put(
+                                streamId,
+                                context.getLoop().getNanos() + FAILURE_PAUSE_INTERVALS * config.intervalNanos());
+                    }
+                });
+    }
+
+    /** Returns the slices of as many of the oldest windows as fit in one compaction, and of at least one. */
+    private CompletableFuture<List<SliceEntry>> selectSlices(IndexRange range, long firstWindow, long lastWindow) {
+        boolean singleWindow = lastWindow <= firstWindow;
+        int maxCount = singleWindow ? Integer.MAX_VALUE : config.maxBatchSlices();
+        return context.index()
+                .findSlices(range, summary -> summary.minWindowNumber() <= lastWindow, maxCount)
+                .thenCompose(slices -> {
+                    long byteCount = slices.stream()
+                            .mapToLong(SliceEntry::getCompactableBytes)
+                            .sum();
+                    return singleWindow || (slices.size() < maxCount && byteCount <= 2 * config.compactionBytes())
+                            ? CompletableFuture.completedFuture(slices)
+                            : selectSlices(range, firstWindow, firstWindow + (lastWindow - firstWindow) / 2);
+                });
+    }
+
+    private CompletableFuture<Void> rewriteSlices(StoredStream stream, List<SliceEntry> sources) {
+        String objectKey = context.keys().createChunkKey(stream.getInfo().streamId());
+        String streamName = stream.getInfo().name();
+        int sliceBytes = context.container().config().sliceBytes();
+        ByteBufAllocator allocator = context.getLoop().getAllocator();
+        return Tasks.mapInParallel(sources, source -> readSlice(source.slice()))
+                .thenCompose(contents -> context.bucket()
+                        .runOnWorker(() -> encodeChunk(
+                                allocator,
+                                objectKey,
+                                sources.getFirst().streamId(),
+                                mergeSlices(streamName, sliceBytes, sources, contents))))
+                .thenCompose(chunk -> context.bucket()
+                        .writeObject(objectKey, chunk.content)
+                        .thenCompose(_ -> {
+                            var changes = new IndexChanges();
+                            sources.forEach(source -> changes.removeSlice(stream, source));
+                            chunk.slices.forEach(slice -> changes.addSlice(stream, slice));
+                            changes.editStream(stream).compactedUntilMicros = sources.stream()
+                                    .mapToLong(source -> source.slice().lastAppendTimeMicros())
+                                    .max()
+                                    .orElseThrow();
+                            return updater.commitChanges(changes);
+                        }));
+    }
+
+    private CompletableFuture<ByteBuf> readSlice(Slice slice) {
+        return context.bucket().readRange(slice.objectKey(), slice.byteOffset(), slice.byteLength(), content -> {
+            SliceReader.verifyChecksum(slice, content);
+            return content;
+        });
+    }
+
+    private static List<SliceInput> mergeSlices(
+            String streamName, int sliceBytes, List<SliceEntry> sources, List<ByteBuf> contents) {
+        List<SliceInput> inputs = new ArrayList<>();
+        for (int index = 0; index < sources.size(); index++) {
+            SliceEntry source = sources.get(index);
+            boolean continuesPrevious = index > 0
+                    && sources.get(index - 1).segmentId() == source.segmentId()
+                    && sources.get(index - 1).slice().getEndOffset()
+                            == source.slice().firstOffset();
+            if (!continuesPrevious
+                    || inputs.getLast().isFull(sliceBytes)
+                    || !inputs.getLast().hasRoomFor(source.slice())) {
+                inputs.add(new SliceInput(streamName, source.segmentId()));
+            }
+            inputs.getLast().addSlice(source.slice(), contents.get(index));
+        }
+        return inputs;
+    }
+
+    private static CompactedChunk encodeChunk(
+            ByteBufAllocator allocator, String objectKey, long streamId, List<SliceInput> inputs) {
+        EncodedChunk chunk = ChunkWriter.writeChunk(allocator, objectKey, inputs);
+        byte[] content = ByteBufUtil.getBytes(chunk.content());
+        chunk.content().release();
+        List<SliceEntry> slices = new ArrayList<>();
+        for (int index = 0; index < inputs.size(); index++) {
+            slices.add(new SliceEntry(
+                    streamId, inputs.get(index).getSegmentId(), chunk.slices().get(index), SliceEntry.FINAL));
+        }
+        return new CompactedChunk(content, slices);
+    }
+
+    private long computeDelayNanos(List<SliceEntry> sources) {
+        long costBytes = sources.stream()
+                .mapToLong(source -> Math.max(source.getCompactableBytes(), MIN_SLICE_COST_BYTES))
+                .sum();
+        return Math.max(
+                TimeUnit.SECONDS.toNanos(costBytes) / config.compactionBytesPerSecond(), config.intervalNanos() / 100);
+    }
+}

@@ -1,0 +1,99 @@
+package io.tierstream.store.catalog;
+
+import io.tierstream.protocol.runtime.ObjectStore;
+import io.tierstream.store.index.FrameCodec;
+import io.tierstream.store.index.Tasks;
+import io.tierstream.store.state.StoreRecord.Checkpoint;
+import io.tierstream.store.state.StoreRecord.ObjectsDeleted;
+import io.tierstream.store.state.Window;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes the container's manifest, and deletes the objects that have lost their last reference. The order is: commit the
+ * state without the reference, store it as a manifest, delete, and log the deletion. A new owner repeats what was not
+ * logged, and a fenced one can delete only what its successors also regard as garbage.
+ */
+final class GarbageCollector {
+    private final CatalogContext context;
+
+    /** For each garbage object, when this owner had first stored a manifest without a reference to it. */
+    private final Map<String, Long> releaseNanosByKey = new HashMap<>();
+
+    private @Nullable String manifestKey;
+
+    GarbageCollector(CatalogContext context) {
+        this.context = context;
+    }
+
+    CompletableFuture<Void> collectGarbage() {
+        return writeManifest().thenCompose(_ -> Tasks.repeatWhileTrue(this::deleteBatch));
+    }
+
+    /** Deletes the manifests that precede the newest one, among them those of earlier owners and late uploads. */
+    CompletableFuture<Void> deleteOldManifests() {
+        return CatalogManifest.listKeys(
+                        context.bucket(),
+                        ObjectKeys.getManifestPrefix(context.keys().getContainerId()))
+                .thenCompose(keys -> context.bucket()
+                        .deleteObjects(keys.subList(0, Math.clamp(keys.size() - 1, 0, ObjectStore.MAX_DELETE_KEYS))))
+                .thenAccept(_ -> {});
+    }
+
+    private CompletableFuture<Void> writeManifest() {
+        long completeBeforeMicros = context.getState().getWindows().stream()
+                .mapToLong(Window::getMinAppendTimeMicros)
+                .reduce(context.getLoop().getWallTimeMicros(), Math::min);
+        Checkpoint checkpoint =
+                context.getState().createCheckpoint(context.getLoop().getNanos());
+        var manifest = new CatalogManifest(context.keys().getContainerId(), completeBeforeMicros, checkpoint);
+        String key = context.keys().createManifestKey();
+        // Without the check, an idle owner that has been replaced would go on to claim that its manifests are complete.
+        var confirmed = new CompletableFuture<Void>();
+        context.container()
+                .writer()
+                .runAfterCommit(() -> context.container().log().confirmOwnership(() -> confirmed.complete(null)));
+        return confirmed
+                .thenCompose(_ ->
+                        context.bucket().runOnWorker(() -> FrameCodec.encodeFrame(CatalogManifest.class, manifest)))
+                .thenCompose(content -> context.bucket().writeObject(key, content))
+                .thenCompose(_ -> {
+                    long nowNanos = context.getLoop().getNanos();
+                    checkpoint
+                            .catalog()
+                            .garbageKeys()
+                            .forEach(garbageKey -> releaseNanosByKey.putIfAbsent(garbageKey, nowNanos));
+                    List<String> oldKeys = Stream.ofNullable(manifestKey).toList();
+                    manifestKey = key;
+                    return context.bucket().deleteObjects(oldKeys);
+                })
+                .thenAccept(_ -> {});
+    }
+
+    /** Returns whether it deleted anything. */
+    private CompletableFuture<Boolean> deleteBatch() {
+        long nowNanos = context.getLoop().getNanos();
+        List<String> keys = context.getCatalogState().getGarbageKeys().stream()
+                .takeWhile(key -> releaseNanosByKey.containsKey(key)
+                        && nowNanos - releaseNanosByKey.get(key)
+                                >= context.getConfig().deletionDelayNanos())
+                .limit(ObjectStore.MAX_DELETE_KEYS)
+                .toList();
+        return context.bucket().deleteObjects(keys).thenApply(remainingKeys -> {
+            List<String> deletedKeys = new ArrayList<>(keys);
+            deletedKeys.removeAll(new HashSet<>(remainingKeys));
+            if (deletedKeys.isEmpty() || !context.hasJournalSpace()) {
+                return false;
+            }
+            context.container().writer().appendRecord(new ObjectsDeleted(deletedKeys));
+            deletedKeys.forEach(releaseNanosByKey::remove);
+            return true;
+        });
+    }
+}

@@ -1,0 +1,143 @@
+package io.tierstream.store.catalog;
+
+import io.netty.buffer.ByteBuf;
+import io.tierstream.store.index.FrameCodec;
+import io.tierstream.store.index.IndexEntry.ObjectEntry;
+import io.tierstream.store.index.IndexKey;
+import io.tierstream.store.index.IndexPage;
+import io.tierstream.store.index.PageReference;
+import io.tierstream.store.index.Tasks;
+import io.tierstream.store.index.TreeRewriter;
+import io.tierstream.store.state.CatalogState;
+import io.tierstream.store.state.StoreRecord.IndexUpdated;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes new versions of the index tree, one at a time: writes the changed pages as one pack, and then commits the new root
+ * in the container's log. Every update also moves all recent entries to the tree.
+ */
+final class IndexUpdater {
+    /** A pack in which at most one page in this many is live has those pages copied, so that it can be deleted. */
+    private static final int SPARSE_PACK_DIVISOR = 4;
+
+    private static final int MAX_SPARSE_PACKS = 1024;
+    private static final int SPARSE_PACKS_PER_UPDATE = 4;
+
+    private final CatalogContext context;
+
+    /** Not persistent: a pack is found to be sparse again whenever another of its pages is superseded. */
+    private final Deque<String> sparsePackKeys = new ArrayDeque<>();
+
+    private CompletableFuture<?> lastTask = CompletableFuture.completedFuture(null);
+
+    IndexUpdater(CatalogContext context) {
+        this.context = context;
+    }
+
+    /** Runs {@code task} after all earlier ones. While it runs, no one else removes an entry or uploads for the index. */
+    <T> CompletableFuture<T> runExclusively(Supplier<CompletableFuture<T>> task) {
+        var finished = new CompletableFuture<Void>();
+        CompletableFuture<?> previous = lastTask;
+        lastTask = finished;
+        return previous.thenCompose(_ -> task.get()).whenComplete((_, _) -> finished.complete(null));
+    }
+
+    /** Returns whether enough entries are recent. More streams spread them over more pages, and so raise the threshold. */
+    boolean isFlushDue() {
+        return context.getCatalogState().getRecentEntries().size()
+                >= context.getConfig().maxRecentEntries()
+                        + context.getState().getStreams().size();
+    }
+
+    /** Applies {@code changes}, within {@link #runExclusively}. After a failure, the index is unchanged. */
+    CompletableFuture<Void> commitChanges(IndexChanges changes) {
+        List<String> packKeys = new ArrayList<>();
+        while (!sparsePackKeys.isEmpty() && packKeys.size() < SPARSE_PACKS_PER_UPDATE) {
+            packKeys.add(sparsePackKeys.removeFirst());
+        }
+        return Tasks.mapInParallel(packKeys, this::findLivePageKeys).thenCompose(livePageKeys -> {
+            CatalogState state = context.getCatalogState();
+            int flushedEntryCount = state.getRecentEntries().size();
+            state.getRecentEntries().values().forEach(changes::flushEntry);
+            state.getPackChanges().forEach(changes::changeReferences);
+            livePageKeys.forEach(keys -> keys.forEach(changes::rewritePath));
+            String packKey = context.keys().createPackKey();
+            return new TreeRewriter(
+                            state.getRoot(), packKey, context.getConfig().pageCapacity())
+                    .rewriteTree(changes.createTreeChanges(), context.pages(), context.bucket())
+                    .thenCompose(tree -> (tree.newPages().isEmpty()
+                                    ? CompletableFuture.<Void>completedFuture(null)
+                                    : context.bucket().writeObject(packKey, tree.pack()))
+                            .thenCompose(_ -> commitTree(changes, flushedEntryCount, tree)));
+        });
+    }
+
+    private CompletableFuture<Void> commitTree(IndexChanges changes, int flushedEntryCount, TreeRewriter.Result tree) {
+        Map<String, ObjectEntry> packChanges = new TreeMap<>();
+        for (PageReference page : tree.supersededPages()) {
+            packChanges.merge(page.objectKey(), new ObjectEntry(page.objectKey(), -1, 0), ObjectEntry::addChange);
+            context.pages().removePage(page);
+        }
+        tree.newPages().forEach((page, content) -> {
+            packChanges.merge(page.objectKey(), new ObjectEntry(page.objectKey(), 1, 1), ObjectEntry::addChange);
+            context.pages().addPage(page, content);
+        });
+        List<String> garbageKeys = new ArrayList<>();
+        for (ObjectEntry object : changes.getReducedObjects()) {
+            sparsePackKeys.remove(object.objectKey());
+            if (object.referenceCount() == 0) {
+                garbageKeys.add(object.objectKey());
+            } else if (object.referenceCount() <= object.pageCount() / SPARSE_PACK_DIVISOR
+                    && sparsePackKeys.size() < MAX_SPARSE_PACKS) {
+                sparsePackKeys.addLast(object.objectKey());
+            }
+        }
+        context.container()
+                .writer()
+                .appendRecord(new IndexUpdated(
+                        tree.root(),
+                        flushedEntryCount,
+                        List.copyOf(packChanges.values()),
+                        garbageKeys,
+                        changes.createStreamChanges()));
+        return context.awaitCommit();
+    }
+
+    /** Returns a key for each live page of a pack, whose path leads through that page. */
+    private CompletableFuture<List<IndexKey>> findLivePageKeys(String packKey) {
+        PageReference root = context.getCatalogState().getRoot();
+        List<IndexKey> liveKeys = new ArrayList<>();
+        return context.bucket()
+                .readObject(packKey, pack -> readLastKeys(packKey, pack))
+                .thenCompose(keys -> Tasks.mapInParallel(
+                        keys, key -> isPathInPack(root, key, packKey).thenApply(live -> live && liveKeys.add(key))))
+                .thenApply(_ -> liveKeys);
+    }
+
+    private static List<IndexKey> readLastKeys(String packKey, ByteBuf pack) {
+        List<IndexKey> keys = new ArrayList<>();
+        while (pack.isReadable()) {
+            keys.add(FrameCodec.decodeFrame(IndexPage.class, pack, "a page of objectKey=" + packKey)
+                    .getLastKey());
+        }
+        return keys;
+    }
+
+    private CompletableFuture<Boolean> isPathInPack(@Nullable PageReference page, IndexKey key, String packKey) {
+        if (page == null || page.level() == 0 || page.objectKey().equals(packKey)) {
+            return CompletableFuture.completedFuture(
+                    page != null && page.objectKey().equals(packKey));
+        }
+        return context.pages()
+                .loadPage(page)
+                .thenCompose(loaded -> isPathInPack(loaded.children().get(loaded.findChildIndex(key)), key, packKey));
+    }
+}

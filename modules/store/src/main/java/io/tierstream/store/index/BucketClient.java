@@ -1,0 +1,123 @@
+package io.tierstream.store.index;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.rpc.Backoff;
+import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.protocol.runtime.ObjectStore;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * The object store and the worker threads, as seen from one container's loop. Requests are retried a bounded number of
+ * times. Futures complete on the loop, and never after {@link #close}. Content is on the heap, so that an abandoned future
+ * leaks nothing.
+ */
+public final class BucketClient {
+    private static final int MAX_ATTEMPTS = 8;
+    private static final long INITIAL_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    private final EventLoop loop;
+    private final ObjectStore objectStore;
+    private final Executor workers;
+    private boolean closed;
+
+    public BucketClient(EventLoop loop, ObjectStore objectStore, Executor workers) {
+        this.loop = loop;
+        this.objectStore = objectStore;
+        this.workers = workers;
+    }
+
+    /** Returns the cause of a future's failure. */
+    public static Throwable unwrapFailure(Throwable failure) {
+        return failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
+    }
+
+    public static boolean hasCode(Throwable failure, ErrorCode code) {
+        return unwrapFailure(failure) instanceof TierstreamException exception && exception.getCode() == code;
+    }
+
+    /** Reads a range, and decodes it on a worker. A failure of {@code decoder} repeats the request too. */
+    public <T> CompletableFuture<T> readRange(String key, long offset, int length, Function<ByteBuf, T> decoder) {
+        return sendRequest(() -> decodeContent(objectStore.getRange(key, offset, length), decoder));
+    }
+
+    public <T> CompletableFuture<T> readObject(String key, Function<ByteBuf, T> decoder) {
+        return sendRequest(() -> decodeContent(objectStore.getObject(key), decoder));
+    }
+
+    /** Every attempt writes the same bytes. After a failure, {@code key} must not be used again. */
+    public CompletableFuture<Void> writeObject(String key, byte[] content) {
+        return sendRequest(() -> objectStore.putObject(key, Unpooled.wrappedBuffer(content)));
+    }
+
+    /** Returns the keys that were not deleted. */
+    public CompletableFuture<List<String>> deleteObjects(List<String> keys) {
+        return keys.isEmpty()
+                ? CompletableFuture.completedFuture(List.of())
+                : sendRequest(() -> objectStore.deleteObjects(keys));
+    }
+
+    public CompletableFuture<List<String>> listKeys(String prefix, String startAfter) {
+        return sendRequest(() -> objectStore.listKeys(prefix, startAfter));
+    }
+
+    /** Runs {@code task}, which shares nothing mutable with the loop, on a worker. */
+    public <T> CompletableFuture<T> runOnWorker(Supplier<T> task) {
+        var result = new CompletableFuture<T>();
+        startAttempt(() -> CompletableFuture.supplyAsync(task, workers), 1, createBackoff(), result);
+        return result;
+    }
+
+    public void close() {
+        closed = true;
+    }
+
+    private <T> CompletableFuture<T> decodeContent(CompletableFuture<ByteBuf> request, Function<ByteBuf, T> decoder) {
+        return request.thenApply(content -> {
+                    byte[] bytes = ByteBufUtil.getBytes(content);
+                    content.release();
+                    return Unpooled.wrappedBuffer(bytes);
+                })
+                .thenApplyAsync(decoder, workers);
+    }
+
+    private <T> CompletableFuture<T> sendRequest(Supplier<CompletableFuture<T>> request) {
+        var result = new CompletableFuture<T>();
+        startAttempt(request, MAX_ATTEMPTS, createBackoff(), result);
+        return result;
+    }
+
+    private Backoff createBackoff() {
+        return new Backoff(loop, INITIAL_RETRY_DELAY_NANOS, MAX_RETRY_DELAY_NANOS);
+    }
+
+    private <T> void startAttempt(
+            Supplier<CompletableFuture<T>> request, int attemptCount, Backoff backoff, CompletableFuture<T> result) {
+        if (closed) {
+            return;
+        }
+        var _ = request.get()
+                .whenComplete((value, failure) -> loop.execute(() -> {
+                    if (closed) {
+                        return;
+                    }
+                    if (failure == null) {
+                        result.complete(value);
+                    } else if (attemptCount == 1 || hasCode(failure, ErrorCode.OBJECT_NOT_FOUND)) {
+                        result.completeExceptionally(unwrapFailure(failure));
+                    } else {
+                        backoff.scheduleRetry(() -> startAttempt(request, attemptCount - 1, backoff, result));
+                    }
+                }));
+    }
+}

@@ -1,0 +1,79 @@
+package io.tierstream.store.index;
+
+import io.tierstream.protocol.codec.TypeId;
+import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.Slice;
+
+/** An element of a container's index. */
+public sealed interface IndexEntry {
+    IndexKey getKey();
+
+    default IndexSummary getSummary() {
+        return IndexSummary.EMPTY;
+    }
+
+    /**
+     * A live slice.
+     *
+     * @param windowNumber for a slice that awaits compaction, the number of its window in the container; otherwise
+     *     {@link #FINAL}
+     */
+    @TypeId(1)
+    record SliceEntry(long streamId, long segmentId, Slice slice, long windowNumber) implements IndexEntry {
+        public static final long FINAL = Long.MAX_VALUE;
+
+        @Override
+        public IndexKey getKey() {
+            return IndexKey.ofSlice(streamId, segmentId, slice.getEndOffset());
+        }
+
+        @Override
+        public IndexSummary getSummary() {
+            return new IndexSummary(
+                    slice.firstAppendTimeMicros(),
+                    slice.lastAppendTimeMicros(),
+                    slice.lastAppendTimeMicros(),
+                    slice.byteLength(),
+                    windowNumber);
+        }
+
+        public long getCompactableBytes() {
+            return windowNumber == FINAL ? 0 : slice.recordBytes();
+        }
+    }
+
+    /** A sealed, fully tiered segment, as an encoded {@code SegmentSnapshot}. It outlives its slices. */
+    @TypeId(2)
+    record SegmentEntry(long streamId, long segmentId, Bytes snapshot) implements IndexEntry {
+        @Override
+        public IndexKey getKey() {
+            return IndexKey.ofSegment(segmentId);
+        }
+    }
+
+    /** Lists a {@link SegmentEntry} under its stream. */
+    @TypeId(4)
+    record SegmentLink(long streamId, long segmentId) implements IndexEntry {
+        @Override
+        public IndexKey getKey() {
+            return IndexKey.ofSegmentLink(streamId, segmentId);
+        }
+    }
+
+    /**
+     * The number of live slices in a chunk or of live pages in a pack, or a change to that number.
+     *
+     * @param pageCount the pages that a pack was written with; 0 for a chunk
+     */
+    @TypeId(3)
+    record ObjectEntry(String objectKey, int referenceCount, int pageCount) implements IndexEntry {
+        @Override
+        public IndexKey getKey() {
+            return IndexKey.ofObject(objectKey);
+        }
+
+        public ObjectEntry addChange(ObjectEntry change) {
+            return new ObjectEntry(objectKey, referenceCount + change.referenceCount, pageCount + change.pageCount);
+        }
+    }
+}

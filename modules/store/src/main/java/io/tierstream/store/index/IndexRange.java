@@ -1,0 +1,39 @@
+package io.tierstream.store.index;
+
+/** The keys from {@code firstKey} to {@code lastKey}, both included. */
+public record IndexRange(IndexKey firstKey, IndexKey lastKey) {
+    public static IndexRange ofKey(IndexKey key) {
+        return new IndexRange(key, key);
+    }
+
+    /** Returns the slices of a stream. */
+    public static IndexRange ofStream(long streamId) {
+        return ofStreamFrom(streamId, Long.MIN_VALUE, 0);
+    }
+
+    /** Returns the slices of a stream from the one with the given position on, in segment and offset order. */
+    public static IndexRange ofStreamFrom(long streamId, long segmentId, long offset) {
+        return new IndexRange(
+                IndexKey.ofSlice(streamId, segmentId, offset + 1),
+                IndexKey.ofSlice(streamId, Long.MAX_VALUE, Long.MAX_VALUE));
+    }
+
+    /** Returns the slices of a segment from the one with {@code offset} on. */
+    public static IndexRange ofSegmentFrom(long streamId, long segmentId, long offset) {
+        return new IndexRange(
+                IndexKey.ofSlice(streamId, segmentId, offset + 1),
+                IndexKey.ofSlice(streamId, segmentId, Long.MAX_VALUE));
+    }
+
+    boolean contains(IndexKey key) {
+        return firstKey.compareTo(key) <= 0 && key.compareTo(lastKey) <= 0;
+    }
+
+    boolean overlaps(PageReference page) {
+        return firstKey.compareTo(page.lastKey()) <= 0 && page.firstKey().compareTo(lastKey) <= 0;
+    }
+
+    boolean encloses(PageReference page) {
+        return contains(page.firstKey()) && contains(page.lastKey());
+    }
+}

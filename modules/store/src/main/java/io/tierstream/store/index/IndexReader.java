@@ -1,0 +1,166 @@
+package io.tierstream.store.index;
+
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.store.index.IndexEntry.SliceEntry;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Searches an index, which is a tree in the bucket and the recent entries that are not in it yet. Each search sees the
+ * index as of its start, and starts again if that version's pages have been deleted. Confined to its container's loop.
+ */
+public final class IndexReader {
+    /** The pages that a search requests ahead of the one that it needs. */
+    private static final int READ_AHEAD_PAGES = 3;
+
+    private final Source source;
+    private final PageCache cache;
+
+    /** The present version of an index. No key is both in the tree and recent. */
+    public interface Source {
+        @Nullable
+        PageReference getRoot();
+
+        NavigableMap<IndexKey, IndexEntry> getRecentEntries();
+    }
+
+    public IndexReader(Source source, PageCache cache) {
+        this.source = source;
+        this.cache = cache;
+    }
+
+    public CompletableFuture<Optional<IndexEntry>> findEntry(IndexKey key) {
+        return findEntries(IndexRange.ofKey(key), _ -> true, 1)
+                .thenApply(entries -> entries.stream().findFirst());
+    }
+
+    /**
+     * Returns the first {@code maxCount} slices of {@code range} whose summary passes {@code filter}.
+     *
+     * @param filter must accept the summary of every subtree with a slice that it accepts
+     */
+    public CompletableFuture<List<SliceEntry>> findSlices(
+            IndexRange range, Predicate<IndexSummary> filter, int maxCount) {
+        return findEntries(range, filter, maxCount)
+                .thenApply(
+                        entries -> entries.stream().map(SliceEntry.class::cast).toList());
+    }
+
+    /** Like {@link #findSlices}, but only among the recent entries. */
+    public List<SliceEntry> findRecentSlices(IndexRange range, Predicate<IndexSummary> filter, int maxCount) {
+        return streamRecentEntries(range, filter)
+                .limit(maxCount)
+                .map(SliceEntry.class::cast)
+                .toList();
+    }
+
+    /** Summarizes the slices of {@code range} whose last event is at or after {@code sinceMicros}. */
+    public CompletableFuture<IndexSummary> summarizeSlices(IndexRange range, long sinceMicros) {
+        Predicate<IndexSummary> filter = summary -> summary.maxLastTimeMicros() >= sinceMicros;
+        return retryOnNewRoot(() -> {
+            List<IndexSummary> parts = new ArrayList<>();
+            streamRecentEntries(range, filter).forEach(entry -> parts.add(entry.getSummary()));
+            Predicate<PageReference> needsPage = page -> {
+                boolean whole = range.encloses(page) && page.summary().minLastTimeMicros() >= sinceMicros;
+                if (whole) {
+                    parts.add(page.summary());
+                }
+                return !whole;
+            };
+            return new Traversal(range, filter, needsPage, entry -> parts.add(entry.getSummary()))
+                    .visitPages(() -> true)
+                    .thenApply(_ -> parts.stream().reduce(IndexSummary.EMPTY, IndexSummary::combineWith));
+        });
+    }
+
+    /** Like {@link #findSlices}, for entries of any kind. */
+    public CompletableFuture<List<IndexEntry>> findEntries(
+            IndexRange range, Predicate<IndexSummary> filter, int maxCount) {
+        return retryOnNewRoot(() -> {
+            List<IndexEntry> recent =
+                    streamRecentEntries(range, filter).limit(maxCount).toList();
+            List<IndexEntry> stored = new ArrayList<>();
+            return new Traversal(range, filter, _ -> true, stored::add)
+                    .visitPages(() -> stored.size() < maxCount)
+                    .thenApply(_ -> Stream.concat(stored.stream(), recent.stream())
+                            .sorted(Comparator.comparing(IndexEntry::getKey))
+                            .limit(maxCount)
+                            .toList());
+        });
+    }
+
+    private Stream<IndexEntry> streamRecentEntries(IndexRange range, Predicate<IndexSummary> filter) {
+        return source.getRecentEntries().subMap(range.firstKey(), true, range.lastKey(), true).values().stream()
+                .filter(entry -> filter.test(entry.getSummary()));
+    }
+
+    private <T> CompletableFuture<T> retryOnNewRoot(Supplier<CompletableFuture<T>> search) {
+        PageReference root = source.getRoot();
+        return search.get()
+                .exceptionallyCompose(failure -> BucketClient.hasCode(failure, ErrorCode.OBJECT_NOT_FOUND)
+                                && !Objects.equals(root, source.getRoot())
+                        ? retryOnNewRoot(search)
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    /** A depth-first visit, in key order, of the present tree's entries that are in a range and pass a filter. */
+    private final class Traversal {
+        private final IndexRange range;
+        private final Predicate<IndexSummary> filter;
+        private final Predicate<PageReference> needsPage;
+        private final Consumer<IndexEntry> visitor;
+        private final Deque<PageReference> pendingPages = new ArrayDeque<>();
+
+        Traversal(
+                IndexRange range,
+                Predicate<IndexSummary> filter,
+                Predicate<PageReference> needsPage,
+                Consumer<IndexEntry> visitor) {
+            this.range = range;
+            this.filter = filter;
+            this.needsPage = needsPage;
+            this.visitor = visitor;
+            Stream.ofNullable(source.getRoot()).forEach(this::pushPage);
+        }
+
+        CompletableFuture<Void> visitPages(BooleanSupplier needsMore) {
+            return Tasks.repeatWhileTrue(() -> {
+                if (pendingPages.isEmpty() || !needsMore.getAsBoolean()) {
+                    return CompletableFuture.completedFuture(false);
+                }
+                CompletableFuture<IndexPage> next = cache.loadPage(pendingPages.removeFirst());
+                if (!next.isDone()) {
+                    pendingPages.stream().limit(READ_AHEAD_PAGES).forEach(page -> {
+                        var _ = cache.loadPage(page);
+                    });
+                }
+                return next.thenApply(page -> {
+                    page.children().reversed().forEach(this::pushPage);
+                    page.entries().stream()
+                            .filter(entry -> range.contains(entry.getKey()) && filter.test(entry.getSummary()))
+                            .forEach(visitor);
+                    return true;
+                });
+            });
+        }
+
+        private void pushPage(PageReference page) {
+            if (range.overlaps(page) && filter.test(page.summary()) && needsPage.test(page)) {
+                pendingPages.addFirst(page);
+            }
+        }
+    }
+}

@@ -1,0 +1,110 @@
+package io.tierstream.store.index;
+
+import io.netty.buffer.ByteBuf;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.store.index.IndexEntry.SegmentEntry;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+
+/** Reads and verifies index pages, and keeps the most recently used ones. Confined to its container's loop. */
+public final class PageCache {
+    /** About the heap that one decoded entry or child reference occupies. */
+    private static final int ELEMENT_BYTES = 320;
+
+    private final BucketClient bucket;
+    private final LongSupplier capacityBytes;
+    private final SequencedMap<PageReference, IndexPage> pages = new LinkedHashMap<>(16, 0.75f, true);
+    private final Map<PageReference, CompletableFuture<IndexPage>> pendingReads = new HashMap<>();
+    private long cachedBytes;
+
+    public PageCache(BucketClient bucket, LongSupplier capacityBytes) {
+        this.bucket = bucket;
+        this.capacityBytes = capacityBytes;
+    }
+
+    /** Fails with {@code OBJECT_NOT_FOUND}, {@code DATA_CORRUPT} or a retryable code, and a message that names the page. */
+    public CompletableFuture<IndexPage> loadPage(PageReference reference) {
+        IndexPage cached = pages.get(reference);
+        if (cached != null) {
+            return CompletableFuture.completedFuture(cached);
+        }
+        CompletableFuture<IndexPage> pending = pendingReads.get(reference);
+        if (pending == null) {
+            pending = readPage(reference);
+            pendingReads.put(reference, pending);
+        }
+        return pending;
+    }
+
+    public void addPage(PageReference reference, IndexPage page) {
+        if (pages.put(reference, page) == null) {
+            cachedBytes += estimateBytes(page);
+        }
+        while (cachedBytes > capacityBytes.getAsLong()) {
+            cachedBytes -= estimateBytes(pages.pollFirstEntry().getValue());
+        }
+    }
+
+    public void removePage(PageReference reference) {
+        IndexPage page = pages.remove(reference);
+        if (page != null) {
+            cachedBytes -= estimateBytes(page);
+        }
+    }
+
+    private CompletableFuture<IndexPage> readPage(PageReference reference) {
+        return bucket.readRange(
+                        reference.objectKey(),
+                        reference.byteOffset(),
+                        reference.byteLength(),
+                        content -> decodePage(reference, content))
+                .handle((page, failure) -> {
+                    pendingReads.remove(reference);
+                    if (failure == null) {
+                        addPage(reference, page);
+                        return page;
+                    }
+                    Throwable cause = BucketClient.unwrapFailure(failure);
+                    ErrorCode code =
+                            cause instanceof TierstreamException known ? known.getCode() : ErrorCode.UNAVAILABLE;
+                    throw code == ErrorCode.DATA_CORRUPT
+                            ? (TierstreamException) cause
+                            : new TierstreamException(
+                                    code,
+                                    "cannot read %s: %s".formatted(describePage(reference), cause.getMessage()),
+                                    cause);
+                });
+    }
+
+    private static IndexPage decodePage(PageReference reference, ByteBuf content) {
+        IndexPage page = FrameCodec.decodeFrame(IndexPage.class, content, describePage(reference));
+        PageReference actual =
+                page.createReference(reference.objectKey(), reference.byteOffset(), reference.byteLength());
+        if (!actual.equals(reference)) {
+            throw FrameCodec.createCorruptionError(
+                    describePage(reference), "it holds %s, expected %s".formatted(actual, reference));
+        }
+        return page;
+    }
+
+    private static String describePage(PageReference reference) {
+        return "the index page at byteOffset=%d of objectKey=%s"
+                .formatted(reference.byteOffset(), reference.objectKey());
+    }
+
+    private static long estimateBytes(IndexPage page) {
+        long byteCount =
+                (long) ELEMENT_BYTES * (page.entries().size() + page.children().size());
+        for (IndexEntry entry : page.entries()) {
+            if (entry instanceof SegmentEntry segment) {
+                byteCount += segment.snapshot().getLength();
+            }
+        }
+        return byteCount;
+    }
+}

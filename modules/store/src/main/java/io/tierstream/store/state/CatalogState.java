@@ -1,0 +1,117 @@
+package io.tierstream.store.state;
+
+import io.tierstream.store.index.IndexEntry;
+import io.tierstream.store.index.IndexEntry.ObjectEntry;
+import io.tierstream.store.index.IndexKey;
+import io.tierstream.store.index.IndexReader;
+import io.tierstream.store.index.PageReference;
+import io.tierstream.store.state.StoreRecord.CatalogSnapshot;
+import io.tierstream.store.state.StoreRecord.IndexUpdated;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.SequencedSet;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of a container's index that is in its log: the root of the tree, the entries that are not in the tree yet, and
+ * the objects that await deletion. Its size does not depend on the length of the history.
+ */
+public final class CatalogState implements IndexReader.Source {
+    private final List<IndexEntry> recentEntries = new ArrayList<>();
+    private final NavigableMap<IndexKey, IndexEntry> recentEntriesByKey = new TreeMap<>();
+    private final SequencedSet<String> garbageKeys = new LinkedHashSet<>();
+    private List<ObjectEntry> packChanges = List.of();
+    private @Nullable PageReference root;
+    private long windowCount;
+    private long updateCount;
+    private long maxArchivedSegmentId = Long.MIN_VALUE;
+
+    @Override
+    public @Nullable PageReference getRoot() {
+        return root;
+    }
+
+    /** The caller must not modify the result. */
+    @Override
+    public NavigableMap<IndexKey, IndexEntry> getRecentEntries() {
+        return recentEntriesByKey;
+    }
+
+    /** Returns the reference count changes of the last update's pages, which only the next update can put in the tree. */
+    public List<ObjectEntry> getPackChanges() {
+        return packChanges;
+    }
+
+    /** Returns the objects without references that may still exist, oldest first. The caller must not modify them. */
+    public SequencedSet<String> getGarbageKeys() {
+        return garbageKeys;
+    }
+
+    /** Returns the number of windows that have been tiered. */
+    public long getWindowCount() {
+        return windowCount;
+    }
+
+    /** Returns the number of updates since this object was created. */
+    public long getUpdateCount() {
+        return updateCount;
+    }
+
+    long getMaxArchivedSegmentId() {
+        return maxArchivedSegmentId;
+    }
+
+    void countWindow() {
+        windowCount++;
+    }
+
+    void addEntry(IndexEntry entry) {
+        recentEntries.add(entry);
+        recentEntriesByKey.put(entry.getKey(), entry);
+    }
+
+    /** Returns the ids of the segments that are now only in the tree. */
+    List<Long> applyUpdate(IndexUpdated update) {
+        List<Long> archivedIds = new ArrayList<>();
+        List<IndexEntry> flushedEntries = recentEntries.subList(0, update.flushedEntryCount());
+        for (IndexEntry entry : flushedEntries) {
+            recentEntriesByKey.remove(entry.getKey());
+            if (entry instanceof IndexEntry.SegmentEntry segment) {
+                archivedIds.add(segment.segmentId());
+                maxArchivedSegmentId = Math.max(maxArchivedSegmentId, segment.segmentId());
+            }
+        }
+        flushedEntries.clear();
+        updateCount++;
+        root = update.root();
+        packChanges = update.packChanges();
+        garbageKeys.addAll(update.garbageKeys());
+        return archivedIds;
+    }
+
+    void removeGarbageKeys(List<String> keys) {
+        keys.forEach(garbageKeys::remove);
+    }
+
+    CatalogSnapshot createSnapshot() {
+        return new CatalogSnapshot(
+                root,
+                List.copyOf(recentEntries),
+                packChanges,
+                List.copyOf(garbageKeys),
+                windowCount,
+                maxArchivedSegmentId);
+    }
+
+    void restoreSnapshot(CatalogSnapshot snapshot) {
+        root = snapshot.root();
+        snapshot.recentEntries().forEach(this::addEntry);
+        packChanges = snapshot.packChanges();
+        garbageKeys.addAll(snapshot.garbageKeys());
+        windowCount = snapshot.windowCount();
+        maxArchivedSegmentId = snapshot.maxArchivedSegmentId();
+    }
+}
