@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 
 /** The durable state of all containers. It asserts the order of the scaling steps, and reports a configurable load. */
@@ -50,6 +51,8 @@ final class FakeContainers {
 
     /** Requests for which containers answer with a retryable failure. */
     Predicate<Message> refusedRequests = _ -> false;
+
+    IntFunction<LoadReport> loadReporter = this::createReport;
 
     int checkpointCount;
 
@@ -126,7 +129,7 @@ final class FakeContainers {
                         containerId, (_, known) -> stream.configVersion() > known.configVersion() ? stream : known);
             case WriteCheckpoint _ -> checkpointCount++;
             case GetLoad _ -> {
-                return createReport(containerId);
+                return loadReporter.apply(containerId);
             }
             case GetRetentionReport _ -> {
                 return new RetentionReport(1, List.of());

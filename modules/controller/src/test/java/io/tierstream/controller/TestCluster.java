@@ -41,6 +41,12 @@ final class TestCluster {
     final EventLoop clientLoop;
     private final ControllerClient client;
 
+    /** Of the nodes that start from now on. */
+    int containerCapacity = TestNode.CONTAINER_CAPACITY;
+
+    /** Whether each heartbeat has new container statuses, as it has under load. */
+    boolean backlogsChange;
+
     TestCluster(long seed) {
         world = new SimulatedWorld(seed);
         consensus = new SimulatedConsensus(world, VOTER_IDS);
@@ -122,7 +128,7 @@ final class TestCluster {
 
     void awaitBalancedOwnership() {
         runUntil(() -> getView() != null
-                && nodes.values().stream().allMatch(node -> countContainers(node) == TestNode.CONTAINER_CAPACITY));
+                && nodes.values().stream().allMatch(node -> countContainers(node) == node.info.containerCapacity()));
         world.runFor(Duration.ofMillis(300));
     }
 

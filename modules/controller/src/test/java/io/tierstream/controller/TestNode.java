@@ -31,6 +31,7 @@ final class TestNode implements NodeAgent.Listener {
     final NodeAgent agent;
     final List<ClusterView> views = new ArrayList<>();
     TierstreamException refusal;
+    private final TestCluster cluster;
     private final EventLoop loop;
     private final FakeContainers containers;
     private final Map<Integer, ContainerStatus> statuses = new TreeMap<>();
@@ -43,6 +44,7 @@ final class TestNode implements NodeAgent.Listener {
         boolean hasController = config.getVoterAddresses().contains(address);
         process = cluster.world.startProcess(address);
         loop = process.createEventLoop();
+        this.cluster = cluster;
         containers = cluster.containers;
         info = new NodeInfo(
                 nodeId,
@@ -50,7 +52,7 @@ final class TestNode implements NodeAgent.Listener {
                 address,
                 "zone",
                 hasController ? List.of(Role.values()) : List.of(Role.JOURNAL, Role.STORE),
-                CONTAINER_CAPACITY);
+                cluster.containerCapacity);
         agent = new NodeAgent(loop, info, clusterId, config, process.getServiceRegistry(), this);
         if (hasController) {
             new Controller(
@@ -77,7 +79,14 @@ final class TestNode implements NodeAgent.Listener {
 
     @Override
     public List<ContainerStatus> getContainerStatuses() {
-        return List.copyOf(statuses.values());
+        if (!cluster.backlogsChange) {
+            return List.copyOf(statuses.values());
+        }
+        long untieredBytes = cluster.world.getNanos() % (64 << 20);
+        return statuses.values().stream()
+                .map(status ->
+                        new ContainerStatus(status.containerId(), status.epoch(), status.ready(), 0, untieredBytes, ""))
+                .toList();
     }
 
     @Override

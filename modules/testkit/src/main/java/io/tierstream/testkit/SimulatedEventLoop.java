@@ -105,7 +105,9 @@ final class SimulatedEventLoop implements EventLoop {
         }
         iterationScheduled = true;
         long maxDelayNanos = world.getMaxSchedulingDelayNanos();
-        world.schedule(maxDelayNanos == 0 ? 0 : random.nextLong(maxDelayNanos + 1), this::runIteration);
+        world.schedule(
+                maxDelayNanos == 0 ? 0 : random.nextLong(maxDelayNanos + 1),
+                () -> process.runIteration(this::runIteration));
     }
 
     private void submit(Queue<Runnable> queue, Runnable task) {

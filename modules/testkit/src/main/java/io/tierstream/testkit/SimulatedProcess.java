@@ -53,6 +53,7 @@ public final class SimulatedProcess {
     private final SimulatedEventLoop backgroundLoop;
     private final Map<Service, Listener> listeners = new HashMap<>();
     private final List<Consumer<Termination>> terminationListeners = new ArrayList<>();
+    private Executor iterationRunner = Runnable::run;
     private long wallClockOffsetMicros = INITIAL_WALL_TIME_MICROS;
     private long maxWorkerDelayNanos = Duration.ofMillis(2).toNanos();
     private boolean paused;
@@ -108,6 +109,15 @@ public final class SimulatedProcess {
     /** Runs {@code task} on a background thread of this process after {@code delayNanos}, as an I/O completion does. */
     public void schedule(long delayNanos, Runnable task) {
         backgroundLoop.scheduleFromAnyThread(delayNanos, task);
+    }
+
+    /** Makes {@code runner} run each iteration of the process's loops, so that a benchmark can time them. */
+    public void setIterationRunner(Executor runner) {
+        iterationRunner = runner;
+    }
+
+    void runIteration(Runnable iteration) {
+        iterationRunner.execute(iteration);
     }
 
     /** Registers a device that must react when the process ends. {@code listener} runs inside the terminating call. */

@@ -18,6 +18,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.stream.Collectors;
 
 /**
@@ -36,6 +37,8 @@ public final class Placement {
     /** A store that is up, and owns at least one container. */
     record Store(int capacity, List<Integer> containerIds) {}
 
+    private record Candidate(int storeIndex, double utilization) {}
+
     public Placement(MetadataState state) {
         this.state = state;
     }
@@ -49,10 +52,16 @@ public final class Placement {
         if (getStores().isEmpty()) {
             throw new TierstreamException(ErrorCode.UNAVAILABLE, "no node with the store role is up");
         }
+        var candidates = new PriorityQueue<>(
+                Comparator.comparingDouble(Candidate::utilization).thenComparingInt(Candidate::storeIndex));
+        for (int index = 0; index < stores.size(); index++) {
+            candidates.add(new Candidate(index, getUtilization(stores.get(index))));
+        }
         List<NewSegment> segments = new ArrayList<>();
         for (Bytes start : starts) {
-            Store store = Collections.min(stores, Comparator.comparingDouble(this::getUtilization));
-            segments.add(new NewSegment(start, assignLoad(store, segmentLoad)));
+            int index = candidates.remove().storeIndex;
+            segments.add(new NewSegment(start, assignLoad(stores.get(index), segmentLoad)));
+            candidates.add(new Candidate(index, getUtilization(stores.get(index))));
         }
         return segments;
     }

@@ -86,7 +86,10 @@ public sealed interface SegmentMessage extends Message {
     record LoadReport(long intervalNanos, List<SegmentLoad> segments, boolean acceptsSplits)
             implements SegmentMessage {}
 
-    /** The load of a segment, with a sample of routing bytes in which each element stands for an equal share of it. */
+    /**
+     * The load of a segment, with a sample of routing bytes in which each element stands for an equal share of it. The
+     * sample is empty if the load is clearly below the stream's target.
+     */
     record SegmentLoad(long streamId, long segmentId, long eventCount, long byteCount, List<Bytes> keySample) {
         /** What each event adds to a load: the bytes whose handling costs about as much as its fixed work. */
         public static final int EVENT_COST_BYTES = 128;

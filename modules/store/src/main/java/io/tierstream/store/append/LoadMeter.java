@@ -18,6 +18,9 @@ public final class LoadMeter {
     private static final int SAMPLES_PER_SECOND_AT_TARGET = 128;
     private static final int MAX_SAMPLE_SIZE = 1024;
 
+    /** Only a split needs a sample, and those of all segments would be most of what the controller receives. */
+    private static final double MIN_SAMPLED_FRACTION_OF_TARGET = 0.9;
+
     private final EventLoop loop;
     private final KeyScanner scanner = new KeyScanner();
     private final Long2ObjectMap<SegmentMeter> meters = new Long2ObjectLinkedOpenHashMap<>();
@@ -30,6 +33,7 @@ public final class LoadMeter {
 
     /** Returns the load since the previous report, and starts a new interval. */
     public LoadReport createReport(boolean acceptsSplits) {
+        long intervalNanos = loop.getNanos() - intervalStartNanos;
         List<SegmentLoad> loads = new ArrayList<>();
         for (SegmentMeter meter : meters.values()) {
             Segment segment = meter.segment;
@@ -39,11 +43,10 @@ public final class LoadMeter {
                         segment.getId(),
                         meter.eventCount,
                         meter.byteCount,
-                        meter.sample));
+                        meter.isNearTarget(intervalNanos) ? meter.sample : List.of()));
             }
         }
         meters.clear();
-        long intervalNanos = loop.getNanos() - intervalStartNanos;
         intervalStartNanos += intervalNanos;
         return new LoadReport(intervalNanos, loads, acceptsSplits);
     }
@@ -91,6 +94,12 @@ public final class LoadMeter {
                 }
                 recordIndex += recordLength;
             }
+        }
+
+        boolean isNearTarget(long intervalNanos) {
+            double targetBytes = segment.getStream().config().segmentTargetBytesPerSecond() * (intervalNanos / 1e9);
+            return byteCount + eventCount * SegmentLoad.EVENT_COST_BYTES
+                    >= targetBytes * MIN_SAMPLED_FRACTION_OF_TARGET;
         }
 
         /** Halves a full sample and doubles the stride. The stride is random, since keys often arrive in a cycle. */
