@@ -321,6 +321,13 @@
 
     <profiles>
         <profile>
+            <!-- Real Kafka brokers for comparison, which bin/build-kafka-peer builds. -->
+            <id>kafka-peer</id>
+            <modules>
+                <module>modules/kafka-peer</module>
+            </modules>
+        </profile>
+        <profile>
             <!-- bin/test lints in a separate directory, while the tests run on the classes of a quick build. -->
             <id>lint-directory</id>
             <build>

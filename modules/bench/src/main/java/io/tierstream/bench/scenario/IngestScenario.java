@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** Steady keyed ingest with one tail consumer, on a stream that starts with one segment and default settings. */
 public final class IngestScenario {
     /** The retention of a run that is too large to keep. */
-    static final Duration DEFAULT_RETENTION = Duration.ofSeconds(10);
+    public static final Duration DEFAULT_RETENTION = Duration.ofSeconds(10);
 
     private IngestScenario() {}
 

@@ -38,7 +38,7 @@ public record RunSettings(
     }
 
     /** Sets {@code defaultRetention} if there is no retention and the run is too large to keep. */
-    RunSettings boundStorage(BenchOptions options, Duration defaultRetention) {
+    public RunSettings boundStorage(BenchOptions options, Duration defaultRetention) {
         return retention != null || options.estimateAppendedBytes() <= MAX_KEPT_BYTES
                 ? this
                 : new RunSettings(shard, startTime, defaultRetention, maxBatchDelay, sendTimeout);
@@ -52,7 +52,7 @@ public record RunSettings(
         return new RunSettings(Shard.WHOLE, startTime, retention, maxBatchDelay, sendTimeout);
     }
 
-    long estimateStoredBytes(BenchOptions options) {
+    public long estimateStoredBytes(BenchOptions options) {
         long keptSeconds = retention == null
                 ? Integer.MAX_VALUE
                 : retention.plus(DELETION_DELAY).toSeconds();

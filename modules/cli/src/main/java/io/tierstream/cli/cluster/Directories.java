@@ -36,7 +36,7 @@ public final class Directories {
     }
 
     /** Replaces {@code file} atomically with a UTF-8 properties file, and creates its directory. */
-    static void writeProperties(Path file, Map<String, String> values, String comment) throws IOException {
+    public static void writeProperties(Path file, Map<String, String> values, String comment) throws IOException {
         var properties = new Properties();
         properties.putAll(values);
         Files.createDirectories(file.getParent());

@@ -1,0 +1,71 @@
+package io.tierstream.bench;
+
+import io.tierstream.bench.scenario.RunSettings;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.TierstreamException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The ingest scenario through Apache Kafka's clients. The optional module {@code kafka-peer} implements it. */
+public interface KafkaBenchmark {
+    /** The system under test. */
+    enum Target {
+        TIERSTREAM,
+        /** Three brokers that acknowledge from memory. */
+        KAFKA,
+        /** Three brokers that sync every write. */
+        KAFKA_FSYNC,
+        /** The Kafka listeners of a tierstream cluster. */
+        TIERSTREAM_KAFKA;
+
+        /** Returns the spelling on the command line. */
+        @Override
+        public String toString() {
+            return name().toLowerCase(Locale.ROOT).replace('_', '-');
+        }
+    }
+
+    /**
+     * The parameters that only Kafka's clients have.
+     *
+     * @param libraryDirectory holds the jars of the brokers
+     * @param producerPerPartition whether each partition has one producer, which gives the largest batches
+     * @param properties names start with {@code broker.}, {@code topic.}, {@code producer.} or {@code consumer.}
+     */
+    record KafkaOptions(
+            Target target,
+            Path libraryDirectory,
+            Path dataDirectory,
+            int partitionCount,
+            boolean producerPerPartition,
+            Map<String, String> properties) {
+        public KafkaOptions {
+            BenchOptions.checkRange("partition count", partitionCount, 1, 10_000);
+            for (String name : properties.keySet()) {
+                if (!name.matches("(broker|topic|producer|consumer)\\..+")) {
+                    throw new TierstreamException(
+                            ErrorCode.INVALID_ARGUMENT,
+                            "property='%s' must start with broker., topic., producer. or consumer.".formatted(name));
+                }
+            }
+        }
+
+        /** Returns {@code defaults} with the properties that start with {@code prefix}, less the prefix. */
+        public Map<String, String> applyProperties(String prefix, Map<String, String> defaults) {
+            Map<String, String> result = new TreeMap<>(defaults);
+            properties.forEach((name, value) -> {
+                if (name.startsWith(prefix)) {
+                    result.put(name.substring(prefix.length()), value);
+                }
+            });
+            return result;
+        }
+    }
+
+    /** {@code launcher} provides the cluster of {@link Target#TIERSTREAM_KAFKA}. */
+    Report runIngest(BenchOptions options, RunSettings settings, KafkaOptions kafka, BenchCluster.Launcher launcher)
+            throws IOException, InterruptedException;
+}

@@ -1,0 +1,186 @@
+package io.tierstream.kafkapeer;
+
+import io.tierstream.bench.BenchCluster;
+import io.tierstream.bench.BenchOptions;
+import io.tierstream.bench.KafkaBenchmark;
+import io.tierstream.bench.Report;
+import io.tierstream.bench.load.EventSink;
+import io.tierstream.bench.load.Flow;
+import io.tierstream.bench.load.KeySpace;
+import io.tierstream.bench.load.Shard;
+import io.tierstream.bench.load.WriterSet;
+import io.tierstream.bench.scenario.IngestScenario;
+import io.tierstream.bench.scenario.Measurement;
+import io.tierstream.bench.scenario.RunSettings;
+import io.tierstream.bench.scenario.StreamProbe;
+import io.tierstream.client.TierstreamClient;
+import io.tierstream.protocol.model.Address;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ExecutionException;
+import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.AdminClient;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.utils.Utils;
+
+/** The ingest scenario with Kafka's clients: the same generator, and a tail consumer that checks every event. */
+public final class KafkaIngest implements KafkaBenchmark {
+    private static final int MAX_CONSUMER_COUNT = 4;
+
+    /** Kafka's producer takes several times as long for an event as tierstream's writer, on the calling thread. */
+    private static final int SEND_COST_FACTOR = 4;
+
+    /** Kafka is fastest with a short log, whose pages it reuses. This is the size of one replica of all partitions. */
+    private static final long MIN_RETAINED_BYTES = 1_300_000_000;
+
+    private static final int MIN_RETAINED_SECONDS = 3;
+
+    @Override
+    public Report runIngest(
+            BenchOptions options, RunSettings requested, KafkaOptions kafka, BenchCluster.Launcher launcher)
+            throws IOException, InterruptedException {
+        RunSettings settings = requested.boundStorage(options, IngestScenario.DEFAULT_RETENTION);
+        boolean ownListeners = kafka.target() == Target.TIERSTREAM_KAFKA;
+        try (BenchCluster cluster = ownListeners
+                ? launcher.launchCluster(Map.of(), settings.estimateStoredBytes(options))
+                : KafkaBrokers.start(kafka)) {
+            String endpoints = ownListeners ? fetchKafkaEndpoints(cluster) : cluster.getEndpoints();
+            var topic = new Topic(
+                    kafka,
+                    "bench-ingest-" + Long.toUnsignedString(options.seed()),
+                    Map.of("bootstrap.servers", endpoints, "enable.metrics.push", "false"));
+            topic.createTopic(ownListeners ? createStreamSettings(settings) : createLogSettings(options, kafka));
+            Report report = runLoad(
+                    kafka.producerPerPartition() ? options.withWriterCount(kafka.partitionCount()) : options,
+                    settings,
+                    cluster,
+                    topic);
+            report.put("partition_count", kafka.partitionCount());
+            return report;
+        } catch (KafkaException | ExecutionException exception) {
+            throw new IOException("Kafka's client failed: " + exception, exception);
+        }
+    }
+
+    private static Report runLoad(BenchOptions options, RunSettings settings, BenchCluster cluster, Topic topic)
+            throws IOException, InterruptedException {
+        var keySpace = new KeySpace(options.keyCount(), options.skew(), options.seed());
+        int partitionCount = topic.kafka.partitionCount();
+        // The function of Kafka's default partitioner.
+        IntUnaryOperator partitions =
+                keyIndex -> Utils.toPositive(Utils.murmur2(keySpace.getKeyBytes(keyIndex))) % partitionCount;
+        List<ProducerSink> producers = Stream.generate(topic::openProducer)
+                .limit(options.writerCount())
+                .toList();
+        try (TierstreamClient client = topic.kafka.target() == Target.TIERSTREAM_KAFKA
+                ? TierstreamClient.connect(cluster.getEndpoints(), cluster.getClientOptions())
+                : null) {
+            List<EventSink> sinks = List.copyOf(producers);
+            var subject = new Measurement.Subject(
+                    "ingest",
+                    keySpace,
+                    List.of(Flow.createRamp(
+                            keySpace, options.rate(), options.warmup().dividedBy(2))),
+                    topic.kafka.producerPerPartition()
+                            ? new WriterSet(sinks, partitions)
+                            : WriterSet.assignRoundRobin(sinks, sinks.size(), Shard.WHOLE),
+                    cluster,
+                    client == null ? StreamProbe.NONE : StreamProbe.forStream(client.getAdmin(), topic.name));
+            var measurement = new Measurement(
+                    options, settings, subject, Measurement.chooseThreadCount(options.rate() * SEND_COST_FACTOR));
+            int consumerCount = Math.min(partitionCount, MAX_CONSUMER_COUNT);
+            measurement.addTailConsumer(IntStream.range(0, consumerCount)
+                    .mapToObj(index -> new Measurement.TailSource(
+                            topic.openConsumer(partition -> partition % consumerCount == index),
+                            keyIndex -> partitions.applyAsInt(keyIndex) % consumerCount == index))
+                    .toList());
+            measurement.start();
+            return measurement.finish();
+        } finally {
+            producers.forEach(ProducerSink::close);
+        }
+    }
+
+    private static Map<String, String> createStreamSettings(RunSettings settings) {
+        Duration retention = settings.retention();
+        return retention == null ? Map.of() : Map.of("retention.ms", String.valueOf(retention.toMillis()));
+    }
+
+    private static Map<String, String> createLogSettings(BenchOptions options, KafkaOptions kafka) {
+        long partitionBytes =
+                Math.max(MIN_RETAINED_BYTES, options.rate() * options.estimateValueBytes() * MIN_RETAINED_SECONDS)
+                        / kafka.partitionCount();
+        return Map.of(
+                "retention.bytes", String.valueOf(partitionBytes),
+                "segment.bytes", String.valueOf(Math.clamp(partitionBytes / 2, 8 << 20, 1 << 30)),
+                "file.delete.delay.ms", "0");
+    }
+
+    private static String fetchKafkaEndpoints(BenchCluster cluster) throws IOException {
+        try (var client = TierstreamClient.connect(cluster.getEndpoints(), cluster.getClientOptions())) {
+            String endpoints = client.getAdmin().getClusterStatus().view().members().stream()
+                    .map(member -> member.node())
+                    .filter(node -> node.kafkaPort() != 0)
+                    .map(node -> new Address(node.address().host(), node.kafkaPort()).toString())
+                    .collect(Collectors.joining(","));
+            if (endpoints.isEmpty()) {
+                throw new IOException("no node at endpoints=%s has a Kafka listener".formatted(cluster.getEndpoints()));
+            }
+            return endpoints;
+        }
+    }
+
+    /** The topic of a run, and the settings of its clients. */
+    private record Topic(KafkaOptions kafka, String name, Map<String, String> commonSettings) {
+        void createTopic(Map<String, String> settings) throws ExecutionException, InterruptedException {
+            try (var admin = AdminClient.create(new HashMap<String, Object>(commonSettings))) {
+                var topic = new NewTopic(name, kafka.partitionCount(), (short) KafkaBrokers.BROKER_COUNT);
+                admin.createTopics(List.of(topic.configs(kafka.applyProperties("topic.", settings))))
+                        .all()
+                        .get();
+            }
+        }
+
+        ProducerSink openProducer() {
+            boolean synced = kafka.target() == Target.KAFKA_FSYNC;
+            Map<String, String> settings = new TreeMap<>(commonSettings);
+            settings.put("acks", "all");
+            settings.put("enable.idempotence", "true");
+            settings.put("send.buffer.bytes", "-1");
+            settings.put("max.request.size", String.valueOf(16 << 20));
+            // A batch is allocated at its full size, and a producer with keys of all partitions has one open for each.
+            settings.put(
+                    "batch.size",
+                    String.valueOf(kafka.producerPerPartition() ? (synced ? 4 << 20 : 2 << 20) : 128 << 10));
+            settings.put("buffer.memory", String.valueOf(kafka.producerPerPartition() ? 256 << 20 : 32 << 20));
+            // With one request in flight, a batch grows during the previous sync.
+            settings.put("linger.ms", synced ? "0" : "5");
+            settings.put("max.in.flight.requests.per.connection", synced ? "1" : "5");
+            return new ProducerSink(kafka.applyProperties("producer.", settings), name);
+        }
+
+        PartitionReader openConsumer(IntPredicate selectsPartition) {
+            Map<String, String> settings = new TreeMap<>(commonSettings);
+            settings.put("auto.offset.reset", "earliest");
+            settings.put("receive.buffer.bytes", "-1");
+            settings.put("max.poll.records", "10000");
+            settings.put("max.partition.fetch.bytes", String.valueOf(8 << 20));
+            return new PartitionReader(
+                    kafka.applyProperties("consumer.", settings),
+                    IntStream.range(0, kafka.partitionCount())
+                            .filter(selectsPartition)
+                            .mapToObj(partition -> new TopicPartition(name, partition))
+                            .toList());
+        }
+    }
+}
