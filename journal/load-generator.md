@@ -1,0 +1,28 @@
+# The load generator at millions of events a second
+
+The first generator read the clock twice, searched a cumulative table, drew 1 KB of random bytes and took a histogram lock
+for each event, and parked whenever it was ahead. One tail reader checked everything on one thread, and the stream was kept
+whole. None of that reaches 2 GB/s. The changes below landed together, so their separate gains were not measured.
+
+| Cost | Change |
+| --- | --- |
+| A wake-up for nearly every event at middle rates | At most one per 200 µs and thread. The wait counts as latency, so it can only make a figure worse. |
+| Clock and lag histogram | Once per burst of at most 64 events, with the lag of the first |
+| Key draw | An alias table |
+| Random bytes | One random number added to each word of a fixed block. A pool with random offsets was rejected: a compressor finds the repeats, and stored bytes are a reported figure. |
+| Per-key counters shared cache lines between threads | Ordered by writer |
+| Histograms grew with threads times seconds | Four per thread, merged into one per second |
+
+At 2,000,000 events/s of 100 bytes, on shared cores, the generator's threads took 0.75 cores, the writer's `append`
+included, and the checkers 0.67. The client library's loops took 3.9, so the library limits the generator's process.
+
+## Bounded disk use
+
+Replaying everything from object storage during the run would add a full cold read to the measured server CPU. So the tail
+consumer is the complete check, a retention deletes what is behind it, and the final replay covers what is left.
+
+## Shards
+
+A shard's writers have keys in all regions, but a reader is cheap only for a contiguous range. So a shard reads other keys than
+it writes, and cannot check counts alone. It saves its sent and received counts per key, and `combine` compares them.
+Recomputing the other shards' schedules from the seed was rejected: every shard would do the draws of all.
