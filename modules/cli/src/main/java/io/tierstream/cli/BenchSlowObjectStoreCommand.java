@@ -18,8 +18,11 @@ final class BenchSlowObjectStoreCommand extends ScenarioCommand {
             description = "The load on the high-priority stream. Default: ${DEFAULT-VALUE}.")
     long dispatchRate = 1000;
 
+    @Option(names = "--kill-node", description = "Kill and restart a node while the journal is full.")
+    boolean killNode;
+
     @Override
     Report runScenario(BenchOptions options, BenchCluster.Launcher launcher) throws IOException, InterruptedException {
-        return SlowObjectStoreScenario.runScenario(options, dispatchRate, launcher);
+        return SlowObjectStoreScenario.runScenario(options, dispatchRate, killNode, launcher);
     }
 }

@@ -14,8 +14,9 @@ class BenchTieringIT {
 
     @Test
     void losesNothingAndServesReadsThroughAFailoverWithAFullJournal() throws IOException {
-        JsonNode report = runBench("slow-object-store --rate 2000 --event-size 8192 --dispatch-rate 50 --warmup 1s"
-                + " --duration 2s --keys 1000 --writers 4 --set journal.capacity=128MiB");
+        JsonNode report =
+                runBench("slow-object-store --kill-node --rate 2000 --event-size 8192 --dispatch-rate 50 --warmup 1s"
+                        + " --duration 2s --keys 1000 --writers 4 --set journal.capacity=128MiB");
 
         assertThat(report.get("phases").findValuesAsText("phase"))
                 .containsSubsequence("latency", "cap", "outage_until_full", "failover", "recovery");

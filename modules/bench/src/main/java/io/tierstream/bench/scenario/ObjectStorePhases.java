@@ -63,7 +63,7 @@ final class ObjectStorePhases {
     }
 
     /** Starts both loads, and returns when the backlog has drained. */
-    void runPhases() throws IOException, InterruptedException {
+    void runPhases(boolean killsNode) throws IOException, InterruptedException {
         setFaults(0, 0);
         dispatch.start();
         run.start();
@@ -78,7 +78,11 @@ final class ObjectStorePhases {
         setFaults(1, 1); // The bandwidth limit also stops the uploads in progress.
         Instant outageStart = Instant.now();
         runPhase("outage_until_full", this::isJournalFull);
-        failOverFullJournal(outageStart);
+        if (killsNode) {
+            failOverFullJournal(outageStart);
+        } else {
+            verifyUntieredEvents(outageStart);
+        }
 
         setFaults(0, 0);
         long steadyBytes = 2 * Math.max(latency.start.untieredBytes, latency.end.untieredBytes);

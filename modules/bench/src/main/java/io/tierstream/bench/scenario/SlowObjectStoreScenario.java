@@ -26,7 +26,8 @@ public final class SlowObjectStoreScenario {
     private SlowObjectStoreScenario() {}
 
     /** The duration of {@code options} is that of each steady phase: latency alone, and the bandwidth cap. */
-    public static Report runScenario(BenchOptions options, long dispatchRate, BenchCluster.Launcher launcher)
+    public static Report runScenario(
+            BenchOptions options, long dispatchRate, boolean killsNode, BenchCluster.Launcher launcher)
             throws IOException, InterruptedException {
         BenchOptions.checkRange("dispatch rate", dispatchRate, 1, options.rate());
         Duration steadyDuration = options.duration().multipliedBy(2);
@@ -54,7 +55,7 @@ public final class SlowObjectStoreScenario {
                     TierstreamClient client =
                             TierstreamClient.connect(cluster.getEndpoints(), cluster.getClientOptions())) {
                 var phases = new ObjectStorePhases(options, faults, run, dispatch, client);
-                phases.runPhases();
+                phases.runPhases(killsNode);
                 dispatch.stopLoad();
                 run.stopLoad();
                 Report dispatchReport = dispatch.finish();
