@@ -174,6 +174,7 @@ final class LoadRun implements AutoCloseable {
     Report finish() throws IOException, InterruptedException {
         measurement.finish();
         verifyHistory();
+        measurement.addObjectWriteFigures();
         return report;
     }
 

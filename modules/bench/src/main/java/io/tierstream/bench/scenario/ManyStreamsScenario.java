@@ -2,8 +2,6 @@ package io.tierstream.bench.scenario;
 
 import io.tierstream.bench.BenchCluster;
 import io.tierstream.bench.BenchOptions;
-import io.tierstream.bench.FaultControl;
-import io.tierstream.bench.FaultControl.ObjectStoreCounters;
 import io.tierstream.bench.Report;
 import io.tierstream.bench.load.Flow;
 import io.tierstream.bench.load.KeySpace;
@@ -61,18 +59,8 @@ public final class ManyStreamsScenario {
             measurement.finish();
             List.of("tail_p50_ms", "tail_p99_ms", "split_count").forEach(name -> report.put(name, null));
             streams.verifyStreams(options.keyCount() + createdCount, measurement.getGenerator(), report);
-            addStorageFigures(cluster, measurement.getGenerator().getSentValueBytes(), report);
+            measurement.addObjectWriteFigures();
             return report;
-        }
-    }
-
-    /** Counts every write since the cluster started, those for the set-up and the final flush included. */
-    private static void addStorageFigures(BenchCluster cluster, long valueBytes, Report report) throws IOException {
-        FaultControl faults = cluster.findFaultControl().orElse(null);
-        if (faults != null) {
-            ObjectStoreCounters counters = faults.getObjectStoreCounters();
-            report.putDecimal("object_writes_per_gb", counters.putCount() * 1e9 / (double) valueBytes);
-            report.putDecimal("written_bytes_per_value_byte", (double) counters.putBytes() / valueBytes);
         }
     }
 }

@@ -2,6 +2,7 @@ package io.tierstream.bench.scenario;
 
 import io.tierstream.bench.BenchCluster;
 import io.tierstream.bench.BenchOptions;
+import io.tierstream.bench.FaultControl;
 import io.tierstream.bench.Report;
 import io.tierstream.bench.check.CheckedReader;
 import io.tierstream.bench.check.ConsumerCheck;
@@ -170,6 +171,17 @@ public final class Measurement {
         report.put("verified_event_count", verifiedCount);
         figures.addTables(report);
         return report;
+    }
+
+    /** Adds the writes to a local cluster's object store since its start, relative to this load. Call it after a flush. */
+    void addObjectWriteFigures() throws IOException {
+        FaultControl faults = cluster.findFaultControl().orElse(null);
+        if (faults != null) {
+            FaultControl.ObjectStoreCounters counters = faults.getObjectStoreCounters();
+            double valueBytes = (double) generator.getSentValueBytes();
+            report.putDecimal("object_writes_per_gb", counters.putCount() * 1e9 / valueBytes);
+            report.putDecimal("written_bytes_per_value_byte", counters.putBytes() / valueBytes);
+        }
     }
 
     /** Returns what {@link ShardCombiner} needs of a finished run that had a start time. */

@@ -45,7 +45,7 @@ final class ObjectStorePhases {
 
     private record Sample(long acknowledgedCount, long pendingCount) {}
 
-    private record Totals(int second, long acknowledgedCount, long untieredBytes, long putCount, long putBytes) {}
+    private record Totals(int second, long acknowledgedCount, long untieredBytes, long putBytes) {}
 
     private record Phase(String name, Totals start, Totals end) {
         double computeRate(long difference) {
@@ -117,10 +117,6 @@ final class ObjectStorePhases {
             rows.add(row);
         }
         report.put("phases", rows);
-        Totals totals = phases.getLast().end;
-        report.putDecimal(
-                "object_writes_per_gb",
-                totals.putCount * 1e9 / (double) (totals.acknowledgedCount * options.estimateValueBytes()));
     }
 
     /** Kills a store, verifies the untiered dispatch events through the new owners, and starts the node again. */
@@ -198,7 +194,7 @@ final class ObjectStorePhases {
 
     private Phase runPhase(String name, Duration timeout, BooleanSupplier isComplete)
             throws IOException, InterruptedException {
-        Totals start = phases.isEmpty() ? new Totals(0, 0, 0, 0, 0) : phases.getLast().end;
+        Totals start = phases.isEmpty() ? new Totals(0, 0, 0, 0) : phases.getLast().end;
         System.err.printf(Locale.ROOT, "%4d s phase %s%n", start.second, name);
         do {
             if (samples.size() > start.second + timeout.toSeconds()) {
@@ -212,11 +208,8 @@ final class ObjectStorePhases {
         } while (samples.size() <= run.getClock().getElapsed().toSeconds() || !isComplete.getAsBoolean());
         FaultControl.ObjectStoreCounters counters = faults.getObjectStoreCounters();
         var end = new Totals(
-                samples.size() - 1,
-                samples.getLast().acknowledgedCount,
-                getUntieredBytes(),
-                counters.putCount(),
-                counters.putBytes());
+                samples.size() - 1, samples.getLast().acknowledgedCount, getUntieredBytes(), counters.putBytes());
+
         phases.add(new Phase(name, start, end));
         return phases.getLast();
     }
