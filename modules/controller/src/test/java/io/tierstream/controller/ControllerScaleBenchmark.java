@@ -89,6 +89,7 @@ public final class ControllerScaleBenchmark {
                             segment.info.segmentId(),
                             EVENTS_PER_REPORT,
                             EVENTS_PER_REPORT * 1024L,
+                            0,
                             Collections.nCopies(sampleSize, segment.info.range().start())));
         }
         long roundBytes = loadsByContainer.keySet().stream()

@@ -205,6 +205,7 @@ final class FakeContainers {
                         segment.info.segmentId(),
                         eventCount,
                         eventCount * EVENT_BYTES,
+                        0,
                         sample));
             }
         }

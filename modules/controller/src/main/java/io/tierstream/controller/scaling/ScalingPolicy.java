@@ -143,13 +143,16 @@ public final class ScalingPolicy {
             if (overload > COLD_FRACTION) {
                 history.lastWarmNanos = nowNanos;
             }
-            if (overload > 1 && !mayIncludeBacklog) {
+            // A split pauses writers, so splitting on a backlog would cause the next one.
+            double presentLoad = load - segmentLoad.backlogCostBytes() * 1e9 / report.intervalNanos();
+            double presentOverload = presentLoad / getTarget(segment);
+            if (presentOverload > 1 && !mayIncludeBacklog) {
                 boolean confirmed = history.overloadedReportNumber == reportNumber - 1
-                        || (overload >= IMMEDIATE_SPLIT_OVERLOAD
+                        || (presentOverload >= IMMEDIATE_SPLIT_OVERLOAD
                                 && segmentLoad.eventCount() >= IMMEDIATE_SPLIT_EVENT_COUNT);
                 history.overloadedReportNumber = reportNumber;
                 StartEpoch split = confirmed && report.acceptsSplits()
-                        ? planSplit(segment, history, segmentLoad.keySample(), load)
+                        ? planSplit(segment, history, segmentLoad.keySample(), presentLoad)
                         : null;
                 if (split != null) {
                     splits.add(split);

@@ -89,8 +89,16 @@ public sealed interface SegmentMessage extends Message {
     /**
      * The load of a segment, with a sample of routing bytes in which each element stands for an equal share of it. The
      * sample is empty if the load is clearly below the stream's target.
+     *
+     * @param backlogCostBytes the part of the cost that writers produced before the report's interval
      */
-    record SegmentLoad(long streamId, long segmentId, long eventCount, long byteCount, List<Bytes> keySample) {
+    record SegmentLoad(
+            long streamId,
+            long segmentId,
+            long eventCount,
+            long byteCount,
+            long backlogCostBytes,
+            List<Bytes> keySample) {
         /** What each event adds to a load: the bytes whose handling costs about as much as its fixed work. */
         public static final int EVENT_COST_BYTES = 128;
     }

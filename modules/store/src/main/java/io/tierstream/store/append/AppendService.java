@@ -218,6 +218,13 @@ public final class AppendService {
                     ErrorCode.THROTTLED,
                     "the journal has no space for stream=" + segment.getStream().name());
         }
+        if (ageSeconds > 0) {
+            loadMeter.recordBacklog(
+                    segment,
+                    AppendBatch.getEventCount(batches, index),
+                    AppendBatch.getEndIndex(batches, index) - AppendBatch.getRecordsIndex(batches, index),
+                    ageSeconds);
+        }
         return null;
     }
 

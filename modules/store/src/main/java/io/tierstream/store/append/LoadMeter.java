@@ -43,6 +43,7 @@ public final class LoadMeter {
                         segment.getId(),
                         meter.eventCount,
                         meter.byteCount,
+                        meter.backlogCostBytes,
                         meter.isNearTarget(intervalNanos) ? meter.sample : List.of()));
             }
         }
@@ -52,12 +53,22 @@ public final class LoadMeter {
     }
 
     void recordEvents(AcceptedEvents events) {
-        SegmentMeter meter = meters.get(events.segment().getId());
+        getMeter(events.segment()).recordEvents(events);
+    }
+
+    /** Notes a batch whose oldest event has waited for {@code ageSeconds}. Only one second's share of it is present load. */
+    void recordBacklog(Segment segment, int eventCount, int batchBytes, int ageSeconds) {
+        long costBytes = batchBytes + (long) eventCount * SegmentLoad.EVENT_COST_BYTES;
+        getMeter(segment).backlogCostBytes += costBytes * ageSeconds / (ageSeconds + 1);
+    }
+
+    private SegmentMeter getMeter(Segment segment) {
+        SegmentMeter meter = meters.get(segment.getId());
         if (meter == null) {
-            meter = new SegmentMeter(events.segment());
-            meters.put(events.segment().getId(), meter);
+            meter = new SegmentMeter(segment);
+            meters.put(segment.getId(), meter);
         }
-        meter.recordEvents(events);
+        return meter;
     }
 
     private final class SegmentMeter {
@@ -65,6 +76,7 @@ public final class LoadMeter {
         List<Bytes> sample = new ArrayList<>();
         long eventCount;
         long byteCount;
+        long backlogCostBytes;
         long meanStride;
         long costUntilSample;
 

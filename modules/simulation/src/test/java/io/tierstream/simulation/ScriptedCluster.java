@@ -1,0 +1,92 @@
+package io.tierstream.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierstream.client.WriterOptions;
+import io.tierstream.client.admin.AdminOperations;
+import io.tierstream.client.cluster.ClusterClient;
+import io.tierstream.client.writer.StreamWriter;
+import io.tierstream.client.writer.WriterFactory;
+import io.tierstream.controller.ControllerConfig;
+import io.tierstream.controller.ControllerConfig.Voter;
+import io.tierstream.journal.JournalConfig;
+import io.tierstream.protocol.event.EventRecord;
+import io.tierstream.protocol.model.Address;
+import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.StreamConfig;
+import io.tierstream.simulation.cluster.ClusterConfig;
+import io.tierstream.simulation.cluster.SimulatedCluster;
+import io.tierstream.store.StoreConfig;
+import io.tierstream.testkit.SimulatedWorld;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/** A simulated cluster with production timing, in which nodes 1 to 3 are voters, with one stream and one writer. */
+final class ScriptedCluster {
+    static final String STREAM_NAME = "fleet";
+    static final Address ADMIN_ADDRESS = new Address("admin", 1);
+    static final Address WRITER_ADDRESS = new Address("writer", 1);
+
+    private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+    final SimulatedWorld world;
+    final SimulatedCluster cluster;
+    final AdminOperations admin;
+
+    private final StreamWriter writer;
+    private long eventCount;
+
+    ScriptedCluster(long seed, int nodeCount, StreamConfig config, List<Bytes> splitKeys) {
+        world = new SimulatedWorld(seed);
+        cluster = new SimulatedCluster(world, createConfig(nodeCount));
+        admin = new AdminOperations(createClient(ADMIN_ADDRESS));
+        world.runFor(Duration.ofSeconds(20));
+        awaitResult(admin.createStream(STREAM_NAME, config, splitKeys));
+        writer = awaitResult(new WriterFactory(createClient(WRITER_ADDRESS), Duration.ZERO)
+                .openWriter(STREAM_NAME, WriterOptions.DEFAULT));
+    }
+
+    /** Appends one event to each key, without waiting. */
+    void appendKeys(List<Bytes> keys) {
+        for (Bytes key : keys) {
+            byte[] record = EventRecord.encode(key.getArray(), new byte[1], EventRecord.NO_EVENT_TIME, List.of());
+            writer.append(eventCount++, record, (_, _) -> {}, 0);
+        }
+    }
+
+    void flushWriter() {
+        awaitResult(writer.flush());
+    }
+
+    void assertAllEventsStored() {
+        flushWriter();
+        assertThat(awaitResult(admin.describeStream(STREAM_NAME)).eventCount()).isEqualTo(eventCount);
+    }
+
+    /** Fails after 5 s of virtual time. */
+    <T> T awaitResult(CompletableFuture<T> future) {
+        world.runUntil(future::isDone, TIMEOUT);
+        return future.join();
+    }
+
+    private ClusterClient createClient(Address address) {
+        return new ClusterClient(
+                world.startProcess(address).createEventLoop(), cluster.getAddresses(), Duration.ofSeconds(30));
+    }
+
+    private static ClusterConfig createConfig(int nodeCount) {
+        List<Voter> voters = IntStream.rangeClosed(1, 3)
+                .mapToObj(nodeId -> new Voter(nodeId, ClusterConfig.getAddress(nodeId)))
+                .toList();
+        return new ClusterConfig(
+                nodeCount,
+                nodeCount,
+                2,
+                ControllerConfig.createDefault(voters),
+                JournalConfig.createSmall(3, 32 << 20),
+                StoreConfig.createDefault(64 << 20),
+                16 << 20);
+    }
+}
