@@ -28,6 +28,7 @@
         <module>modules/store</module>
         <module>modules/controller</module>
         <module>modules/s3-emulator</module>
+        <module>modules/kafka</module>
         <module>modules/server</module>
         <module>modules/bench</module>
         <module>modules/simulation</module>
@@ -149,6 +150,11 @@
             </dependency>
             <dependency>
                 <groupId>io.tierstream</groupId>
+                <artifactId>tierstream-kafka</artifactId>
+                <version>${project.version}</version>
+            </dependency>
+            <dependency>
+                <groupId>io.tierstream</groupId>
                 <artifactId>tierstream-server</artifactId>
                 <version>${project.version}</version>
             </dependency>
@@ -185,6 +191,11 @@
                 <groupId>org.apache.ratis</groupId>
                 <artifactId>ratis-metrics-default</artifactId>
                 <version>${ratis.version}</version>
+            </dependency>
+            <dependency>
+                <groupId>org.apache.kafka</groupId>
+                <artifactId>kafka-clients</artifactId>
+                <version>4.4.0</version>
             </dependency>
             <dependency>
                 <groupId>org.apache.parquet</groupId>

@@ -31,6 +31,10 @@
             <artifactId>tierstream-controller</artifactId>
         </dependency>
         <dependency>
+            <groupId>io.tierstream</groupId>
+            <artifactId>tierstream-kafka</artifactId>
+        </dependency>
+        <dependency>
             <groupId>software.amazon.awssdk</groupId>
             <artifactId>s3</artifactId>
         </dependency>
@@ -51,7 +55,6 @@
         <dependency>
             <groupId>io.tierstream</groupId>
             <artifactId>tierstream-client</artifactId>
-            <scope>test</scope>
         </dependency>
         <dependency>
             <groupId>org.bouncycastle</groupId>

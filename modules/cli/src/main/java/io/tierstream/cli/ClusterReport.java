@@ -21,6 +21,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The result of {@code cluster status}: local processes and the controller's members, joined by node id. */
@@ -31,6 +33,7 @@ final class ClusterReport {
 
     private final List<String> awaited;
     private final List<Integer> voterIds;
+    private final String kafkaEndpoints;
     private final SortedMap<Integer, Node> nodes = new TreeMap<>();
 
     private record Node(
@@ -61,6 +64,14 @@ final class ClusterReport {
             nodes.put(id, new Node(id, member.node().address(), member.node().roles(), getState(member), null, null));
         }
         LocalCluster cluster = target.localCluster();
+        kafkaEndpoints = cluster != null
+                ? cluster.getSpec().getKafkaEndpoints()
+                : Stream.ofNullable(view)
+                        .flatMap(known -> known.members().stream())
+                        .map(Member::node)
+                        .filter(node -> node.kafkaPort() > 0)
+                        .map(node -> new Address(node.address().host(), node.kafkaPort()).toString())
+                        .collect(Collectors.joining(","));
         if (cluster != null) {
             for (int id : cluster.getSpec().getNodeIds()) {
                 nodes.put(id, describeLocalNode(cluster, id, view == null ? null : view.findMember(id)));
@@ -71,7 +82,7 @@ final class ClusterReport {
     void printJson() throws IOException {
         Map<String, @Nullable Object> report = new LinkedHashMap<>();
         report.put("endpoints", target.endpoints());
-        report.put("kafka_endpoints", null);
+        report.put("kafka_endpoints", kafkaEndpoints.isEmpty() ? null : kafkaEndpoints);
         report.put("controller_available", status != null);
         report.put(
                 "container_count",
@@ -99,6 +110,9 @@ final class ClusterReport {
         }
         Output.printTable(rows);
         System.out.printf("%nEndpoints: %s%n", target.endpoints());
+        if (!kafkaEndpoints.isEmpty()) {
+            System.out.println("Kafka endpoints: " + kafkaEndpoints);
+        }
         LocalCluster cluster = target.localCluster();
         if (cluster != null) {
             Long pid = findPid(cluster.getObjectStore());

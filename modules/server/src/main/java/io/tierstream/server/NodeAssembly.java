@@ -54,6 +54,9 @@ public final class NodeAssembly {
         /** The committed voters, which a later start should ask too, since its settings may name only removed ones. */
         default void onVotersChanged(List<Voter> voters) {}
 
+        /** A newer view has arrived. */
+        default void onViewChanged(ClusterView view) {}
+
         /** The journal replica is out of service until the next start. The node continues in its other roles. */
         void onJournalFailed(String cause);
 
@@ -209,6 +212,7 @@ public final class NodeAssembly {
             if (store != null) {
                 store.onViewChanged(view);
             }
+            listener.onViewChanged(view);
         }
 
         @Override

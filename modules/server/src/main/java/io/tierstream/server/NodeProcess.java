@@ -7,7 +7,11 @@ import io.tierstream.controller.ControllerConfig;
 import io.tierstream.controller.ratis.RatisConfig;
 import io.tierstream.controller.ratis.RatisConsensus;
 import io.tierstream.journal.disk.FileDisk;
+import io.tierstream.kafka.KafkaConfig;
+import io.tierstream.kafka.KafkaListener;
+import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.NodeInfo;
 import io.tierstream.protocol.model.NodeInfo.Role;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.netty.NettyRuntime;
@@ -56,6 +60,7 @@ public final class NodeProcess implements AutoCloseable {
     private final ExecutorService workers;
     private final NodeSecurity security;
     private final NodeAssembly assembly;
+    private @Nullable KafkaListener kafkaListener;
 
     private NodeProcess(NodeConfig config, Consumer<Throwable> fatalErrorHandler, ResourceStack resources)
             throws IOException, ExecutionException {
@@ -73,7 +78,7 @@ public final class NodeProcess implements AutoCloseable {
                 new SecureRandom().nextLong(1, Long.MAX_VALUE),
                 dataDirectory.getClusterId(),
                 dataDirectory.getVoters());
-        this.assembly = new NodeAssembly(spec, openResources(), new AssemblyListener());
+        this.assembly = new NodeAssembly(spec, openResources(spec.self()), new AssemblyListener());
         resources.addResource((AutoCloseable) () -> waitForCallback(assembly::close, CLOSE_TIMEOUT));
         security.startTokenUpdates(assembly, dataDirectory, workers);
         LOGGER.info("Started {}", spec.self());
@@ -154,7 +159,7 @@ public final class NodeProcess implements AutoCloseable {
     }
 
     /** Opens the slow resources in parallel, and the event loops last, so that the loops are closed before them. */
-    private NodeResources openResources() throws IOException, ExecutionException {
+    private NodeResources openResources(NodeInfo self) throws IOException, ExecutionException {
         var runtime = new NettyRuntime(fatalErrorHandler, security.createNodePortTls());
         try (ExecutorService starter = Executors.newCachedThreadPool()) {
             Future<@Nullable RatisConsensus> consensus = starter.submit(this::openConsensus);
@@ -164,6 +169,9 @@ public final class NodeProcess implements AutoCloseable {
                     config.getValue(Settings.LISTEN_HOST),
                     config.getValue(Settings.LISTEN_PORT),
                     config.getValue(Settings.ADVERTISED_HOST));
+            if (self.kafkaPort() > 0) {
+                kafkaListener = openKafkaListener(self, runtime, server);
+            }
             return new NodeResources(
                     runtime::createLoop,
                     security.protectServer(server),
@@ -177,6 +185,23 @@ public final class NodeProcess implements AutoCloseable {
         } finally {
             resources.addResource(runtime);
         }
+    }
+
+    private KafkaListener openKafkaListener(NodeInfo self, NettyRuntime runtime, NettyServer server)
+            throws IOException {
+        var kafkaConfig = new KafkaConfig(
+                self,
+                config.getValue(Settings.LISTEN_HOST),
+                config.getValue(Settings.KAFKA_LOOP_COUNT),
+                config.getValue(Settings.KAFKA_KEYED_PARTITION_COUNT));
+        return new KafkaListener(
+                kafkaConfig,
+                runtime::createLoop,
+                server,
+                security.createEdgeSecurity(),
+                resources.addResource(Executors.newFixedThreadPool(
+                        kafkaConfig.loopCount(),
+                        Thread.ofPlatform().name("kafka-decoder-", 0).daemon().factory())));
     }
 
     private @Nullable RatisConsensus openConsensus() throws IOException {
@@ -314,6 +339,13 @@ public final class NodeProcess implements AutoCloseable {
                     LOGGER.warn("Cannot save the controller voters: {}", describeError(exception));
                 }
             });
+        }
+
+        @Override
+        public void onViewChanged(ClusterView view) {
+            if (kafkaListener != null) {
+                kafkaListener.onViewChanged(view);
+            }
         }
 
         @Override

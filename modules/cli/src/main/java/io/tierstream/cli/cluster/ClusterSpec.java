@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The saved definition of a local cluster, from which its addresses and node settings follow.
  *
- * <p>Node ids start at 1. Node {@code n} serves on {@code basePort + 10 * (n - 1)}, and runs Raft on the next port. The
+ * <p>Node ids start at 1. Node {@code n} serves on {@code basePort + 10 * (n - 1)}, and runs Raft and Kafka on the next two. The
  * emulator listens on {@code basePort + 9}.
  *
  * @param objectStoreDirectory the emulator's data directory, or null for the default inside the cluster's directory
@@ -42,6 +42,7 @@ public record ClusterSpec(
     private static final int PORT_COUNT = 500;
     private static final int PORTS_PER_NODE = 10;
     private static final int RAFT_PORT_OFFSET = 1;
+    private static final int KAFKA_PORT_OFFSET = 2;
     private static final int OBJECT_STORE_PORT_OFFSET = 9;
     private static final int QUORUM_NODE_COUNT = 3;
     private static final String OVERRIDE_PREFIX = "set.";
@@ -50,6 +51,7 @@ public record ClusterSpec(
             Settings.VOTERS,
             Settings.LISTEN_HOST,
             Settings.LISTEN_PORT,
+            Settings.KAFKA_PORT,
             Settings.ADVERTISED_HOST,
             Settings.SECURITY_DIRECTORY,
             Settings.DATA_DIRECTORY);
@@ -123,6 +125,15 @@ public record ClusterSpec(
         return getNodeIds().stream().map(id -> getNodeAddress(id).toString()).collect(Collectors.joining(","));
     }
 
+    /** Returns the bootstrap servers for Kafka clients. */
+    public String getKafkaEndpoints() {
+        return getNodeIds().stream().map(id -> HOST + ":" + getKafkaPort(id)).collect(Collectors.joining(","));
+    }
+
+    private int getKafkaPort(int nodeId) {
+        return getNodeAddress(nodeId).port() + KAFKA_PORT_OFFSET;
+    }
+
     public URI getObjectStoreUrl() {
         return URI.create("http://" + HOST + ":" + getObjectStorePort());
     }
@@ -134,7 +145,9 @@ public record ClusterSpec(
     /** Returns the ports that a node binds. */
     List<Integer> getNodePorts(int nodeId) {
         int port = getNodeAddress(nodeId).port();
-        return hasControllerRole(nodeId) ? List.of(port, port + RAFT_PORT_OFFSET) : List.of(port);
+        return hasControllerRole(nodeId)
+                ? List.of(port, port + RAFT_PORT_OFFSET, getKafkaPort(nodeId))
+                : List.of(port, getKafkaPort(nodeId));
     }
 
     /** Returns the number of voters, which is also the default replication factor. */
@@ -156,6 +169,7 @@ public record ClusterSpec(
         settings.put(
                 Settings.LISTEN_PORT.name(),
                 String.valueOf(getNodeAddress(nodeId).port()));
+        settings.put(Settings.KAFKA_PORT.name(), String.valueOf(getKafkaPort(nodeId)));
         settings.put(Settings.DATA_DIRECTORY.name(), dataDirectory.toString());
         settings.put(Settings.REPLICATION_FACTOR.name(), String.valueOf(getVoterCount()));
         settings.put(Settings.OBJECT_STORE_ENDPOINT.name(), getObjectStoreUrl().toString());

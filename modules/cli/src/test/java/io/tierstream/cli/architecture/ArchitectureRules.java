@@ -23,14 +23,16 @@ record ArchitectureRules(String rootPackage) {
             Map.entry("controller", Set.of("protocol")),
             Map.entry("client", Set.of("protocol", "chunk")),
             Map.entry("store", Set.of("protocol", "chunk")),
-            Map.entry("server", Set.of("protocol", "journal", "store", "controller")),
+            Map.entry("kafka", Set.of("protocol", "client")),
+            Map.entry("server", Set.of("protocol", "kafka", "journal", "store", "controller")),
             Map.entry("bench", Set.of("protocol", "client")),
             Map.entry("cli", Set.of("protocol", "client", "server", "bench", "s3emulator")),
             Map.entry(
                     "simulation",
                     Set.of("protocol", "chunk", "journal", "store", "controller", "server", "client", "testkit")));
 
-    private static final Set<String> STATE_MACHINE_MODULES = Set.of("journal", "store", "controller", "client");
+    private static final Set<String> STATE_MACHINE_MODULES =
+            Set.of("journal", "kafka", "store", "controller", "client");
 
     /** Packages that connect state machines to disks, to Raft and to application threads. */
     private static final Pattern ADAPTER_PACKAGE = Pattern.compile("client|.*\\.(disk|ratis)(\\..*)?");

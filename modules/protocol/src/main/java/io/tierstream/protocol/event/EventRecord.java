@@ -53,10 +53,7 @@ public final class EventRecord {
                 + (hasEventTime ? Long.BYTES : 0)
                 + (headers.isEmpty() ? 0 : Integer.BYTES + headerBytes.length)
                 + valueBytes.length;
-        int flags = (key == null ? NULL_KEY : 0)
-                | (value == null ? NULL_VALUE : 0)
-                | (hasEventTime ? HAS_EVENT_TIME : 0)
-                | (headers.isEmpty() ? 0 : HAS_HEADERS);
+        int flags = computeFlags(key == null, value == null, hasEventTime, headers);
         byte[] encoded = new byte[HEADER_BYTES + bodyLength];
         ByteBuffer output = ByteBuffer.wrap(encoded);
         output.put((byte) flags)
@@ -71,6 +68,43 @@ public final class EventRecord {
         }
         output.put(valueBytes);
         return encoded;
+    }
+
+    /** Like {@link #encode}, but appends to {@code output}, and consumes the remaining bytes of the two buffers. */
+    public static void write(
+            ByteBuf output,
+            @Nullable ByteBuffer key,
+            @Nullable ByteBuffer value,
+            long eventTimeMicros,
+            List<Header> headers) {
+        int keyLength = key == null ? 0 : key.remaining();
+        byte[] headerBytes = headers.isEmpty() ? EMPTY : encodeHeaders(headers);
+        checkSizes(keyLength, (long) (value == null ? 0 : value.remaining()) + headerBytes.length);
+        boolean hasEventTime = eventTimeMicros != NO_EVENT_TIME;
+        int index = output.writerIndex();
+        output.writeByte(computeFlags(key == null, value == null, hasEventTime, headers))
+                .writeShort(keyLength)
+                .writeInt(0);
+        if (key != null) {
+            output.writeBytes(key);
+        }
+        if (hasEventTime) {
+            output.writeLong(eventTimeMicros);
+        }
+        if (!headers.isEmpty()) {
+            output.writeInt(headerBytes.length).writeBytes(headerBytes);
+        }
+        if (value != null) {
+            output.writeBytes(value);
+        }
+        output.setInt(index + 3, output.writerIndex() - getKeyIndex(index));
+    }
+
+    private static int computeFlags(boolean nullKey, boolean nullValue, boolean hasEventTime, List<Header> headers) {
+        return (nullKey ? NULL_KEY : 0)
+                | (nullValue ? NULL_VALUE : 0)
+                | (hasEventTime ? HAS_EVENT_TIME : 0)
+                | (headers.isEmpty() ? 0 : HAS_HEADERS);
     }
 
     /**

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * session have no gaps, and the result names the offset. The request may be repeated, through any node.
  */
 public sealed interface PartitionMessage extends Message {
-    /** Starts the id of every writer that uses these messages. */
-    String WRITER_ID_PREFIX = "kafka:";
+    /** Ends the id of every writer that uses these messages. */
+    String WRITER_ID_SUFFIX = "@kafka";
 
     /** Appends batches in order. The result is {@link PartitionResults}, once all that it reports is committed. */
     @TypeId(190)
@@ -41,7 +41,7 @@ public sealed interface PartitionMessage extends Message {
      *
      * @param offset the partition offset of its first event, or {@link #UNKNOWN_OFFSET}
      * @param failure null if the batch is stored, by this request or an earlier one
-     * @param successor set with {@code SEGMENT_SEALED}
+     * @param successor set with {@code SEGMENT_SEALED}, if the container knows it
      */
     record PartitionResult(
             long offset,

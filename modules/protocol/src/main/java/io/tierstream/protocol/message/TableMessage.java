@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Small named maps in a container's state, with compare-and-set. They hold the Kafka listener's groups, offsets and
- * producer progress. Only nodes send these requests. Each is answered after a journal commit that follows its arrival.
+ * producer progress.   Each request is answered after a journal commit that follows its arrival.
  */
 public sealed interface TableMessage extends Message {
     /** The version of a table that does not exist. */
@@ -37,7 +37,7 @@ public sealed interface TableMessage extends Message {
     @TypeId(196)
     record ScanTables(String namePrefix, String key) implements TableMessage {}
 
-    /** The keys of {@code values} are table names. */
+    /** The keys of {@code values} are table names without the prefix. */
     @TypeId(197)
     record TableValues(List<TableEntry> values) implements TableMessage {}
 

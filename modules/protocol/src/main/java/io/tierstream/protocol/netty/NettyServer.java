@@ -18,10 +18,12 @@ import io.tierstream.protocol.runtime.ServiceRegistry.Registration;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The listening socket of a node and its registered services. It closes with its {@link NettyRuntime}. Thread-safe. */
@@ -29,6 +31,7 @@ public final class NettyServer implements ServiceRegistry {
     private final Map<Service, ServiceBinding> bindings = new ConcurrentHashMap<>();
     private final ConnectionLimiter limiter = new ConnectionLimiter();
     private final Address address;
+    private final NettyEventLoop acceptLoop;
 
     NettyServer(NettyEventLoop acceptLoop, String listenHost, int port, String advertisedHost) throws IOException {
         ChannelFactory<ServerChannel> channelFactory = acceptLoop.getRuntime().getSocketProvider()::createServerChannel;
@@ -50,14 +53,38 @@ public final class NettyServer implements ServiceRegistry {
                 })
                 .bind(InetAddress.getByName(listenHost), port)
                 .awaitUninterruptibly();
+        checkBinding(binding, listenHost, port);
+        this.acceptLoop = acceptLoop;
+        this.address = new Address(
+                advertisedHost, ((InetSocketAddress) binding.channel().localAddress()).getPort());
+    }
+
+    /**
+     * Binds another port, for a protocol that handles its own sockets. They count against the limit on client connections.
+     *
+     * @param loops from {@link NettyRuntime#createLoop}; each socket is registered with the next one
+     * @param initializer receives a socket and the index of its loop, on that loop
+     */
+    public void listenEdge(String listenHost, int port, List<EventLoop> loops, ObjIntConsumer<Channel> initializer)
+            throws IOException {
+        ServerChannel channel = acceptLoop.getRuntime().getSocketProvider().createServerChannel();
+        channel.config().setOption(ChannelOption.SO_REUSEADDR, true);
+        channel.pipeline().addLast(new EdgeAcceptor(loops, initializer, limiter));
+        checkBinding(acceptLoop.getExecutor().register(channel).awaitUninterruptibly(), listenHost, port);
+        checkBinding(
+                channel.bind(new InetSocketAddress(InetAddress.getByName(listenHost), port))
+                        .awaitUninterruptibly(),
+                listenHost,
+                port);
+    }
+
+    private static void checkBinding(ChannelFuture binding, String listenHost, int port) throws IOException {
         if (!binding.isSuccess()) {
             throw new IOException(
                     "cannot listen on address=%s:%d: %s"
                             .formatted(listenHost, port, binding.cause().getMessage()),
                     binding.cause());
         }
-        this.address = new Address(
-                advertisedHost, ((InetSocketAddress) binding.channel().localAddress()).getPort());
     }
 
     /** Returns the advertised host and the bound port. */

@@ -10,8 +10,6 @@ import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.Message.Request;
 import io.tierstream.protocol.message.Message.Response;
 import io.tierstream.protocol.message.ReadMessage.TieredSlices;
-import io.tierstream.protocol.message.TableMessage.TableEntry;
-import io.tierstream.protocol.message.TableMessage.TableValues;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.TierstreamException;
@@ -192,10 +190,6 @@ final class AccessGuard implements Connection, ConnectionHandler {
             result = new Streams(visible);
         } else if (result instanceof Groups groups && request instanceof ListGroups list) {
             result = new Groups(groups.generation(), selectVisibleGroups(list.streamId(), groups.groups()));
-        } else if (result instanceof TableValues tables) {
-            result = new TableValues(tables.values().stream()
-                    .map(entry -> new TableEntry(authorizer.unqualifyTable(entry.key()), entry.value()))
-                    .toList());
         }
         connection.send(new Response(requestId, result));
     }

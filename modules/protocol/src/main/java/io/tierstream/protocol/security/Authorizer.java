@@ -172,11 +172,6 @@ final class Authorizer {
         return ownerPrefix + name;
     }
 
-    /** Reverses {@link #qualifyTable}. */
-    String unqualifyTable(String storedName) {
-        return storedName.substring(ownerPrefix.length());
-    }
-
     /** Returns the name under which this principal knows a stored group, or null when it may not see the group. */
     @Nullable
     String findVisibleGroupName(long streamId, String storedName) {

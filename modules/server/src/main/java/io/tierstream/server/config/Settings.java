@@ -136,6 +136,25 @@ public final class Settings {
             config -> (int) Math.round(Math.sqrt(CORE_COUNT / 2.0)),
             "The threads that host containers. Fewer threads form larger journal entries.");
 
+    public static final Setting<Integer> KAFKA_PORT = define(
+            "kafka.port",
+            SettingType.ofInteger(0, 65_535),
+            "0",
+            "The port for Kafka clients, on `listen.host`. 0 disables the listener.");
+
+    public static final Setting<Integer> KAFKA_LOOP_COUNT = defineDerived(
+            "kafka.loop-count",
+            SettingType.ofInteger(1, 256),
+            "`store.loop-count`",
+            config -> config.getValue(CONTAINER_LOOP_COUNT),
+            "The threads that serve Kafka connections.");
+
+    public static final Setting<Integer> KAFKA_KEYED_PARTITION_COUNT = define(
+            "kafka.keyed-partition-count",
+            SettingType.ofInteger(1, 10_000),
+            "12",
+            "The partitions that an ordered or hashed stream shows to Kafka producers. Must be the same on all nodes.");
+
     public static final Setting<Boolean> WARM_UP = defineDerived(
             "store.warm-up",
             SettingType.BOOLEAN,

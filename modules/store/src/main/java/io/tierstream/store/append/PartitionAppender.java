@@ -72,7 +72,9 @@ public final class PartitionAppender {
             return new PartitionResult(
                     PartitionResult.UNKNOWN_OFFSET,
                     new Failure(ErrorCode.SEGMENT_SEALED, "segmentId=" + segment.getId() + " is sealed"),
-                    segment.getSuccessors().getFirst());
+                    segment.getSuccessors().isEmpty()
+                            ? null
+                            : segment.getSuccessors().getFirst());
         }
         ByteBuf records = Unpooled.wrappedBuffer(batch.records().getArray());
         int eventCount = validateBatch(batch, records);
@@ -126,15 +128,15 @@ public final class PartitionAppender {
     /** Checks an untrusted batch, and returns its event count. */
     private static int validateBatch(PartitionBatch batch, ByteBuf records) {
         String writerId = batch.session().writerId();
-        if (!writerId.startsWith(PartitionMessage.WRITER_ID_PREFIX)
+        if (!writerId.endsWith(PartitionMessage.WRITER_ID_SUFFIX)
                 || writerId.length() > Limits.MAX_STORED_WRITER_ID_LENGTH
                 || batch.session().callerSequences()
                 || batch.firstSequence() < 0) {
             throw new TierstreamException(
                     ErrorCode.INVALID_ARGUMENT,
-                    "a partition batch needs a writerId with prefix '%s' of at most %d characters, callerSequences=false and firstSequence=%d >= 0"
+                    "a partition batch needs a writerId with suffix '%s' of at most %d characters, callerSequences=false and firstSequence=%d >= 0"
                             .formatted(
-                                    PartitionMessage.WRITER_ID_PREFIX,
+                                    PartitionMessage.WRITER_ID_SUFFIX,
                                     Limits.MAX_STORED_WRITER_ID_LENGTH,
                                     batch.firstSequence()));
         }

@@ -50,7 +50,7 @@ final class PartitionOffsets {
     }
 
     void addBlock(WriterSession session, ByteBuf buffer, int blockIndex) {
-        if (session.writerId().startsWith(PartitionMessage.WRITER_ID_PREFIX)) {
+        if (session.writerId().endsWith(PartitionMessage.WRITER_ID_SUFFIX)) {
             int eventCount = EventBlock.getEventCount(buffer, blockIndex);
             addRun(new SequenceRun(
                     session,

@@ -81,7 +81,7 @@ public final class TableCatalog {
                 .takeWhile(name -> name.startsWith(namePrefix))
                 .map(name -> {
                     TableEntry entry = findEntry(name, key);
-                    return new TableEntry(name, entry == null ? null : entry.value());
+                    return new TableEntry(name.substring(namePrefix.length()), entry == null ? null : entry.value());
                 })
                 .toList();
     }

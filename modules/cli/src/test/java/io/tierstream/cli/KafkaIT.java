@@ -1,0 +1,368 @@
+package io.tierstream.cli;
+
+import static io.tierstream.cli.KafkaClients.pollRecords;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.tierstream.client.EventWriter;
+import io.tierstream.client.WriterOptions;
+import io.tierstream.protocol.model.Address;
+import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.Priority;
+import io.tierstream.protocol.model.Routing;
+import io.tierstream.protocol.model.StreamConfig;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.GroupListing;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.GroupState;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.errors.GroupNotEmptyException;
+import org.apache.kafka.common.errors.TopicExistsException;
+import org.apache.kafka.common.errors.UnknownMemberIdException;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The features of the Kafka listener, with stock clients on a healthy cluster. */
+class KafkaIT {
+    @RegisterExtension
+    static final ClusterExtension CLUSTER = new ClusterExtension(3, Map.of());
+
+    private final KafkaClients kafka = KafkaClients.of(CLUSTER);
+
+    @Test
+    void keepsEveryFieldAndOffsetAcrossCodecsAMoveAndTiering() throws Exception {
+        CLUSTER.getCommands().runCommand("stream create fields --routing partitioned --partitions 1");
+        List<ProducerRecord<String, String>> sent = new ArrayList<>();
+        for (String codec : List.of("none", "gzip", "snappy", "lz4", "zstd")) {
+            try (var producer = kafka.createProducer(Map.of("compression.type", codec))) {
+                for (String key : Arrays.asList(null, "", codec)) {
+                    var record = new ProducerRecord<>(
+                            "fields",
+                            0,
+                            1000L * (sent.size() + 1),
+                            key,
+                            key == null ? codec : key.isEmpty() ? null : "");
+                    record.headers().add("größe", codec.getBytes(UTF_8)).add("absent", null);
+                    assertThat(producer.send(record).get().offset()).isEqualTo(sent.size());
+                    sent.add(record);
+                }
+            }
+            if (codec.equals("gzip")) {
+                CLUSTER.getCommands().runCommand("stream move fields --partition 0");
+            } else if (codec.equals("snappy")) {
+                CLUSTER.getClient().getAdmin().flushStream("fields");
+            }
+        }
+
+        List<ConsumerRecord<String, String>> received = kafka.readTopic("fields", 1);
+        assertThat(received)
+                .extracting(record ->
+                        tuple(record.offset(), record.key(), record.value(), record.timestamp(), record.headers()))
+                .isEqualTo(sent.stream()
+                        .map(record -> tuple(
+                                (long) sent.indexOf(record),
+                                record.key(),
+                                record.value(),
+                                record.timestamp(),
+                                record.headers()))
+                        .toList());
+        try (var consumer = kafka.createConsumer(Map.of("auto.offset.reset", "none"))) {
+            var partition = new TopicPartition("fields", 0);
+            for (long offset : List.of(0L, 7L, 14L)) {
+                assertThat(consumer.offsetsForTimes(Map.of(partition, 1000 * offset + 1))
+                                .get(partition)
+                                .offset())
+                        .isEqualTo(offset);
+            }
+            assertThat(consumer.offsetsForTimes(Map.of(partition, 15_001L)).get(partition))
+                    .isNull();
+            consumer.assign(List.of(partition));
+            for (long offset : List.of(13L, 4L, 6L)) {
+                consumer.seek(partition, offset);
+                assertThat(pollRecords(consumer, 15 - offset).getFirst().offset())
+                        .isEqualTo(offset);
+            }
+            consumer.seek(partition, 16);
+            assertThatThrownBy(() -> pollRecords(consumer, 1)).isInstanceOf(OffsetOutOfRangeException.class);
+        }
+    }
+
+    @Test
+    void nativeJavaAndLibrdkafkaWritersAgreeOnPartitions() throws Exception {
+        createTopic("agreed", 7);
+        List<String> keys = IntStream.range(0, 200)
+                .mapToObj(index -> "é".repeat(index % 4) + index)
+                .toList();
+        try (var producer = kafka.createProducer(Map.of("acks", "0"));
+                EventWriter writer = CLUSTER.getClient().createWriter("agreed", WriterOptions.DEFAULT)) {
+            for (String key : keys) {
+                producer.send(new ProducerRecord<>("agreed", key, "java"));
+                writer.append(key.getBytes(UTF_8), "native".getBytes(UTF_8));
+            }
+        }
+        Path input = Files.write(
+                CLUSTER.getWorkingDirectory().resolve("agreed"),
+                keys.stream().map(key -> key + ":kcat").toList());
+        CommandRunner.waitForResult(
+                        kafka.createKcat("-P -t agreed -K : -z zstd -X partitioner=murmur2_random -l " + input)
+                                .start())
+                .assertStatus(0);
+        KafkaClients.waitUntil(
+                "the records with acks=0",
+                () -> CLUSTER.getClient().getAdmin().describeStream("agreed").eventCount() == 600);
+
+        assertThat(kafka.readTopic("agreed", 7).stream()
+                        .map(record -> record.key() + " " + record.partition())
+                        .distinct())
+                .hasSameSizeAs(keys);
+        assertThat(KafkaClients.readStream(CLUSTER.getClient(), "agreed")).hasSize(600);
+        assertThat(CommandRunner.waitForResult(
+                                kafka.createKcat("-C -t agreed -e -q").start())
+                        .assertStatus(0)
+                        .getLines())
+                .hasSize(600);
+        assertThat(CLUSTER.getCommands().runCommand("read agreed --key 4").getLines())
+                .containsExactlyInAnyOrder("java", "native", "kcat");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"PARTITIONED", "ORDERED", "HASHED"})
+    void storesABatchOnceWhenItsRetryReachesAnotherNode(Routing routing) {
+        String topic = "retried-" + routing;
+        boolean partitioned = routing == Routing.PARTITIONED;
+        var admin = CLUSTER.getClient().getAdmin();
+        admin.createStream(
+                topic,
+                partitioned
+                        ? StreamConfig.DEFAULT.withPartitions(1)
+                        : new StreamConfig(routing, 4_000_000, 0, Priority.NORMAL),
+                List.of());
+        List<RawKafkaClient> nodes = listNodes();
+        long producerId = nodes.getFirst().initProducerId();
+
+        assertError(nodes.get(1).produce(topic, producerId, 0, 3, 3), Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
+        assertStored(nodes.get(0).produce(topic, producerId, 0, 0, 3), partitioned ? 0 : -1);
+        assertStored(nodes.get(0).produce(topic, nodes.get(1).initProducerId(), 0, 0, 1), partitioned ? 3 : -1);
+        assertStored(nodes.get(1).produce(topic, producerId, 0, 3, 3), partitioned ? 4 : -1);
+        if (partitioned) {
+            admin.movePartitions(topic, List.of(0));
+        } else {
+            admin.scaleStream(topic, List.of(Bytes.ofUtf8("4")), List.of());
+        }
+        for (RawKafkaClient node : nodes) {
+            assertStored(node.produce(topic, producerId, 0, 0, 3), partitioned ? 0 : -1);
+            assertStored(node.produce(topic, producerId, 0, 3, 3), partitioned ? 4 : -1);
+            assertError(node.produce(topic, producerId, 0, 7, 1), Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
+        }
+        assertStored(nodes.get(2).produce(topic, producerId, 1, 0, 1), partitioned ? 7 : -1);
+        assertError(nodes.get(0).produce(topic, producerId, 0, 6, 1), Errors.INVALID_PRODUCER_EPOCH);
+
+        assertThat(KafkaClients.readStream(CLUSTER.getClient(), topic))
+                .extracting(event -> new String(event.value(), UTF_8))
+                .containsExactlyInAnyOrder("0", "1", "2", "0", "3", "4", "5", "0");
+    }
+
+    @Test
+    void managesGroupsAndTheirOffsets() throws Exception {
+        createTopic("grouped", 1);
+        var partition = new TopicPartition("grouped", 0);
+        Map<String, Object> settings =
+                Map.of("group.id", "readers", "auto.offset.reset", "earliest", "enable.auto.commit", false);
+        try (var producer = kafka.createProducer(Map.of());
+                Admin admin = kafka.createAdmin()) {
+            IntStream.range(0, 10).forEach(index -> producer.send(new ProducerRecord<>("grouped", "value")));
+            try (var consumer = kafka.createConsumer(settings)) {
+                consumer.subscribe(List.of("grouped"));
+                pollRecords(consumer, 10);
+                consumer.commitSync(Map.of(partition, new OffsetAndMetadata(6, "note")));
+                var description = admin.describeConsumerGroups(List.of("readers"))
+                        .all()
+                        .get()
+                        .get("readers");
+                assertThat(description.groupState()).isEqualTo(GroupState.STABLE);
+                assertThat(description.members())
+                        .flatExtracting(member -> member.assignment().topicPartitions())
+                        .containsExactly(partition);
+                assertThatThrownBy(
+                                admin.deleteConsumerGroups(List.of("readers")).all()::get)
+                        .hasCauseInstanceOf(GroupNotEmptyException.class);
+                assertThatThrownBy(
+                                admin.alterConsumerGroupOffsets("readers", Map.of(partition, new OffsetAndMetadata(0)))
+                                        .all()::get)
+                        .hasCauseInstanceOf(UnknownMemberIdException.class);
+            }
+            assertThat(admin.listConsumerGroupOffsets("readers")
+                            .partitionsToOffsetAndMetadata()
+                            .get())
+                    .isEqualTo(Map.of(partition, new OffsetAndMetadata(6, "note")));
+            try (var consumer = kafka.createConsumer(settings)) {
+                consumer.subscribe(List.of("grouped"));
+                assertThat(pollRecords(consumer, 4).getFirst().offset()).isEqualTo(6);
+            }
+            assertThat(admin.listGroups().all().get())
+                    .extracting(GroupListing::groupId)
+                    .contains("readers");
+            admin.deleteConsumerGroups(List.of("readers")).all().get();
+            assertThat(admin.listGroups().all().get())
+                    .extracting(GroupListing::groupId)
+                    .doesNotContain("readers");
+            assertThat(admin.listConsumerGroupOffsets("readers")
+                            .partitionsToOffsetAndMetadata()
+                            .get())
+                    .isEmpty();
+        }
+    }
+
+    @Test
+    void keepsOffsetsAfterATruncationAndForgetsThemAfterADeletion() throws Exception {
+        createTopic("expiring", 1);
+        var partition = new TopicPartition("expiring", 0);
+        var streams = CLUSTER.getClient().getAdmin();
+        try (var producer = kafka.createProducer(Map.of());
+                var consumer = kafka.createConsumer(
+                        Map.of("group.id", "late", "auto.offset.reset", "none", "enable.auto.commit", false));
+                Admin admin = kafka.createAdmin()) {
+            for (int index = 0; index < 6; index++) {
+                producer.send(new ProducerRecord<>("expiring", "old")).get();
+                if (index == 1) {
+                    streams.movePartitions("expiring", List.of(0));
+                }
+            }
+            streams.flushStream("expiring");
+            long startMicros = KafkaClients.readStream(CLUSTER.getClient(), "expiring")
+                    .get(4)
+                    .appendTimeMicros();
+            streams.truncateStream("expiring", Instant.EPOCH.plusNanos(startMicros * 1000));
+
+            assertThat(kafka.readTopic("expiring", 1))
+                    .extracting(ConsumerRecord::offset)
+                    .containsExactly(4L, 5L);
+            consumer.assign(List.of(partition));
+            for (long offset : List.of(0L, 3L)) {
+                consumer.seek(partition, offset);
+                assertThatThrownBy(() -> pollRecords(consumer, 1)).isInstanceOf(OffsetOutOfRangeException.class);
+            }
+            consumer.commitSync(Map.of(partition, new OffsetAndMetadata(5)));
+
+            admin.deleteTopics(List.of("expiring")).all().get();
+            assertThat(admin.listTopics().names().get()).doesNotContain("expiring");
+            createTopic("expiring", 1);
+            assertThat(producer.send(new ProducerRecord<>("expiring", "new"))
+                            .get()
+                            .offset())
+                    .isZero();
+            assertThat(admin.listConsumerGroupOffsets("late")
+                            .partitionsToOffsetAndMetadata()
+                            .get())
+                    .isEmpty();
+            assertThat(kafka.readTopic("expiring", 1))
+                    .extracting(ConsumerRecord::value)
+                    .containsExactly("new");
+        }
+    }
+
+    @Test
+    void refusesWhatItDoesNotSupport() throws Exception {
+        createTopic("strict", 1);
+        CLUSTER.getClient().getAdmin().createStream("keyed", StreamConfig.DEFAULT, List.of());
+        try (Admin admin = kafka.createAdmin();
+                var transactional = kafka.createProducer(Map.of("transactional.id", "transaction"));
+                var producer = kafka.createProducer(Map.of());
+                var consumer = kafka.createConsumer(Map.of())) {
+            var compacted = new NewTopic("compacted", 1, (short) 3).configs(Map.of("cleanup.policy", "compact"));
+            assertThatThrownBy(admin.createTopics(List.of(compacted)).all()::get)
+                    .hasMessageContaining("cleanup.policy=compact is not supported");
+            assertThatThrownBy(() -> createTopic("strict", 1)).hasCauseInstanceOf(TopicExistsException.class);
+            assertThatThrownBy(() -> createTopic("wide", 10_001))
+                    .hasMessageContaining("partitions=10001 is outside the range [1, 10000]");
+            assertThat(admin.listTopics().names().get())
+                    .contains("strict", "keyed")
+                    .doesNotContain("compacted");
+            assertThatThrownBy(transactional::initTransactions)
+                    .hasStackTraceContaining("does not support transactions");
+            assertThatThrownBy(producer.send(new ProducerRecord<>("strict", "k".repeat(1025), ""))::get)
+                    .hasMessageContaining("key length=1025");
+            assertThat(producer.send(new ProducerRecord<>("strict", "key", ""))
+                            .get()
+                            .offset())
+                    .isZero();
+            consumer.assign(List.of(new TopicPartition("keyed", 0)));
+
+            assertThatThrownBy(() -> pollRecords(consumer, 1)).hasMessageContaining("keyed");
+        }
+        assertThat(CLUSTER.getCommands().runFailingCommand(2, "stream scale strict --split-at a"))
+                .contains("neither splits nor merges");
+    }
+
+    @Test
+    void survivesMalformedRequests() throws Exception {
+        createTopic("malformed", 1);
+        RawKafkaClient node = listNodes().getFirst();
+        assertThat(node.sendFrame(Integer.MAX_VALUE, new byte[0])).isNull();
+        assertThat(node.sendFrame(-1, new byte[0])).isNull();
+        assertThat(node.sendFrame(12, new byte[] {0, 3, 0, 8, 0, 0, 0, 1, 0, 0, 127, 127}))
+                .isNull();
+
+        MemoryRecords damaged = MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[100]));
+        damaged.buffer().put(damaged.sizeInBytes() - 5, (byte) 1);
+        assertError(node.produce("malformed", damaged), Errors.CORRUPT_MESSAGE);
+        var large = new SimpleRecord(new byte[5 << 20]);
+        assertError(
+                node.produce(
+                        "malformed",
+                        MemoryRecords.withRecords(Compression.zstd().build(), large, large)),
+                Errors.MESSAGE_TOO_LARGE);
+        assertError(node.produce("absent", damaged), Errors.UNKNOWN_TOPIC_OR_PARTITION);
+        assertStored(node.produce("malformed", MemoryRecords.withRecords(Compression.NONE, large)), 0);
+        assertThat(kafka.readTopic("malformed", 1).getFirst().serializedValueSize())
+                .isEqualTo(5 << 20);
+    }
+
+    private void createTopic(String name, int partitionCount) throws Exception {
+        try (Admin admin = kafka.createAdmin()) {
+            admin.createTopics(List.of(new NewTopic(name, partitionCount, (short) 3)))
+                    .all()
+                    .get();
+        }
+    }
+
+    private List<RawKafkaClient> listNodes() {
+        return Stream.of(kafka.bootstrapServers().split(","))
+                .map(Address::parse)
+                .map(RawKafkaClient::new)
+                .toList();
+    }
+
+    private static void assertStored(PartitionProduceResponse response, long expectedOffset) {
+        assertError(response, Errors.NONE);
+        assertThat(response.baseOffset()).isEqualTo(expectedOffset);
+    }
+
+    private static void assertError(PartitionProduceResponse response, Errors expectedError) {
+        assertThat(Errors.forCode(response.errorCode()))
+                .as(response.errorMessage())
+                .isEqualTo(expectedError);
+    }
+}

@@ -1,0 +1,98 @@
+package io.tierstream.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tierstream.protocol.model.Address;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
+import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.InitProducerIdRequest;
+import org.apache.kafka.common.requests.InitProducerIdResponse;
+import org.apache.kafka.common.requests.ProduceRequest;
+import org.apache.kafka.common.requests.ProduceResponse;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.utils.Utils;
+
+/** Sends single requests to a chosen node, to repeat and reorder batches as a producer does after a failure. */
+record RawKafkaClient(Address address) {
+    private static final short PRODUCE_VERSION = 8;
+
+    long initProducerId() {
+        var request = new InitProducerIdRequestData().setTransactionalId(null).setTransactionTimeoutMs(1000);
+        return ((InitProducerIdResponse) sendRequest(new InitProducerIdRequest.Builder(request).build((short) 4)))
+                .data()
+                .producerId();
+    }
+
+    /** Sends a batch whose keys and values are its sequences, until the answer is not a retryable error. */
+    PartitionProduceResponse produce(String topic, long producerId, int epoch, int firstSequence, int recordCount) {
+        SimpleRecord[] records = IntStream.range(firstSequence, firstSequence + recordCount)
+                .mapToObj(sequence -> String.valueOf(sequence).getBytes(UTF_8))
+                .map(text -> new SimpleRecord(text, text))
+                .toArray(SimpleRecord[]::new);
+        var result = new AtomicReference<PartitionProduceResponse>();
+        KafkaClients.waitUntil("an answer from " + address, () -> {
+            result.set(produce(
+                    topic,
+                    MemoryRecords.withIdempotentRecords(
+                            Compression.NONE, producerId, (short) epoch, firstSequence, records)));
+            return result.get().errorCode() != Errors.NOT_LEADER_OR_FOLLOWER.code();
+        });
+        return result.get();
+    }
+
+    PartitionProduceResponse produce(String topic, MemoryRecords records) {
+        var request = new ProduceRequestData().setAcks((short) -1);
+        request.topicData()
+                .add(new TopicProduceData()
+                        .setName(topic)
+                        .setPartitionData(List.of(new PartitionProduceData().setRecords(records))));
+        var response = (ProduceResponse) sendRequest(new ProduceRequest(request, PRODUCE_VERSION));
+        return response.data()
+                .responses()
+                .iterator()
+                .next()
+                .partitionResponses()
+                .getFirst();
+    }
+
+    /** Sends {@code frame} after its length, and returns the response, or null if the node closes the connection. */
+    ByteBuffer sendFrame(int length, byte[] frame) {
+        try (var socket = new Socket(address.host(), address.port())) {
+            socket.setSoTimeout((int) KafkaClients.TIMEOUT.toMillis());
+            socket.getOutputStream()
+                    .write(ByteBuffer.allocate(Integer.BYTES + frame.length)
+                            .putInt(length)
+                            .put(frame)
+                            .array());
+            byte[] prefix = socket.getInputStream().readNBytes(Integer.BYTES);
+            return prefix.length == 0
+                    ? null
+                    : ByteBuffer.wrap(socket.getInputStream()
+                            .readNBytes(ByteBuffer.wrap(prefix).getInt()));
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    private AbstractResponse sendRequest(AbstractRequest request) {
+        var header = new RequestHeader(request.apiKey(), request.version(), "raw", 1);
+        byte[] frame = Utils.toArray(request.serializeWithHeader(header));
+        return AbstractResponse.parseResponse(sendFrame(frame.length, frame), header);
+    }
+}

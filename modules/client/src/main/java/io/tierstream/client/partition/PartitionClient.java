@@ -1,0 +1,93 @@
+package io.tierstream.client.partition;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tierstream.client.cluster.ClusterClient;
+import io.tierstream.client.reader.StreamCut;
+import io.tierstream.protocol.message.ControllerMessage.Layout;
+import io.tierstream.protocol.message.PartitionMessage;
+import io.tierstream.protocol.message.PartitionMessage.AppendToPartitions;
+import io.tierstream.protocol.message.PartitionMessage.PartitionBatch;
+import io.tierstream.protocol.message.PartitionMessage.PartitionResult;
+import io.tierstream.protocol.message.PartitionMessage.PartitionResults;
+import io.tierstream.protocol.message.SegmentMessage.SegmentTail;
+import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.model.StreamInfo;
+import io.tierstream.protocol.model.WriterSession;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+
+/** One event loop's access to the partitions of partitioned streams, by partition offset. Confined to that loop. */
+public final class PartitionClient {
+    private static final int SEGMENT_ID_BYTES = 64;
+
+    private final ClusterClient cluster;
+    private final LayoutCache layouts;
+    private final RequestBatcher<PartitionBatch, PartitionResult> appends;
+    private final RequestBatcher<SegmentInfo, SegmentTail> tails;
+    private final String ownWriterId;
+    private long lastOwnEpoch;
+
+    /** A segment of a partition's chain, and its tail at some time. */
+    public record Link(SegmentInfo segment, SegmentTail tail) {
+        public long getBaseOffset() {
+            return tail.baseOffset();
+        }
+
+        public long getEndOffset() {
+            return tail.baseOffset() + tail.endOffset();
+        }
+    }
+
+    public PartitionClient(ClusterClient cluster, LayoutCache layouts) {
+        this.cluster = cluster;
+        this.layouts = layouts;
+        this.appends = new RequestBatcher<>(
+                cluster.getLoop(),
+                (streamId, containerId, batches) -> cluster.callContainer(
+                                containerId, new AppendToPartitions(streamId, batches), PartitionResults.class)
+                        .thenApply(PartitionResults::results));
+        this.tails = new RequestBatcher<>(
+                cluster.getLoop(), (streamId, containerId, segments) -> StreamCut.fetchTails(cluster, segments));
+        RandomGenerator random = cluster.getLoop().getRandom();
+        this.ownWriterId =
+                "%016x%016x%s".formatted(random.nextLong(), random.nextLong(), PartitionMessage.WRITER_ID_SUFFIX);
+    }
+
+    public PartitionWriter createWriter(Layout layout, int partition) {
+        return new PartitionWriter(this, layout.stream(), layout.segments().get(partition));
+    }
+
+    /** Returns the active segment of a partition. Its end offset follows every event acknowledged before this call. */
+    public CompletableFuture<Link> findLastLink(Layout layout, int partition) {
+        return findLink(layout.stream(), layout.segments().get(partition), Long.MAX_VALUE);
+    }
+
+    /** Follows the chain from {@code start} to the first segment that ends after {@code offset}, or else the active one. */
+    public CompletableFuture<Link> findLink(StreamInfo stream, SegmentInfo start, long offset) {
+        return tails.addItem(stream.streamId(), start.containerId(), start, SEGMENT_ID_BYTES)
+                .thenCompose(tail -> {
+                    var link = new Link(start, tail);
+                    return offset < link.getEndOffset() || tail.successors().isEmpty()
+                            ? completedFuture(link)
+                            : findLink(stream, tail.successors().get(0), offset);
+                });
+    }
+
+    ClusterClient getCluster() {
+        return cluster;
+    }
+
+    LayoutCache getLayouts() {
+        return layouts;
+    }
+
+    WriterSession createOwnSession() {
+        return new WriterSession(ownWriterId, ++lastOwnEpoch, false);
+    }
+
+    CompletableFuture<PartitionResult> sendBatch(long streamId, int containerId, PartitionBatch batch) {
+        return appends.addItem(
+                streamId, containerId, batch, SEGMENT_ID_BYTES + batch.records().getLength());
+    }
+}

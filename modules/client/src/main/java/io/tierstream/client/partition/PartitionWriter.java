@@ -1,0 +1,176 @@
+package io.tierstream.client.partition;
+
+import io.tierstream.client.cluster.Failures;
+import io.tierstream.client.cluster.Futures;
+import io.tierstream.protocol.message.ControllerMessage.Layout;
+import io.tierstream.protocol.message.Message.Failure;
+import io.tierstream.protocol.message.PartitionMessage.PartitionBatch;
+import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.Partitions;
+import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.model.StreamInfo;
+import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.model.WriterSession;
+import io.tierstream.protocol.rpc.Backoff;
+import io.tierstream.protocol.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends the batches of any number of producers to one partition, pipelined and in order. After a refusal it waits for
+ * the batches in flight, and sends all unanswered ones again. The segment decides what is a duplicate or a gap, so a
+ * producer may repeat a batch through any other writer. Confined to its event loop.
+ */
+public final class PartitionWriter {
+    private static final long INITIAL_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+    private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    private final PartitionClient client;
+    private final EventLoop loop;
+    private final StreamInfo stream;
+    private final Backoff backoff;
+    private final Deque<Batch> batches = new ArrayDeque<>(4);
+    private SegmentInfo segment;
+    private WriterSession ownSession;
+    private long ownSequence;
+    private int inFlightCount;
+
+    /** Set from a refusal until the batches are sent again. */
+    private @Nullable Failure refusal;
+
+    private static final class Batch {
+        final CompletableFuture<Long> result = new CompletableFuture<>();
+        final WriterSession session;
+        final int firstSequence;
+        final Bytes records;
+        final long startNanos;
+
+        Batch(WriterSession session, int firstSequence, Bytes records, long startNanos) {
+            this.session = session;
+            this.firstSequence = firstSequence;
+            this.records = records;
+            this.startNanos = startNanos;
+        }
+    }
+
+    PartitionWriter(PartitionClient client, StreamInfo stream, SegmentInfo segment) {
+        this.client = client;
+        this.loop = client.getCluster().getLoop();
+        this.stream = stream;
+        this.segment = segment;
+        this.backoff = new Backoff(loop, INITIAL_RETRY_DELAY_NANOS, MAX_RETRY_DELAY_NANOS);
+        this.ownSession = client.createOwnSession();
+    }
+
+    public boolean isIdle() {
+        return batches.isEmpty();
+    }
+
+    /**
+     * Appends a {@link PartitionBatch}, and returns the partition offset of its first event, or {@code UNKNOWN_OFFSET}. It
+     * fails with {@code OUT_OF_ORDER} if earlier sequences are missing, and with {@code TIMEOUT} if the outcome is unknown.
+     */
+    public CompletableFuture<Long> append(WriterSession session, int firstSequence, Bytes records) {
+        var batch = new Batch(session, firstSequence, records, loop.getNanos());
+        batches.add(batch);
+        if (refusal == null) {
+            sendBatch(batch);
+        }
+        return batch.result;
+    }
+
+    /** Appends for a producer without sequences. The writer supplies its own, so that its retries add no duplicate. */
+    public CompletableFuture<Long> appendUnsequenced(int eventCount, Bytes records) {
+        int firstSequence = (int) ownSequence & Integer.MAX_VALUE;
+        ownSequence += eventCount;
+        return append(ownSession, firstSequence, records);
+    }
+
+    private void sendBatch(Batch batch) {
+        boolean first = batch.equals(batches.peek());
+        inFlightCount++;
+        var request = new PartitionBatch(segment.segmentId(), batch.session, batch.firstSequence, batch.records);
+        client.sendBatch(stream.streamId(), segment.containerId(), request).whenComplete((result, error) -> {
+            inFlightCount--;
+            Failure failure = error == null ? result.failure() : Failure.of(Failures.unwrapError(error));
+            if (failure == null) {
+                batches.remove(batch);
+                batch.result.complete(result.offset());
+            } else if ((!failure.code().isRetryable() && failure.code() != ErrorCode.DATA_EXPIRED)
+                    || (failure.code() == ErrorCode.OUT_OF_ORDER && first)) {
+                failBatch(batch, failure.toException()); // Behind another batch, a gap may be that batch's refusal.
+            } else {
+                refusal = refusal == null ? failure : refusal;
+                if (error == null && result.successor() != null) {
+                    learnSegment(result.successor());
+                }
+            }
+            if (inFlightCount == 0 && refusal != null) {
+                scheduleRetry(refusal);
+            } else if (refusal == null) {
+                backoff.reset();
+            }
+        });
+    }
+
+    private void scheduleRetry(Failure cause) {
+        if (cause.code() != ErrorCode.THROTTLED && cause.code() != ErrorCode.OUT_OF_ORDER) {
+            Futures.handleOutcome(
+                    loop, client.getLayouts().fetchLayout(stream.name()), this::learnLayout, this::handleLookupError);
+        }
+        backoff.scheduleRetry(() -> {
+            long timeoutNanos = client.getCluster().getRequestTimeoutNanos();
+            if (!batches.isEmpty() && loop.getNanos() - batches.element().startNanos > timeoutNanos) {
+                failBatches(new TierstreamException(
+                        ErrorCode.TIMEOUT,
+                        "an append to stream='%s', partition=%d was not acknowledged within %d ms; the last refusal was %s: %s"
+                                .formatted(
+                                        stream.name(),
+                                        Partitions.getPartition(segment),
+                                        timeoutNanos / 1_000_000,
+                                        cause.code(),
+                                        cause.message())));
+            }
+            refusal = null;
+            batches.forEach(this::sendBatch);
+        });
+    }
+
+    private void learnLayout(Layout layout) {
+        if (layout.stream().streamId() == stream.streamId()) {
+            learnSegment(layout.segments().get(Partitions.getPartition(segment)));
+        } else if (layout.stream().streamId() > stream.streamId()) {
+            failBatches(stream.createDeletedException());
+        }
+    }
+
+    private void handleLookupError(TierstreamException error) {
+        if (!error.isRetryable()) {
+            failBatches(error);
+        }
+    }
+
+    private void learnSegment(SegmentInfo candidate) {
+        if (candidate.segmentId() > segment.segmentId()) {
+            segment = candidate;
+        }
+    }
+
+    private void failBatches(TierstreamException error) {
+        List.copyOf(batches).forEach(batch -> failBatch(batch, error));
+    }
+
+    private void failBatch(Batch batch, TierstreamException error) {
+        batches.remove(batch);
+        if (batch.session.equals(ownSession)) {
+            ownSession = client.createOwnSession(); // The old session may have a gap now.
+            ownSequence = 0;
+        }
+        batch.result.completeExceptionally(error);
+    }
+}

@@ -1,0 +1,82 @@
+package io.tierstream.client.partition;
+
+import io.tierstream.client.cluster.ClusterClient;
+import io.tierstream.client.cluster.Futures;
+import io.tierstream.protocol.message.TableMessage.GetTable;
+import io.tierstream.protocol.message.TableMessage.Table;
+import io.tierstream.protocol.message.TableMessage.TableEntry;
+import io.tierstream.protocol.message.TableMessage.TableUpdated;
+import io.tierstream.protocol.message.TableMessage.UpdateTable;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Updates one table in order, on the condition that nobody else has since it was opened. Updates that wait for a running
+ * one are combined. After any failure every later update fails too, and the user opens the table again. Confined to its
+ * event loop.
+ */
+public final class TableHandle {
+    private final int containerId;
+    private final String name;
+    private final Duration timeToLive;
+    private final Map<String, TableEntry> waitingEntries = new LinkedHashMap<>();
+    private ClusterClient cluster;
+    private CompletableFuture<Void> waitingResult = new CompletableFuture<>();
+    private long version;
+    private boolean updating;
+
+    /** Creates the handle of a table that {@link #fetchTable} has returned with {@code version}. */
+    public TableHandle(ClusterClient cluster, int containerId, String name, long version, Duration timeToLive) {
+        this.cluster = cluster;
+        this.containerId = containerId;
+        this.name = name;
+        this.version = version;
+        this.timeToLive = timeToLive;
+    }
+
+    public static CompletableFuture<Table> fetchTable(ClusterClient cluster, int containerId, String name) {
+        return cluster.callContainer(containerId, new GetTable(name), Table.class);
+    }
+
+    /** Sends later updates through another client of the same loop. */
+    public void setCluster(ClusterClient newCluster) {
+        cluster = newCluster;
+    }
+
+    /** Returns a future that completes when {@code entries}, which are not empty, and all earlier ones are durable. */
+    public CompletableFuture<Void> updateEntries(List<TableEntry> entries) {
+        CompletableFuture<Void> result = waitingResult;
+        if (!result.isDone()) {
+            entries.forEach(entry -> waitingEntries.put(entry.key(), entry));
+            sendWaitingEntries();
+        }
+        return result;
+    }
+
+    private void sendWaitingEntries() {
+        if (updating || waitingEntries.isEmpty()) {
+            return;
+        }
+        updating = true;
+        var update = new UpdateTable(name, version, timeToLive.toMillis(), List.copyOf(waitingEntries.values()));
+        CompletableFuture<Void> result = waitingResult;
+        waitingEntries.clear();
+        waitingResult = new CompletableFuture<>();
+        Futures.handleOutcome(
+                cluster.getLoop(),
+                cluster.callContainer(containerId, update, TableUpdated.class),
+                updated -> {
+                    version = updated.version();
+                    updating = false;
+                    sendWaitingEntries();
+                    result.complete(null);
+                },
+                error -> {
+                    waitingResult.completeExceptionally(error);
+                    result.completeExceptionally(error);
+                });
+    }
+}

@@ -1,0 +1,158 @@
+package io.tierstream.kafka;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tierstream.client.cluster.Failures;
+import io.tierstream.client.cluster.Futures;
+import io.tierstream.protocol.message.ControllerMessage.Layout;
+import io.tierstream.protocol.message.TableMessage.TableEntry;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.StreamInfo;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResponsePartition;
+import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResponseTopic;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartition;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseTopic;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.OffsetFetchResponse;
+
+/** Serves OffsetCommit and OffsetFetch. A commit is acknowledged once the journal has committed it. */
+record CommittedOffsets(Backend backend, GroupCoordinator coordinator) {
+    private static final int MAX_METADATA_LENGTH = 4096;
+
+    /** {@code streamId} keeps the offset from applying to a later topic of the same name. */
+    record CommittedOffset(String topic, int partition, long streamId, long offset, String metadata) {}
+
+    CompletableFuture<OffsetCommitResponseData> commitOffsets(OffsetCommitRequestData request) {
+        Map<String, CompletableFuture<Layout>> layouts =
+                fetchLayouts(request.topics().stream().map(OffsetCommitRequestTopic::name));
+        return waitForLayouts(layouts)
+                .thenCompose(_ -> coordinator.useGroup(request.groupId(), group -> {
+                    group.membership.checkCommit(request);
+                    var response = new OffsetCommitResponseData();
+                    List<TableEntry> entries = new ArrayList<>();
+                    for (OffsetCommitRequestTopic topic : request.topics()) {
+                        var topicResponse = new OffsetCommitResponseTopic().setName(topic.name());
+                        response.topics().add(topicResponse);
+                        for (OffsetCommitRequestPartition partition : topic.partitions()) {
+                            var result =
+                                    new OffsetCommitResponsePartition().setPartitionIndex(partition.partitionIndex());
+                            topicResponse.partitions().add(result);
+                            try {
+                                entries.add(encodeOffset(
+                                        requireNonNull(layouts.get(topic.name())).join().stream(), partition));
+                            } catch (RuntimeException exception) {
+                                result.setErrorCode(KafkaErrors.convertTopicError(exception)
+                                        .error()
+                                        .code());
+                            }
+                        }
+                    }
+                    return entries.isEmpty()
+                            ? completedFuture(response)
+                            : group.storeOffsets(entries).thenApply(_ -> response);
+                }));
+    }
+
+    /** Any failure is that of the whole request, since "no offset" would reset the consumer's position. */
+    CompletableFuture<OffsetFetchResponseData> fetchOffsets(OffsetFetchRequestData request) {
+        return coordinator.fetchTable(request.groupId()).thenCompose(table -> {
+            List<CommittedOffset> offsets = table.entries().stream()
+                    .filter(entry -> !entry.key().equals(GroupSnapshot.TABLE_KEY))
+                    .map(entry -> TableCodec.decode(CommittedOffset.class, entry))
+                    .toList();
+            Map<String, CompletableFuture<Layout>> layouts =
+                    fetchLayouts(offsets.stream().map(CommittedOffset::topic));
+            return waitForLayouts(layouts).thenApply(_ -> {
+                Map<String, Map<Integer, CommittedOffset>> offsetsByTopic = new TreeMap<>();
+                offsets.stream()
+                        .filter(offset -> isCurrent(offset, requireNonNull(layouts.get(offset.topic))))
+                        .forEach(offset -> offsetsByTopic
+                                .computeIfAbsent(offset.topic, _ -> new TreeMap<>())
+                                .put(offset.partition, offset));
+                var response = new OffsetFetchResponseData();
+                if (request.topics() == null) {
+                    offsetsByTopic.forEach((topic, committed) ->
+                            response.topics().add(describeTopic(topic, committed.keySet(), committed)));
+                } else {
+                    request.topics()
+                            .forEach(topic -> response.topics()
+                                    .add(describeTopic(
+                                            topic.name(),
+                                            topic.partitionIndexes(),
+                                            offsetsByTopic.getOrDefault(topic.name(), Map.of()))));
+                }
+                return response;
+            });
+        });
+    }
+
+    private static boolean isCurrent(CommittedOffset offset, CompletableFuture<Layout> layout) {
+        return layout.isCompletedExceptionally()
+                ? !KafkaErrors.hasCode(layout.exceptionNow(), ErrorCode.STREAM_NOT_FOUND)
+                : layout.join().stream().streamId() <= offset.streamId;
+    }
+
+    private static OffsetFetchResponseTopic describeTopic(
+            String name, Collection<Integer> partitions, Map<Integer, CommittedOffset> committed) {
+        var topic = new OffsetFetchResponseTopic().setName(name);
+        for (int partition : partitions) {
+            CommittedOffset offset = committed.get(partition);
+            topic.partitions()
+                    .add(new OffsetFetchResponsePartition()
+                            .setPartitionIndex(partition)
+                            .setCommittedOffset(offset == null ? OffsetFetchResponse.INVALID_OFFSET : offset.offset)
+                            .setMetadata(offset == null ? "" : offset.metadata));
+        }
+        return topic;
+    }
+
+    private TableEntry encodeOffset(StreamInfo stream, OffsetCommitRequestPartition partition) {
+        backend.getConfig().checkPartition(stream, partition.partitionIndex());
+        String metadata = Objects.requireNonNullElse(partition.committedMetadata(), "");
+        if (metadata.length() > MAX_METADATA_LENGTH) {
+            throw Errors.OFFSET_METADATA_TOO_LARGE.exception();
+        }
+        return TableCodec.encode(
+                stream.name() + "/" + partition.partitionIndex(),
+                CommittedOffset.class,
+                new CommittedOffset(
+                        stream.name(),
+                        partition.partitionIndex(),
+                        stream.streamId(),
+                        partition.committedOffset(),
+                        metadata));
+    }
+
+    private Map<String, CompletableFuture<Layout>> fetchLayouts(Stream<String> topics) {
+        return topics.distinct().collect(Collectors.toMap(Function.identity(), backend.getLayouts()::getRecentLayout));
+    }
+
+    /** Fails only if a layout is temporarily unknown. */
+    private static CompletableFuture<?> waitForLayouts(Map<String, CompletableFuture<Layout>> layouts) {
+        return Futures.collectResults(layouts.values().stream()
+                .map(layout -> layout.handle((_, error) -> {
+                    if (error != null && Failures.unwrapError(error).isRetryable()) {
+                        throw Failures.unwrapError(error);
+                    }
+                    return true;
+                }))
+                .toList());
+    }
+}

@@ -1,0 +1,164 @@
+package io.tierstream.kafka;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.protocol.runtime.Timer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
+import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves the Fetch requests of one connection, one at a time, from cursors that outlast them. While a partition is
+ * recovering or its bucket is unreachable, the answer is empty or a retryable error. Confined to its event loop.
+ */
+final class FetchSession {
+    private static final int MAX_RESPONSE_BYTES = 16 << 20;
+    private static final int MAX_WAIT_MILLIS = 30_000;
+    private static final int MAX_PARTITION_COUNT = 100_000;
+
+    /** A partition that the consumer has paused or given up must not keep the shared buffer from the others. */
+    private static final long PAUSE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+    private final KafkaLoop loop;
+    private final EventLoop eventLoop;
+    private final PartitionReader reader;
+    private @Nullable PendingFetch pending;
+    private boolean checkQueued;
+
+    private record Item(TopicPartition partition, FetchPartition request, PartitionCursor cursor) {}
+
+    private record PendingFetch(
+            FetchRequestData request, List<Item> items, CompletableFuture<FetchResponseData> response, Timer timer) {}
+
+    FetchSession(Backend backend) {
+        this.loop = backend.getLoop();
+        this.eventLoop = loop.getEventLoop();
+        this.reader = new PartitionReader(backend, byteCount -> loop.addFetchBytes(this, byteCount), this::queueCheck);
+    }
+
+    CompletableFuture<FetchResponseData> fetchRecords(FetchRequestData request) {
+        if (request.sessionId() != 0) {
+            return completedFuture(new FetchResponseData().setErrorCode(Errors.FETCH_SESSION_ID_NOT_FOUND.code()));
+        }
+        loop.touchFetchSession(this);
+        List<Item> items = new ArrayList<>();
+        for (FetchTopic topic : request.topics()) {
+            if (items.size() + topic.partitions().size() > MAX_PARTITION_COUNT) {
+                throw Errors.INVALID_REQUEST.exception(
+                        "a fetch is limited to %d partitions".formatted(MAX_PARTITION_COUNT));
+            }
+            for (FetchPartition partition : topic.partitions()) {
+                var key = new TopicPartition(topic.topic(), partition.partition());
+                items.add(new Item(key, partition, reader.getCursor(key, partition.fetchOffset())));
+            }
+        }
+        if (isReady(request, items)) {
+            return completedFuture(createResponse(request, items));
+        }
+        dropPausedCursors();
+        long waitNanos = TimeUnit.MILLISECONDS.toNanos(Math.clamp(request.maxWaitMs(), 0, MAX_WAIT_MILLIS));
+        pending = new PendingFetch(
+                request, items, new CompletableFuture<>(), eventLoop.schedule(waitNanos, this::completeFetch));
+        return pending.response;
+    }
+
+    /** Frees the events that were read ahead, unless a request is about to take them. They are read again later. */
+    void dropBufferedCursors() {
+        if (pending == null) {
+            reader.dropCursors(cursor -> cursor.getBufferedBytes() > 0);
+        }
+    }
+
+    void dropIdleCursors() {
+        reader.dropCursors(cursor -> eventLoop.getNanos() - cursor.requestNanos > IDLE_TIMEOUT_NANOS);
+    }
+
+    void close() {
+        reader.dropCursors(_ -> true);
+        loop.removeFetchSession(this);
+        completeFetch();
+    }
+
+    private void dropPausedCursors() {
+        long nowNanos = eventLoop.getNanos();
+        reader.dropCursors(
+                cursor -> cursor.getBufferedBytes() > 0 && nowNanos - cursor.requestNanos > PAUSE_TIMEOUT_NANOS);
+    }
+
+    /** The check follows the other input of this loop iteration, so that one response carries it all. */
+    private void queueCheck() {
+        if (pending != null && !checkQueued) {
+            checkQueued = true;
+            eventLoop.execute(() -> {
+                checkQueued = false;
+                if (pending != null && isReady(pending.request, pending.items)) {
+                    completeFetch();
+                }
+            });
+        }
+    }
+
+    private static boolean isReady(FetchRequestData request, List<Item> items) {
+        long byteCount = 0;
+        for (Item item : items) {
+            if (item.cursor.error != null) {
+                return true;
+            }
+            byteCount += item.cursor.getBufferedBytes();
+        }
+        return byteCount >= Math.min(request.minBytes(), MAX_RESPONSE_BYTES / 16);
+    }
+
+    private void completeFetch() {
+        PendingFetch fetch = pending;
+        if (fetch != null) {
+            pending = null;
+            fetch.timer.cancel();
+            fetch.response.complete(createResponse(fetch.request, fetch.items));
+        }
+    }
+
+    private FetchResponseData createResponse(FetchRequestData request, List<Item> items) {
+        var response = new FetchResponseData();
+        int maxBytes = Math.min(request.maxBytes(), MAX_RESPONSE_BYTES);
+        int byteCount = 0;
+        for (Item item : items) {
+            if (response.responses().isEmpty()
+                    || !response.responses().getLast().topic().equals(item.partition.topic())) {
+                response.responses().add(new FetchableTopicResponse().setTopic(item.partition.topic()));
+            }
+            PartitionCursor cursor = item.cursor;
+            var data = new FetchResponseData.PartitionData().setPartitionIndex(item.partition.partition());
+            if (cursor.error != null && cursor.getBufferedBytes() == 0) {
+                data.setErrorCode(cursor.error.error().code());
+                reader.dropCursor(item.partition);
+            }
+            MemoryRecords records = cursor.takeRecords(
+                    Math.min(item.request.partitionMaxBytes(), maxBytes - byteCount), byteCount == 0);
+            byteCount += records.sizeInBytes();
+            if (cursor.getBufferedBytes() > 0) {
+                reader.refreshWatermark(cursor);
+            }
+            response.responses()
+                    .getLast()
+                    .partitions()
+                    .add(data.setHighWatermark(cursor.highWatermark)
+                            .setLastStableOffset(cursor.highWatermark)
+                            .setRecords(records));
+        }
+        return response;
+    }
+}

@@ -1,0 +1,205 @@
+package io.tierstream.kafka;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.tierstream.client.partition.TableHandle;
+import io.tierstream.protocol.message.TableMessage.ScanTables;
+import io.tierstream.protocol.message.TableMessage.Table;
+import io.tierstream.protocol.message.TableMessage.TableEntry;
+import io.tierstream.protocol.message.TableMessage.TableValues;
+import io.tierstream.protocol.model.Limits;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.apache.kafka.common.GroupState;
+import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
+import org.apache.kafka.common.protocol.Errors;
+
+/**
+ * The groups of one principal that this node coordinates. Each is a table in container 0, with its last generation and
+ * its offsets. Updates are conditional on the table's version, so of two nodes that both act as the coordinator, one
+ * fails, and then loads the group again. Confined to its event loop.
+ */
+final class GroupCoordinator {
+    private static final int CONTAINER_ID = 0;
+    private static final String TABLE_PREFIX = "kafka-group/";
+    private static final Duration TIME_TO_LIVE = Duration.ofDays(30);
+    private static final long RENEWAL_INTERVAL_NANOS = TimeUnit.HOURS.toNanos(1);
+    private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long UNLOAD_DELAY_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+    private final Map<String, CompletableFuture<LoadedGroup>> groups = new HashMap<>();
+    private Backend backend;
+    private boolean tickScheduled;
+
+    /** A group in memory. Its offsets are not cached, since only the table is sure to hold the latest ones. */
+    final class LoadedGroup {
+        final ConsumerGroup membership;
+        private final String groupId;
+        private final TableHandle table;
+        private final Set<String> offsetKeys = new HashSet<>();
+        private long updateNanos = getNanos() - RENEWAL_INTERVAL_NANOS;
+        private long requestNanos = getNanos();
+        private boolean closed;
+
+        LoadedGroup(String groupId, Table stored) {
+            this.groupId = groupId;
+            this.table = new TableHandle(
+                    backend.getCluster(), CONTAINER_ID, TABLE_PREFIX + groupId, stored.version(), TIME_TO_LIVE);
+            GroupSnapshot snapshot = GroupSnapshot.EMPTY;
+            for (TableEntry entry : stored.entries()) {
+                if (entry.key().equals(GroupSnapshot.TABLE_KEY)) {
+                    snapshot = TableCodec.decode(GroupSnapshot.class, entry);
+                } else {
+                    offsetKeys.add(entry.key());
+                }
+            }
+            this.membership = new ConsumerGroup(backend.getLoop().getEventLoop(), snapshot, this::storeSnapshot);
+        }
+
+        boolean exists() {
+            return membership.getState() != GroupState.EMPTY || !offsetKeys.isEmpty();
+        }
+
+        CompletableFuture<Void> storeOffsets(List<TableEntry> offsets) {
+            offsets.forEach(entry -> offsetKeys.add(entry.key()));
+            return updateTable(offsets);
+        }
+
+        CompletableFuture<Void> deleteGroup() {
+            List<TableEntry> removals = Stream.concat(Stream.of(GroupSnapshot.TABLE_KEY), offsetKeys.stream())
+                    .map(key -> new TableEntry(key, null))
+                    .toList();
+            offsetKeys.clear();
+            return updateTable(removals);
+        }
+
+        private CompletableFuture<Void> storeSnapshot(GroupSnapshot snapshot) {
+            return exists()
+                    ? updateTable(List.of(TableCodec.encode(GroupSnapshot.TABLE_KEY, GroupSnapshot.class, snapshot)))
+                    : deleteGroup();
+        }
+
+        private CompletableFuture<Void> updateTable(List<TableEntry> entries) {
+            updateNanos = getNanos();
+            table.setCluster(backend.getCluster());
+            return table.updateEntries(entries).whenComplete((_, error) -> {
+                if (error != null) {
+                    close();
+                }
+            });
+        }
+
+        private void handleTick() {
+            if (!isCoordinator(groupId) || (membership.isUnused() && getNanos() - requestNanos > UNLOAD_DELAY_NANOS)) {
+                close();
+                return;
+            }
+            membership.handleTick();
+            if (membership.getState() == GroupState.STABLE && getNanos() - updateNanos >= RENEWAL_INTERVAL_NANOS) {
+                storeSnapshot(membership.createSnapshot()); // After a load, this also fences the previous coordinator.
+            }
+        }
+
+        private void close() {
+            if (!closed) {
+                closed = true;
+                groups.remove(groupId);
+                membership.close();
+            }
+        }
+    }
+
+    GroupCoordinator(Backend backend) {
+        this.backend = backend;
+    }
+
+    /** Acts through the token of the latest request, since an earlier one of the principal may have been revoked. */
+    void setBackend(Backend latest) {
+        backend = latest;
+    }
+
+    /** Runs {@code action} on a group of this node, which is loaded first if necessary. */
+    <T> CompletableFuture<T> useGroup(String groupId, Function<LoadedGroup, CompletableFuture<T>> action) {
+        if (groupId.isEmpty() || groupId.length() > Limits.MAX_GROUP_NAME_LENGTH) {
+            return failedFuture(Errors.INVALID_GROUP_ID.exception());
+        }
+        if (!isCoordinator(groupId)) {
+            return failedFuture(Errors.NOT_COORDINATOR.exception());
+        }
+        CompletableFuture<LoadedGroup> group = groups.computeIfAbsent(
+                groupId, _ -> fetchTable(groupId).thenApply(table -> new LoadedGroup(groupId, table)));
+        scheduleTick();
+        return group.thenCompose(loaded -> {
+            loaded.requestNanos = getNanos();
+            return action.apply(loaded);
+        });
+    }
+
+    CompletableFuture<Table> fetchTable(String groupId) {
+        return TableHandle.fetchTable(backend.getCluster(), CONTAINER_ID, TABLE_PREFIX + groupId);
+    }
+
+    /** Lists the stored groups that this node coordinates. */
+    CompletableFuture<List<ListedGroup>> listGroups() {
+        return backend.getCluster()
+                .callContainer(CONTAINER_ID, new ScanTables(TABLE_PREFIX, GroupSnapshot.TABLE_KEY), TableValues.class)
+                .thenApply(result -> result.values().stream()
+                        .filter(entry -> isCoordinator(entry.key()))
+                        .map(this::describeGroup)
+                        .toList());
+    }
+
+    private ListedGroup describeGroup(TableEntry entry) {
+        GroupSnapshot snapshot =
+                entry.value() == null ? GroupSnapshot.EMPTY : TableCodec.decode(GroupSnapshot.class, entry);
+        GroupState state = snapshot.members().isEmpty() ? GroupState.EMPTY : GroupState.STABLE;
+        CompletableFuture<LoadedGroup> group = groups.get(entry.key());
+        if (group != null && group.state() == Future.State.SUCCESS) {
+            state = group.resultNow().membership.getState();
+        } else if (state == GroupState.STABLE) {
+            useGroup(
+                    entry.key(),
+                    CompletableFuture::completedFuture); // Its members may have died with their coordinator.
+        }
+        return new ListedGroup()
+                .setGroupId(entry.key())
+                .setProtocolType(snapshot.protocolType())
+                .setGroupState(state.toString())
+                .setGroupType("classic");
+    }
+
+    private boolean isCoordinator(String groupId) {
+        return backend.getLoop().getBrokers().chooseCoordinator(groupId)
+                == backend.getConfig().self().nodeId();
+    }
+
+    private long getNanos() {
+        return backend.getLoop().getEventLoop().getNanos();
+    }
+
+    private void scheduleTick() {
+        if (tickScheduled || groups.isEmpty()) {
+            return;
+        }
+        tickScheduled = true;
+        backend.getLoop().getEventLoop().schedule(TICK_NANOS, () -> {
+            tickScheduled = false;
+            groups.values().removeIf(CompletableFuture::isCompletedExceptionally);
+            groups.values().stream()
+                    .filter(CompletableFuture::isDone)
+                    .map(CompletableFuture::join)
+                    .toList()
+                    .forEach(LoadedGroup::handleTick);
+            scheduleTick();
+        });
+    }
+}

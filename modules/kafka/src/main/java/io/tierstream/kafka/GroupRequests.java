@@ -1,0 +1,201 @@
+package io.tierstream.kafka;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tierstream.client.cluster.Futures;
+import io.tierstream.kafka.GroupSnapshot.MemberSettings;
+import io.tierstream.kafka.GroupSnapshot.MemberSnapshot;
+import io.tierstream.kafka.GroupSnapshot.Protocol;
+import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.security.EdgeSession;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.GroupState;
+import org.apache.kafka.common.message.DeleteGroupsRequestData;
+import org.apache.kafka.common.message.DeleteGroupsResponseData;
+import org.apache.kafka.common.message.DeleteGroupsResponseData.DeletableGroupResult;
+import org.apache.kafka.common.message.DeleteGroupsResponseData.DeletableGroupResultCollection;
+import org.apache.kafka.common.message.DescribeGroupsRequestData;
+import org.apache.kafka.common.message.DescribeGroupsResponseData;
+import org.apache.kafka.common.message.DescribeGroupsResponseData.DescribedGroupMember;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.HeartbeatResponseData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.apache.kafka.common.message.LeaveGroupResponseData;
+import org.apache.kafka.common.message.LeaveGroupResponseData.MemberResponse;
+import org.apache.kafka.common.message.ListGroupsRequestData;
+import org.apache.kafka.common.message.ListGroupsResponseData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.RequestHeader;
+
+/** Runs the group requests of all connections on one event loop, and translates them for the coordinators. */
+final class GroupRequests {
+    private static final short FIRST_JOIN_VERSION_WITH_ID_OFFER = 4;
+    private static final short FIRST_LEAVE_VERSION_WITH_MEMBERS = 3;
+
+    private final KafkaLoop loop;
+    private final Map<String, GroupCoordinator> coordinatorsByPrincipal = new HashMap<>();
+
+    GroupRequests(KafkaLoop loop) {
+        this.loop = loop;
+    }
+
+    /** May be called from any thread. */
+    CompletableFuture<ApiMessage> submitRequest(
+            EdgeSession session, RequestHeader header, String clientHost, AbstractRequest request) {
+        return completedFuture(session)
+                .thenComposeAsync(
+                        _ -> {
+                            Backend backend = loop.getBackend(session);
+                            GroupCoordinator coordinator = coordinatorsByPrincipal.computeIfAbsent(
+                                    session.getTokenInfo().principal(), _ -> new GroupCoordinator(backend));
+                            coordinator.setBackend(backend);
+                            return executeRequest(backend, coordinator, header, clientHost, request)
+                                    .<ApiMessage>thenApply(response -> response);
+                        },
+                        loop.getEventLoop())
+                .exceptionally(error -> request.getErrorResponse(
+                                KafkaErrors.convertGroupError(error).exception())
+                        .data());
+    }
+
+    private static CompletableFuture<? extends ApiMessage> executeRequest(
+            Backend backend,
+            GroupCoordinator coordinator,
+            RequestHeader header,
+            String clientHost,
+            AbstractRequest request) {
+        return switch (request.data()) {
+            case JoinGroupRequestData data ->
+                coordinator.useGroup(
+                        data.groupId(),
+                        group -> group.membership.join(
+                                data,
+                                getSettings(data, header, clientHost),
+                                header.apiVersion() >= FIRST_JOIN_VERSION_WITH_ID_OFFER));
+            case SyncGroupRequestData data ->
+                coordinator.useGroup(data.groupId(), group -> group.membership.sync(data));
+            case HeartbeatRequestData data ->
+                coordinator.useGroup(
+                        data.groupId(),
+                        group -> completedFuture(new HeartbeatResponseData()
+                                .setErrorCode(
+                                        group.membership.recordHeartbeat(data).code())));
+            case LeaveGroupRequestData data ->
+                coordinator.useGroup(
+                        data.groupId(),
+                        group -> completedFuture(leaveGroup(group.membership, data, header.apiVersion())));
+            case OffsetCommitRequestData data -> new CommittedOffsets(backend, coordinator).commitOffsets(data);
+            case OffsetFetchRequestData data -> new CommittedOffsets(backend, coordinator).fetchOffsets(data);
+            case ListGroupsRequestData data ->
+                coordinator
+                        .listGroups()
+                        .thenApply(groups -> new ListGroupsResponseData()
+                                .setGroups(groups.stream()
+                                        .filter(group -> matchesFilter(group.groupState(), data.statesFilter())
+                                                && matchesFilter(group.groupType(), data.typesFilter()))
+                                        .toList()));
+            case DescribeGroupsRequestData data ->
+                Futures.collectResults(data.groups().stream()
+                                .map(groupId -> describeGroup(coordinator, groupId))
+                                .toList())
+                        .thenApply(groups -> new DescribeGroupsResponseData().setGroups(groups));
+            case DeleteGroupsRequestData data ->
+                Futures.collectResults(data.groupsNames().stream()
+                                .distinct()
+                                .map(groupId -> deleteGroup(coordinator, groupId))
+                                .toList())
+                        .thenApply(results ->
+                                new DeleteGroupsResponseData().setResults(new DeletableGroupResultCollection(results)));
+            default ->
+                throw new IllegalStateException("api=%s is advertised, but has no handler".formatted(header.apiKey()));
+        };
+    }
+
+    private static MemberSettings getSettings(JoinGroupRequestData request, RequestHeader header, String clientHost) {
+        return new MemberSettings(
+                request.groupInstanceId(),
+                Objects.requireNonNullElse(header.clientId(), ""),
+                clientHost,
+                request.sessionTimeoutMs(),
+                request.rebalanceTimeoutMs() > 0 ? request.rebalanceTimeoutMs() : request.sessionTimeoutMs(),
+                request.protocols().stream()
+                        .map(protocol -> new Protocol(protocol.name(), Bytes.wrap(protocol.metadata())))
+                        .toList());
+    }
+
+    private static LeaveGroupResponseData leaveGroup(
+            ConsumerGroup group, LeaveGroupRequestData request, short version) {
+        var response = new LeaveGroupResponseData();
+        if (version < FIRST_LEAVE_VERSION_WITH_MEMBERS) {
+            return response.setErrorCode(group.leave(request.memberId(), null).code());
+        }
+        request.members()
+                .forEach(member -> response.members()
+                        .add(new MemberResponse()
+                                .setMemberId(member.memberId())
+                                .setGroupInstanceId(member.groupInstanceId())
+                                .setErrorCode(group.leave(member.memberId(), member.groupInstanceId())
+                                        .code())));
+        return response;
+    }
+
+    private static boolean matchesFilter(String value, List<String> filter) {
+        return filter.isEmpty() || filter.stream().anyMatch(value::equalsIgnoreCase);
+    }
+
+    private static CompletableFuture<DescribeGroupsResponseData.DescribedGroup> describeGroup(
+            GroupCoordinator coordinator, String groupId) {
+        var result = new DescribeGroupsResponseData.DescribedGroup().setGroupId(groupId);
+        return coordinator
+                .useGroup(groupId, group -> {
+                    GroupSnapshot snapshot = group.membership.createSnapshot();
+                    GroupState state = group.exists() ? group.membership.getState() : GroupState.DEAD;
+                    for (MemberSnapshot member : snapshot.members()) {
+                        MemberSettings settings = member.settings();
+                        result.members()
+                                .add(new DescribedGroupMember()
+                                        .setMemberId(member.memberId())
+                                        .setGroupInstanceId(settings.instanceId())
+                                        .setClientId(settings.clientId())
+                                        .setClientHost(settings.clientHost())
+                                        .setMemberMetadata(settings.getMetadata(snapshot.protocolName()))
+                                        .setMemberAssignment(
+                                                (state == GroupState.STABLE ? member.assignment() : Bytes.EMPTY)
+                                                        .getArray()));
+                    }
+                    return completedFuture(result.setGroupState(state.toString())
+                            .setProtocolType(snapshot.protocolType())
+                            .setProtocolData(snapshot.protocolName()));
+                })
+                .exceptionally(error -> result.setErrorCode(
+                        KafkaErrors.convertGroupError(error).error().code()));
+    }
+
+    private static CompletableFuture<DeletableGroupResult> deleteGroup(GroupCoordinator coordinator, String groupId) {
+        return coordinator
+                .useGroup(groupId, group -> {
+                    if (!group.exists()) {
+                        throw Errors.GROUP_ID_NOT_FOUND.exception();
+                    } else if (group.membership.getState() != GroupState.EMPTY) {
+                        throw Errors.NON_EMPTY_GROUP.exception();
+                    }
+                    return group.deleteGroup();
+                })
+                .handle((_, error) -> new DeletableGroupResult()
+                        .setGroupId(groupId)
+                        .setErrorCode((error == null
+                                        ? Errors.NONE
+                                        : KafkaErrors.convertGroupError(error).error())
+                                .code()));
+    }
+}

@@ -1,0 +1,35 @@
+package io.tierstream.kafka;
+
+import io.tierstream.protocol.model.NodeInfo;
+import io.tierstream.protocol.model.StreamInfo;
+import org.apache.kafka.common.protocol.Errors;
+
+/**
+ * The settings of a node's Kafka listener.
+ *
+ * @param self the node, with the port to bind
+ * @param keyedPartitionCount the partitions that an ordered or hashed stream shows to producers
+ */
+public record KafkaConfig(NodeInfo self, String listenHost, int loopCount, int keyedPartitionCount) {
+    /** Returns the number of partitions that clients see. */
+    int countPartitions(StreamInfo stream) {
+        return stream.config().isPartitioned() ? stream.config().partitionCount() : keyedPartitionCount;
+    }
+
+    void checkPartition(StreamInfo stream, int partition) {
+        if (partition < 0 || partition >= countPartitions(stream)) {
+            throw Errors.UNKNOWN_TOPIC_OR_PARTITION.exception("partition=%d is outside the range [0, %d) of topic='%s'"
+                    .formatted(partition, countPartitions(stream), stream.name()));
+        }
+    }
+
+    /** Checks that Kafka consumers can read the partition. */
+    void checkReadable(StreamInfo stream, int partition) {
+        if (!stream.config().isPartitioned()) {
+            throw Errors.INVALID_TOPIC_EXCEPTION.exception(
+                    "stream='%s' has routing=%s; Kafka consumers need routing=PARTITIONED"
+                            .formatted(stream.name(), stream.config().routing()));
+        }
+        checkPartition(stream, partition);
+    }
+}

@@ -1,0 +1,329 @@
+package io.tierstream.kafka;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.handler.timeout.IdleStateHandler;
+import io.tierstream.protocol.message.ControllerMessage.Layout;
+import io.tierstream.protocol.security.EdgeSecurity;
+import io.tierstream.protocol.security.EdgeSession;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.message.DescribeConfigsRequestData;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.SaslAuthenticateRequestData;
+import org.apache.kafka.common.message.SaslHandshakeRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.protocol.ObjectSerializationCache;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.requests.ResponseHeader;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One client's socket: framing, flow control and the order of requests and responses. Produce requests are pipelined,
+ * and reach their writers in order. Any other request starts when all earlier ones are answered, as in Kafka. Confined to
+ * its event loop.
+ */
+final class KafkaConnection extends ChannelInboundHandlerAdapter {
+    private static final Logger LOGGER = LoggerFactory.getLogger(KafkaConnection.class);
+    private static final int MAX_FRAME_BYTES = 16 << 20;
+    private static final int MAX_UNAUTHENTICATED_BYTES = 16 << 10;
+    private static final int MAX_PIPELINED_REQUESTS = 64;
+    private static final long AUTHENTICATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+    private static final int IDLE_TIMEOUT_SECONDS = 600;
+
+    private final KafkaLoop loop;
+    private final Channel channel;
+    private final EdgeSecurity security;
+    private final SaslExchange sasl;
+    private final GroupRequests groups;
+    private final Deque<ByteBuf> frames = new ArrayDeque<>();
+    private final Deque<Exchange> exchanges = new ArrayDeque<>();
+    private final Runnable advanceTask = this::advanceRequests;
+    private final AtomicBoolean advanceQueued = new AtomicBoolean();
+    private @Nullable FetchSession fetchSession;
+    private long unauthenticatedBytes;
+
+    /** Whether a produce request waits for a layout, before which no later one may reach a writer. */
+    private boolean awaitingLayouts;
+
+    /** A started request. A response of null is not sent. */
+    private record Exchange(RequestHeader header, CompletableFuture<? extends @Nullable ApiMessage> response) {}
+
+    KafkaConnection(KafkaLoop loop, Channel channel, EdgeSecurity security, GroupRequests groups) {
+        this.loop = loop;
+        this.channel = channel;
+        this.security = security;
+        this.sasl = new SaslExchange(security);
+        this.groups = groups;
+    }
+
+    void install() {
+        SslContext tls = security.getTlsContext();
+        if (tls != null) {
+            channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+            loop.getEventLoop().schedule(AUTHENTICATION_TIMEOUT_NANOS, () -> {
+                if (sasl.getSession() == null) {
+                    closeChannel("it did not authenticate in time");
+                }
+            });
+        }
+        channel.pipeline().addLast(new IdleStateHandler(0, 0, IDLE_TIMEOUT_SECONDS), new FrameSplitter(), this);
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object frame) {
+        frames.add((ByteBuf) frame);
+        advanceRequests();
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        queueAdvance();
+    }
+
+    /** A producer with {@code acks=0} closes without waiting, so the requests that it has sent still run. */
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        if (fetchSession != null) {
+            fetchSession.close();
+        }
+        queueAdvance();
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof IdleStateEvent && exchanges.isEmpty()) {
+            channel.close();
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (cause instanceof IOException) {
+            channel.close();
+        } else {
+            closeChannel(cause.toString());
+        }
+    }
+
+    /** May be called from any thread. */
+    private void queueAdvance() {
+        if (advanceQueued.compareAndSet(false, true)) {
+            loop.getEventLoop().execute(advanceTask);
+        }
+    }
+
+    private void advanceRequests() {
+        advanceQueued.set(false);
+        try {
+            sendResponses();
+            while (!frames.isEmpty() && canStart(frames.element())) {
+                ByteBuf frame = frames.remove();
+                try {
+                    startRequest(frame);
+                } finally {
+                    frame.release();
+                }
+            }
+            channel.config().setAutoRead(frames.isEmpty());
+        } catch (RuntimeException exception) {
+            closeChannel(exception.toString());
+        }
+    }
+
+    private boolean canStart(ByteBuf frame) {
+        if (exchanges.isEmpty()) {
+            return channel.isWritable() || !channel.isActive();
+        }
+        return isProduce(frame)
+                && exchanges.getLast().header.apiKey() == ApiKeys.PRODUCE
+                && exchanges.size() < MAX_PIPELINED_REQUESTS
+                && !awaitingLayouts
+                && !loop.isProduceMemoryFull();
+    }
+
+    private static boolean isProduce(ByteBuf frame) {
+        return frame.getShort(frame.readerIndex()) == ApiKeys.PRODUCE.id;
+    }
+
+    private void startRequest(ByteBuf frame) {
+        if (!channel.isActive() && !isProduce(frame)) {
+            return;
+        }
+        ByteBuffer input = frame.nioBuffer();
+        RequestHeader header = RequestHeader.parse(input);
+        CompletableFuture<? extends @Nullable ApiMessage> response;
+        if (SupportedApis.isSupported(header.apiKey(), header.apiVersion())) {
+            AbstractRequest request = AbstractRequest.parseRequest(
+                            header.apiKey(), header.apiVersion(), new ByteBufferAccessor(input))
+                    .request;
+            response = dispatchRequest(header, request, frame);
+        } else if (header.apiKey() == ApiKeys.API_VERSIONS) {
+            header = new RequestHeader(ApiKeys.API_VERSIONS, (short) 0, header.clientId(), header.correlationId());
+            response = completedFuture(SupportedApis.listVersions(Errors.UNSUPPORTED_VERSION));
+        } else {
+            throw Errors.UNSUPPORTED_VERSION.exception(
+                    "api=%s, version=%d is not supported".formatted(header.apiKey(), header.apiVersion()));
+        }
+        exchanges.add(new Exchange(header, response));
+        response.whenComplete((_, _) -> queueAdvance());
+    }
+
+    private CompletableFuture<? extends @Nullable ApiMessage> dispatchRequest(
+            RequestHeader header, AbstractRequest request, ByteBuf frame) {
+        return switch (request.data()) {
+            case ApiVersionsRequestData _ -> completedFuture(SupportedApis.listVersions(Errors.NONE));
+            case SaslHandshakeRequestData data -> completedFuture(sasl.selectMechanism(data, header.apiVersion()));
+            case SaslAuthenticateRequestData data -> completedFuture(sasl.authenticate(data));
+            case ProduceRequestData data -> startProduce(data, frame);
+            case FetchRequestData data -> getFetchSession().fetchRecords(data);
+            case ListOffsetsRequestData data -> new OffsetQueries(getBackend()).listOffsets(data);
+            case InitProducerIdRequestData data -> new ProduceRequests(getBackend()).initProducerId(data);
+            case MetadataRequestData data ->
+                new MetadataRequests(getBackend()).describeCluster(data, header.apiVersion());
+            case FindCoordinatorRequestData data ->
+                completedFuture(new MetadataRequests(getBackend()).findCoordinator(data));
+            case CreateTopicsRequestData data -> new TopicRequests(getBackend()).createTopics(data);
+            case DeleteTopicsRequestData data -> new TopicRequests(getBackend()).deleteTopics(data);
+            case DescribeConfigsRequestData data -> new TopicRequests(getBackend()).describeConfigs(data);
+            default ->
+                groups.submitRequest(
+                        getSession(), header, ((InetSocketAddress) channel.remoteAddress()).getHostString(), request);
+        };
+    }
+
+    /** The records of {@code request} are views of {@code frame}. */
+    private CompletableFuture<@Nullable ApiMessage> startProduce(ProduceRequestData request, ByteBuf frame) {
+        var produce = new ProduceRequests(getBackend());
+        CompletableFuture<List<CompletableFuture<Layout>>> layouts = produce.fetchLayouts(request);
+        if (layouts.isDone()) {
+            return produce.appendRecords(request, layouts.join());
+        }
+        awaitingLayouts = true;
+        frame.retain();
+        return layouts.thenCompose(results -> {
+            try {
+                return produce.appendRecords(request, results);
+            } finally {
+                frame.release();
+                awaitingLayouts = false;
+                queueAdvance();
+            }
+        });
+    }
+
+    private EdgeSession getSession() {
+        EdgeSession session = sasl.getSession();
+        if (session == null || session.isRevoked() || sasl.hasFailed()) {
+            throw Errors.ILLEGAL_SASL_STATE.exception(
+                    "the request needs SASL/PLAIN with a valid token as the password");
+        }
+        return session;
+    }
+
+    private Backend getBackend() {
+        return loop.getBackend(getSession());
+    }
+
+    private FetchSession getFetchSession() {
+        Backend backend = getBackend();
+        if (fetchSession == null) {
+            fetchSession = new FetchSession(backend);
+        }
+        return fetchSession;
+    }
+
+    private void sendResponses() {
+        boolean written = false;
+        while (!exchanges.isEmpty() && exchanges.element().response.isDone()) {
+            Exchange exchange = exchanges.remove();
+            ApiMessage response = exchange.response.join();
+            if (response != null && channel.isActive()) {
+                channel.write(encodeResponse(exchange.header, response), channel.voidPromise());
+                written = true;
+            }
+        }
+        if (written && sasl.hasFailed()) {
+            channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+        } else if (written) {
+            channel.flush();
+        }
+    }
+
+    private ByteBuf encodeResponse(RequestHeader request, ApiMessage response) {
+        var cache = new ObjectSerializationCache();
+        ResponseHeader header = request.toResponseHeader();
+        int length = header.size() + response.size(cache, request.apiVersion());
+        ByteBuf frame = channel.alloc().ioBuffer(Integer.BYTES + length).writeInt(length);
+        var output = new ByteBufferAccessor(frame.nioBuffer(Integer.BYTES, length));
+        header.data().write(output, cache, header.headerVersion());
+        response.write(output, cache, request.apiVersion());
+        return frame.writerIndex(Integer.BYTES + length);
+    }
+
+    private void closeChannel(String reason) {
+        if (channel.isActive()) {
+            LOGGER.warn("Closing the Kafka connection of {}: {}", channel.remoteAddress(), reason);
+        }
+        frames.forEach(ByteBuf::release);
+        frames.clear();
+        channel.close();
+    }
+
+    /** Cuts the input into requests, and refuses an invalid length before it buffers the request. */
+    private final class FrameSplitter extends ByteToMessageDecoder {
+        private static final int MIN_FRAME_BYTES = 8;
+
+        private boolean invalid;
+
+        @Override
+        protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
+            if (!invalid && input.readableBytes() >= Integer.BYTES) {
+                int length = input.getInt(input.readerIndex());
+                long maxLength =
+                        sasl.getSession() == null ? MAX_UNAUTHENTICATED_BYTES - unauthenticatedBytes : MAX_FRAME_BYTES;
+                invalid = length < MIN_FRAME_BYTES || length > maxLength;
+                if (invalid) {
+                    closeChannel("request length=%d is outside the range [%d, %d]"
+                            .formatted(length, MIN_FRAME_BYTES, maxLength));
+                } else if (input.readableBytes() - Integer.BYTES >= length) {
+                    unauthenticatedBytes += sasl.getSession() == null ? length : 0;
+                    output.add(input.skipBytes(Integer.BYTES).readRetainedSlice(length));
+                }
+            }
+            if (invalid) {
+                input.skipBytes(input.readableBytes());
+            }
+        }
+    }
+}

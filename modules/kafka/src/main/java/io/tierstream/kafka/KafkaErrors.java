@@ -1,0 +1,54 @@
+package io.tierstream.kafka;
+
+import io.tierstream.client.cluster.Failures;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.TierstreamException;
+import java.util.function.Function;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ApiError;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Chooses the Kafka error for a failure. None of its results makes a consumer skip records. */
+final class KafkaErrors {
+    private static final Logger LOGGER = LoggerFactory.getLogger(KafkaErrors.class);
+
+    private KafkaErrors() {}
+
+    /** Converts the failure of a topic or partition. A temporary one makes the client refresh its metadata and retry. */
+    static ApiError convertTopicError(Throwable error) {
+        return convertError(error, code -> switch (code) {
+            case STREAM_NOT_FOUND -> Errors.UNKNOWN_TOPIC_OR_PARTITION;
+            case STREAM_EXISTS -> Errors.TOPIC_ALREADY_EXISTS;
+            case INVALID_ARGUMENT -> Errors.INVALID_REQUEST;
+            case EVENT_TOO_LARGE -> Errors.MESSAGE_TOO_LARGE;
+            case PERMISSION_DENIED, UNAUTHENTICATED -> Errors.TOPIC_AUTHORIZATION_FAILED;
+            default -> Errors.NOT_LEADER_OR_FOLLOWER;
+        });
+    }
+
+    /** Converts the failure of a group. A temporary one makes the client find the coordinator again. */
+    static ApiError convertGroupError(Throwable error) {
+        return convertError(error, code -> switch (code) {
+            case EVENT_TOO_LARGE -> Errors.INVALID_COMMIT_OFFSET_SIZE;
+            case PERMISSION_DENIED, UNAUTHENTICATED -> Errors.GROUP_AUTHORIZATION_FAILED;
+            default -> Errors.NOT_COORDINATOR;
+        });
+    }
+
+    static boolean hasCode(Throwable error, ErrorCode code) {
+        return Failures.unwrapError(error).getCode() == code;
+    }
+
+    private static ApiError convertError(Throwable error, Function<ErrorCode, Errors> conversion) {
+        Throwable cause = Errors.maybeUnwrapException(error);
+        if (cause instanceof TierstreamException exception) {
+            return new ApiError(conversion.apply(exception.getCode()), exception.getMessage());
+        }
+        if (!(cause instanceof ApiException)) {
+            LOGGER.error("A Kafka request failed unexpectedly", cause);
+        }
+        return ApiError.fromThrowable(cause);
+    }
+}

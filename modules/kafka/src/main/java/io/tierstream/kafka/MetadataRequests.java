@@ -1,0 +1,111 @@
+package io.tierstream.kafka;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tierstream.client.admin.AdminOperations;
+import io.tierstream.client.cluster.Futures;
+import io.tierstream.protocol.model.NodeInfo;
+import io.tierstream.protocol.model.Partitions;
+import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.model.StreamInfo;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.FindCoordinatorRequest;
+
+/** Serves Metadata and FindCoordinator. Topics are never created implicitly. */
+record MetadataRequests(Backend backend) {
+    CompletableFuture<MetadataResponseData> describeCluster(MetadataRequestData request, short version) {
+        boolean allTopics =
+                request.topics() == null || (version == 0 && request.topics().isEmpty());
+        CompletableFuture<List<MetadataResponseTopic>> topics = allTopics
+                ? new AdminOperations(backend.getCluster())
+                        .listStreams()
+                        .thenCompose(streams -> Futures.collectResults(
+                                streams.stream().map(this::describeStream).toList()))
+                : Futures.collectResults(request.topics().stream()
+                        .map(MetadataRequestTopic::name)
+                        .distinct()
+                        .map(this::describeTopic)
+                        .toList());
+        return topics.thenApply(results -> {
+            Brokers brokers = backend.getLoop().getBrokers();
+            if (brokers.nodes().isEmpty()) {
+                throw Errors.BROKER_NOT_AVAILABLE.exception("the node has not joined its cluster yet");
+            }
+            var response = new MetadataResponseData()
+                    .setClusterId(brokers.view().clusterId())
+                    .setControllerId(brokers.chooseBroker(0));
+            brokers.nodes()
+                    .forEach(node -> response.brokers()
+                            .add(new MetadataResponseBroker()
+                                    .setNodeId(node.nodeId())
+                                    .setHost(node.address().host())
+                                    .setPort(node.kafkaPort())
+                                    .setRack(node.zone())));
+            response.topics().addAll(results);
+            return response;
+        });
+    }
+
+    FindCoordinatorResponseData findCoordinator(FindCoordinatorRequestData request) {
+        var response =
+                new FindCoordinatorResponseData().setNodeId(Brokers.NO_BROKER).setPort(-1);
+        if (request.keyType() != FindCoordinatorRequest.CoordinatorType.GROUP.id()) {
+
+            return response.setErrorCode(Errors.UNSUPPORTED_VERSION.code())
+                    .setErrorMessage("tierstream does not support transactions; remove transactional.id");
+        }
+        Brokers brokers = backend.getLoop().getBrokers();
+        NodeInfo node = brokers.findNode(brokers.chooseCoordinator(request.key()));
+        return node == null
+                ? response.setErrorCode(Errors.COORDINATOR_NOT_AVAILABLE.code())
+                : response.setNodeId(node.nodeId())
+                        .setHost(node.address().host())
+                        .setPort(node.kafkaPort());
+    }
+
+    private CompletableFuture<MetadataResponseTopic> describeStream(StreamInfo stream) {
+        return stream.config().isPartitioned()
+                ? describeTopic(stream.name())
+                : completedFuture(describePartitions(stream, List.of()));
+    }
+
+    /** Prefers the controller's answer, but does not leave a client without leaders while the controller has none. */
+    private CompletableFuture<MetadataResponseTopic> describeTopic(String name) {
+        return backend.getLayouts().getRecentLayout(name).handle((layout, error) -> {
+            if (error == null) {
+                return describePartitions(layout.stream(), layout.segments());
+            }
+            Errors code = KafkaErrors.convertTopicError(error).error();
+            return new MetadataResponseTopic()
+                    .setName(name)
+                    .setErrorCode((code == Errors.NOT_LEADER_OR_FOLLOWER ? Errors.LEADER_NOT_AVAILABLE : code).code());
+        });
+    }
+
+    private MetadataResponseTopic describePartitions(StreamInfo stream, List<SegmentInfo> segments) {
+        Brokers brokers = backend.getLoop().getBrokers();
+        var topic = new MetadataResponseTopic().setName(stream.name());
+        for (int partition = 0; partition < backend.getConfig().countPartitions(stream); partition++) {
+            int leaderId = stream.config().isPartitioned()
+                    ? brokers.chooseLeader(segments.get(partition))
+                    : brokers.chooseBroker(stream.streamId() * Partitions.MAX_COUNT + partition);
+            topic.partitions()
+                    .add(new MetadataResponsePartition()
+                            .setPartitionIndex(partition)
+                            .setLeaderId(leaderId)
+                            .setReplicaNodes(List.of(leaderId))
+                            .setIsrNodes(List.of(leaderId)));
+        }
+        return topic;
+    }
+}

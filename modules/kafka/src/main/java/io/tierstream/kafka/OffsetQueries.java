@@ -1,0 +1,159 @@
+package io.tierstream.kafka;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tierstream.client.cluster.StreamStarts;
+import io.tierstream.client.partition.PartitionClient.Link;
+import io.tierstream.kafka.TimestampSearch.Match;
+import io.tierstream.protocol.message.ControllerMessage.Layout;
+import io.tierstream.protocol.model.StreamInfo;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicResponse;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.apache.kafka.common.requests.ListOffsetsResponse;
+
+/** Resolves partition offsets for ListOffsets and Fetch. Every bound that it reports is confirmed by the owner. */
+record OffsetQueries(Backend backend) {
+    /** A search by timestamp starts this long before it in append time, for producers whose clocks are ahead. */
+    private static final long MAX_CLOCK_LEAD_MILLIS = 10_000;
+
+    /** Each search can hold a decoded slice. */
+    private static final int MAX_PARALLEL_SEARCHES = 4;
+
+    private static final long MAX_TIMESTAMP = Long.MAX_VALUE / 1000;
+
+    /** The segment that holds an offset, or that will, and the end of the partition. */
+    record Location(Layout layout, Link link, long endOffset) {}
+
+    /**
+     * Finds {@code offset}, or fails with {@code OFFSET_OUT_OF_RANGE}.
+     *
+     * @param checkStart whether to find the exact first retained offset too, which can need the object store
+     */
+    CompletableFuture<Location> locateOffset(TopicPartition partition, long offset, boolean checkStart) {
+        return backend.getLayouts()
+                .getRecentLayout(partition.topic())
+                .thenCompose(layout -> findEnd(layout, partition.partition()))
+                .thenCompose(end -> {
+                    checkRange(offset >= 0 && offset <= end.endOffset, partition, offset);
+                    CompletableFuture<Long> startOffset = checkStart && offset < end.endOffset
+                            ? findStartOffset(end, partition.partition())
+                            : completedFuture(0L);
+                    return startOffset.thenCompose(start -> {
+                        checkRange(offset >= start, partition, offset);
+                        return offset >= end.link.getBaseOffset()
+                                ? completedFuture(end)
+                                : locateSealedOffset(end, partition, offset);
+                    });
+                });
+    }
+
+    CompletableFuture<ListOffsetsResponseData> listOffsets(ListOffsetsRequestData request) {
+        var response = new ListOffsetsResponseData();
+        List<CompletableFuture<?>> results = new ArrayList<>();
+        for (ListOffsetsTopic topic : request.topics()) {
+            var topicResponse = new ListOffsetsTopicResponse().setName(topic.name());
+            response.topics().add(topicResponse);
+            CompletableFuture<Layout> layout = backend.getLayouts().getRecentLayout(topic.name());
+            for (ListOffsetsPartition partition : topic.partitions()) {
+                var result = new ListOffsetsPartitionResponse().setPartitionIndex(partition.partitionIndex());
+                topicResponse.partitions().add(result);
+                CompletableFuture<?> turn = results.size() < MAX_PARALLEL_SEARCHES
+                        ? CompletableFuture.allOf()
+                        : results.get(results.size() - MAX_PARALLEL_SEARCHES);
+                results.add(layout.thenCompose(
+                                known -> findOffset(known, partition.partitionIndex(), partition.timestamp(), turn))
+                        .handleAsync(
+                                (match, error) -> error == null
+                                        ? result.setOffset(match.offset()).setTimestamp(match.timestamp())
+                                        : result.setErrorCode(KafkaErrors.convertTopicError(error)
+                                                .error()
+                                                .code()),
+                                backend.getCluster().getLoop()));
+            }
+        }
+        return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> response);
+    }
+
+    /** A search through records waits for {@code turn}. */
+    private CompletableFuture<Match> findOffset(
+            Layout layout, int partition, long timestamp, CompletableFuture<?> turn) {
+        if (!layout.stream().config().isPartitioned()) {
+            // Consumers retry an error here without end. This lets them fetch, and that error reaches the application.
+            return completedFuture(new Match(0, RecordBatch.NO_TIMESTAMP));
+        }
+        return findEnd(layout, partition).thenCompose(end -> {
+            if (timestamp == ListOffsetsRequest.LATEST_TIMESTAMP) {
+                return completedFuture(new Match(end.endOffset, RecordBatch.NO_TIMESTAMP));
+            }
+            if (timestamp == ListOffsetsRequest.EARLIEST_TIMESTAMP) {
+                return (layout.startTimeMicros() == Long.MIN_VALUE
+                                ? completedFuture(0L)
+                                : turn.thenCompose(_ -> findStartOffset(end, partition)))
+                        .thenApply(offset -> new Match(offset, RecordBatch.NO_TIMESTAMP));
+            }
+            if (timestamp < 0) {
+                throw Errors.UNSUPPORTED_VERSION.exception("timestamp=%d is not supported".formatted(timestamp));
+            }
+            long fromMicros = (Math.min(timestamp, MAX_TIMESTAMP) - MAX_CLOCK_LEAD_MILLIS) * 1000;
+            return turn.thenCompose(_ -> searchRecords(end, partition, fromMicros, timestamp))
+                    .thenApply(match ->
+                            match.orElse(new Match(ListOffsetsResponse.UNKNOWN_OFFSET, RecordBatch.NO_TIMESTAMP)));
+        });
+    }
+
+    private CompletableFuture<Location> findEnd(Layout layout, int partition) {
+        backend.getConfig().checkReadable(layout.stream(), partition);
+        return backend.getPartitions()
+                .findLastLink(layout, partition)
+                .thenApply(last -> new Location(layout, last, last.getEndOffset()));
+    }
+
+    private CompletableFuture<Long> findStartOffset(Location end, int partition) {
+        return searchRecords(end, partition, 0, Long.MIN_VALUE)
+                .thenApply(match -> match.map(Match::offset).orElse(end.endOffset));
+    }
+
+    private CompletableFuture<Optional<Match>> searchRecords(
+            Location end, int partition, long fromMicros, long minTimestamp) {
+        return fetchStart(end, fromMicros)
+                .thenCompose(start -> new TimestampSearch(
+                                backend, start.stream(), Math.max(fromMicros, start.startTimeMicros()), minTimestamp)
+                        .findRecord(start.segments().get(partition), end.link));
+    }
+
+    private CompletableFuture<Location> locateSealedOffset(Location end, TopicPartition partition, long offset) {
+        return fetchStart(end, Long.MIN_VALUE)
+                .thenCompose(start -> backend.getPartitions()
+                        .findLink(start.stream(), start.segments().get(partition.partition()), offset))
+                .thenApply(link -> {
+                    checkRange(offset >= link.getBaseOffset(), partition, offset);
+                    return new Location(end.layout, link, end.endOffset);
+                });
+    }
+
+    private CompletableFuture<Layout> fetchStart(Location end, long fromMicros) {
+        StreamInfo stream = end.layout.stream();
+        return StreamStarts.resolve(backend.getCluster(), stream.name(), fromMicros)
+                .thenApply(start -> StreamStarts.checkSameStream(stream, start));
+    }
+
+    private static void checkRange(boolean inRange, TopicPartition partition, long offset) {
+        if (!inRange) {
+            throw Errors.OFFSET_OUT_OF_RANGE.exception(
+                    "offset=%d is outside partition=%s".formatted(offset, partition));
+        }
+    }
+}

@@ -1,0 +1,115 @@
+package io.tierstream.kafka;
+
+import io.tierstream.client.Event;
+import io.tierstream.protocol.message.ControllerMessage.Layout;
+import io.tierstream.protocol.model.SegmentInfo;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.requests.ApiError;
+import org.jspecify.annotations.Nullable;
+
+/** One consumer's position in one partition, and the events that have been read ahead of it. */
+final class PartitionCursor {
+    private final Deque<BufferedEvents> buffer = new ArrayDeque<>();
+    private long nextOffset;
+    private long receivedOffset;
+    private long bufferedBytes;
+
+    /** The segment that is being read, or null while the position is being located. */
+    @Nullable
+    SegmentInfo segment;
+
+    /** The partition offset of that segment's offset 0. */
+    long baseOffset;
+
+    /** The stream as of the time when the position was located. */
+    @Nullable
+    Layout layout;
+
+    /** A lower bound on the partition's end, or -1 before the first is known. */
+    long highWatermark = -1;
+
+    long watermarkNanos;
+    long requestNanos;
+
+    /** The reason why the cursor cannot continue, which follows its buffered events. */
+    @Nullable
+    ApiError error;
+
+    /** Consecutive events, and the action that returns their share of the reader's buffer. */
+    private static final class BufferedEvents {
+        final List<Event> events;
+        final Runnable releaseAction;
+        int nextIndex;
+
+        BufferedEvents(List<Event> events, Runnable releaseAction) {
+            this.events = events;
+            this.releaseAction = releaseAction;
+        }
+    }
+
+    PartitionCursor(long offset) {
+        this.nextOffset = offset;
+        this.receivedOffset = offset;
+    }
+
+    /** Returns the offset of the first event that has not been sent to the consumer. */
+    long getNextOffset() {
+        return nextOffset;
+    }
+
+    /** Returns the offset that follows the buffered events. */
+    long getReceivedOffset() {
+        return receivedOffset;
+    }
+
+    long getBufferedBytes() {
+        return bufferedBytes;
+    }
+
+    /** Buffers the next events of {@link #segment}. */
+    void addEvents(List<Event> events, Runnable releaseAction) {
+        buffer.add(new BufferedEvents(events, releaseAction));
+        for (Event event : events) {
+            bufferedBytes += RecordEncoder.estimateBytes(event);
+        }
+        receivedOffset += events.size();
+        highWatermark = Math.max(highWatermark, receivedOffset);
+    }
+
+    /** Removes events for a batch of at most {@code maxBytes}, or with {@code atLeastOne} a single larger event. */
+    MemoryRecords takeRecords(int maxBytes, boolean atLeastOne) {
+        if (buffer.isEmpty()) {
+            return MemoryRecords.EMPTY;
+        }
+        List<Event> events = new ArrayList<>();
+        long batchBytes = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
+        for (BufferedEvents first = buffer.peek(); first != null; first = buffer.peek()) {
+            Event event = first.events.get(first.nextIndex);
+            int eventBytes = RecordEncoder.estimateBytes(event);
+            batchBytes += eventBytes;
+            if (batchBytes > maxBytes && !(atLeastOne && events.isEmpty())) {
+                break;
+            }
+            events.add(event);
+            bufferedBytes -= eventBytes;
+            if (++first.nextIndex == first.events.size()) {
+                buffer.remove().releaseAction.run();
+            }
+        }
+        long firstOffset = nextOffset;
+        nextOffset += events.size();
+        return events.isEmpty() ? MemoryRecords.EMPTY : RecordEncoder.encodeBatch(firstOffset, events);
+    }
+
+    void discardEvents() {
+        while (!buffer.isEmpty()) {
+            buffer.remove().releaseAction.run();
+        }
+        bufferedBytes = 0;
+    }
+}

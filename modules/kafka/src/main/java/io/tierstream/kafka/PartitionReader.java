@@ -1,0 +1,232 @@
+package io.tierstream.kafka;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tierstream.client.Event;
+import io.tierstream.client.ReaderOptions;
+import io.tierstream.client.reader.EventBatch;
+import io.tierstream.client.reader.EventFilter;
+import io.tierstream.client.reader.SegmentReader;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.Routing;
+import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.runtime.EventLoop;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Fills the cursors of one connection from whichever tier holds their events, and follows each partition's chain. It
+ * reports an offset as out of range only after the partition's owner has confirmed its range. Confined to its event loop.
+ */
+final class PartitionReader implements SegmentReader.Listener {
+    private static final Logger LOGGER = LoggerFactory.getLogger(PartitionReader.class);
+    private static final long BUFFER_BYTES = 32 << 20;
+    private static final long WATERMARK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private final Backend backend;
+    private final EventLoop loop;
+    private final LongConsumer memoryListener;
+    private final Runnable changeListener;
+    private final Map<TopicPartition, PartitionCursor> cursors = new HashMap<>();
+    private final Map<Long, PartitionCursor> cursorsBySegment = new HashMap<>();
+
+    /** The partitions that were being read when events of one of them had expired. */
+    private final Set<TopicPartition> possiblyExpired = new HashSet<>();
+
+    private @Nullable SegmentReader reader;
+
+    /**
+     * Creates a reader without cursors.
+     *
+     * @param memoryListener receives each change of the buffered bytes
+     * @param changeListener runs when a cursor has received events or an error
+     */
+    PartitionReader(Backend backend, LongConsumer memoryListener, Runnable changeListener) {
+        this.backend = backend;
+        this.loop = backend.getCluster().getLoop();
+        this.memoryListener = memoryListener;
+        this.changeListener = changeListener;
+    }
+
+    /** Returns the partition's cursor, which is new unless the previous one has reached exactly {@code offset}. */
+    PartitionCursor getCursor(TopicPartition partition, long offset) {
+        PartitionCursor cursor = cursors.get(partition);
+        if (cursor == null || cursor.getNextOffset() != offset) {
+            dropCursor(partition);
+            cursor = new PartitionCursor(offset);
+            cursors.put(partition, cursor);
+            locateCursor(partition, cursor);
+        }
+        cursor.requestNanos = loop.getNanos();
+        return cursor;
+    }
+
+    void dropCursor(TopicPartition partition) {
+        PartitionCursor cursor = cursors.remove(partition);
+        if (cursor != null) {
+            stopCursor(cursor);
+            cursor.discardEvents();
+        }
+        if (cursors.isEmpty()) {
+            closeReader();
+        }
+    }
+
+    void dropCursors(Predicate<PartitionCursor> condition) {
+        cursors.entrySet().stream()
+                .filter(entry -> condition.test(entry.getValue()))
+                .map(Map.Entry::getKey)
+                .toList()
+                .forEach(this::dropCursor);
+    }
+
+    /** Updates the high watermark of a consumer that lags. That of one at the tail follows from its events. */
+    void refreshWatermark(PartitionCursor cursor) {
+        if (cursor.segment != null && loop.getNanos() - cursor.watermarkNanos > WATERMARK_INTERVAL_NANOS) {
+            cursor.watermarkNanos = loop.getNanos();
+            backend.getPartitions()
+                    .findLink(requireNonNull(cursor.layout).stream(), cursor.segment, Long.MAX_VALUE)
+                    .thenAccept(last -> cursor.highWatermark = Math.max(cursor.highWatermark, last.getEndOffset()));
+        }
+    }
+
+    @Override
+    public void onEvents(EventBatch batch) {
+        List<Event> events = batch.events();
+        var release = new SharedRelease(batch);
+        for (int startIndex = 0, endIndex = 1; startIndex < events.size(); startIndex = endIndex++) {
+            Event first = events.get(startIndex);
+            while (endIndex < events.size() && events.get(endIndex).segmentId() == first.segmentId()) {
+                endIndex++;
+            }
+            PartitionCursor cursor = cursorsBySegment.get(first.segmentId());
+            if (cursor == null) {
+                continue;
+            }
+            if (first.appendTimeMicros() < requireNonNull(cursor.layout).startTimeMicros()) {
+                failCursor(cursor, Errors.OFFSET_OUT_OF_RANGE.exception("the record has expired"));
+            } else if (cursor.baseOffset + first.offset() == cursor.getReceivedOffset()) {
+                cursor.addEvents(events.subList(startIndex, endIndex), release.retain());
+            } else {
+                failCursor(
+                        cursor,
+                        new IllegalStateException("segmentId=%d continued at offset=%d, expected %d"
+                                .formatted(
+                                        first.segmentId(),
+                                        first.offset(),
+                                        cursor.getReceivedOffset() - cursor.baseOffset)));
+            }
+        }
+        release.run();
+        changeListener.run();
+    }
+
+    @Override
+    public void onSegmentEnd(SegmentInfo segment, List<SegmentInfo> successors) {
+        PartitionCursor cursor = cursorsBySegment.remove(segment.segmentId());
+        if (cursor != null && successors.isEmpty()) {
+            failCursor(cursor, requireNonNull(cursor.layout).stream().createDeletedException());
+        } else if (cursor != null) {
+            startSegment(cursor, successors.getFirst(), cursor.getReceivedOffset());
+        }
+    }
+
+    /** The failure may concern any partition, so each gets a retryable error and is then located again. */
+    @Override
+    public void onFailure(TierstreamException error) {
+        LOGGER.warn("A Kafka consumer must fetch again: {}", error.getMessage());
+        if (error.getCode() == ErrorCode.DATA_EXPIRED) {
+            possiblyExpired.addAll(cursors.keySet());
+        }
+        closeReader();
+        for (PartitionCursor cursor : List.copyOf(cursorsBySegment.values())) {
+            failCursor(cursor, Errors.NOT_LEADER_OR_FOLLOWER.exception(error.getMessage()));
+        }
+    }
+
+    private void locateCursor(TopicPartition partition, PartitionCursor cursor) {
+        new OffsetQueries(backend)
+                .locateOffset(partition, cursor.getNextOffset(), possiblyExpired.remove(partition))
+                .whenComplete((location, error) -> {
+                    if (!cursor.equals(cursors.get(partition))) {
+                        return;
+                    }
+                    if (error != null) {
+                        failCursor(cursor, error);
+                        return;
+                    }
+                    cursor.layout = location.layout();
+                    cursor.highWatermark = location.endOffset();
+                    cursor.watermarkNanos = loop.getNanos();
+                    startSegment(
+                            cursor, location.link().segment(), location.link().getBaseOffset());
+                });
+    }
+
+    private void startSegment(PartitionCursor cursor, SegmentInfo segment, long baseOffset) {
+        if (reader == null) {
+            var filter = new EventFilter(ReaderOptions.DEFAULT, Routing.PARTITIONED);
+            reader = new SegmentReader(
+                    backend.getCluster(), backend.getLoop().getDecoders(), filter, BUFFER_BYTES, this);
+        }
+        cursor.segment = segment;
+        cursor.baseOffset = baseOffset;
+        cursorsBySegment.put(segment.segmentId(), cursor);
+        reader.startSegment(segment, cursor.getReceivedOffset() - baseOffset);
+    }
+
+    private void stopCursor(PartitionCursor cursor) {
+        if (cursor.segment != null && cursorsBySegment.remove(cursor.segment.segmentId(), cursor) && reader != null) {
+            reader.stopSegment(cursor.segment.segmentId());
+        }
+    }
+
+    private void failCursor(PartitionCursor cursor, Throwable error) {
+        stopCursor(cursor);
+        cursor.error = KafkaErrors.convertTopicError(error);
+        changeListener.run();
+    }
+
+    private void closeReader() {
+        if (reader != null) {
+            reader.close();
+            reader = null;
+        }
+    }
+
+    /** Releases a batch once every cursor that holds a part of it has run this action. */
+    private final class SharedRelease implements Runnable {
+        private final EventBatch batch;
+        private int referenceCount = 1;
+
+        SharedRelease(EventBatch batch) {
+            this.batch = batch;
+            memoryListener.accept(batch.byteCount());
+        }
+
+        SharedRelease retain() {
+            referenceCount++;
+            return this;
+        }
+
+        @Override
+        public void run() {
+            if (--referenceCount == 0) {
+                memoryListener.accept(-batch.byteCount());
+                batch.releaseAction().run();
+            }
+        }
+    }
+}

@@ -1,0 +1,171 @@
+package io.tierstream.kafka;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.tierstream.client.cluster.Failures;
+import io.tierstream.client.cluster.Futures;
+import io.tierstream.client.partition.PartitionWriter;
+import io.tierstream.protocol.message.ControllerMessage.AllocateSessionEpoch;
+import io.tierstream.protocol.message.ControllerMessage.Layout;
+import io.tierstream.protocol.message.ControllerMessage.SessionEpoch;
+import io.tierstream.protocol.message.PartitionMessage;
+import io.tierstream.protocol.message.PartitionMessage.PartitionResult;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.WriterSession;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
+import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
+import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.requests.ApiError;
+import org.jspecify.annotations.Nullable;
+
+/** Serves Produce and InitProducerId. Every {@code acks} value is stored like {@code all}. */
+record ProduceRequests(Backend backend) {
+    private static final long MAX_DECODED_REQUEST_BYTES = 64 << 20;
+
+    /** The low bits of a producer id name the container that records its progress in streams that are not partitioned. */
+    private static final int CONTAINER_BITS = 12;
+
+    static int getProgressContainerId(long producerId) {
+        return (int) producerId & ((1 << CONTAINER_BITS) - 1);
+    }
+
+    CompletableFuture<InitProducerIdResponseData> initProducerId(InitProducerIdRequestData request) {
+        var response = new InitProducerIdResponseData();
+        if (request.transactionalId() != null) {
+            return completedFuture(response.setErrorCode(Errors.UNSUPPORTED_VERSION.code()));
+        }
+        return backend.getCluster()
+                .callController(new AllocateSessionEpoch(), SessionEpoch.class)
+                .handle((unique, error) -> {
+                    if (error != null) {
+                        boolean retryable = Failures.unwrapError(error).isRetryable();
+                        return response.setErrorCode(
+                                (retryable ? Errors.COORDINATOR_LOAD_IN_PROGRESS : Errors.CLUSTER_AUTHORIZATION_FAILED)
+                                        .code());
+                    }
+                    int containerCount = Math.clamp(
+                            backend.getLoop().getBrokers().view().containers().size(), 1, 1 << CONTAINER_BITS);
+                    return response.setProducerId(unique.epoch() << CONTAINER_BITS | unique.epoch() % containerCount);
+                });
+    }
+
+    /** Returns a future that completes normally once the layout of each topic is known or has failed. */
+    CompletableFuture<List<CompletableFuture<Layout>>> fetchLayouts(ProduceRequestData request) {
+        List<CompletableFuture<Layout>> layouts =
+                new ArrayList<>(request.topicData().size());
+        request.topicData().forEach(topic -> layouts.add(backend.getLayouts().getLayout(topic.name())));
+        return Futures.collectResults(layouts).handle((_, _) -> layouts);
+    }
+
+    /**
+     * Copies the records to their writers before it returns. With {@code acks=0} the result is null, or a failure, since
+     * closing the connection is the only way to report one.
+     */
+    CompletableFuture<@Nullable ApiMessage> appendRecords(
+            ProduceRequestData request, List<CompletableFuture<Layout>> layouts) {
+        var response = new ProduceResponseData();
+        List<CompletableFuture<?>> results = new ArrayList<>();
+        Iterator<CompletableFuture<Layout>> layoutIterator = layouts.iterator();
+        long decodedBytes = 0;
+        for (TopicProduceData topic : request.topicData()) {
+            CompletableFuture<Layout> layout = layoutIterator.next();
+            var topicResponse = new TopicProduceResponse().setName(topic.name());
+            response.responses().add(topicResponse);
+            for (PartitionProduceData partition : topic.partitionData()) {
+                var result = new PartitionProduceResponse()
+                        .setIndex(partition.index())
+                        .setBaseOffset(-1);
+                topicResponse.partitionResponses().add(result);
+                try {
+                    backend.getConfig().checkPartition(layout.join().stream(), partition.index());
+                    ProducedBatch batch = decodeBatch(partition, decodedBytes);
+                    decodedBytes += batch.records().getLength();
+                    results.add(appendBatch(layout.join(), partition.index(), batch)
+                            .handle((offset, error) -> error == null
+                                    ? result.setBaseOffset(offset)
+                                    : setError(result, convertAppendError(topic.name(), error))));
+                } catch (RuntimeException exception) {
+                    setError(result, KafkaErrors.convertTopicError(exception));
+                }
+            }
+        }
+        long heldBytes = decodedBytes;
+        boolean acknowledged = request.acks() != 0;
+        backend.getLoop().addProduceBytes(heldBytes);
+        return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
+                .<@Nullable ApiMessage>handle((_, _) -> {
+                    backend.getLoop().addProduceBytes(-heldBytes);
+                    if (acknowledged) {
+                        return response;
+                    }
+                    response.responses()
+                            .forEach(topic -> topic.partitionResponses().forEach(ProduceRequests::throwError));
+                    return null;
+                });
+    }
+
+    private ProducedBatch decodeBatch(PartitionProduceData partition, long earlierBytes) {
+        if (earlierBytes > MAX_DECODED_REQUEST_BYTES) {
+            throw Errors.REQUEST_TIMED_OUT.exception(
+                    "the request exceeds %d bytes after decompression; the client sends this batch again"
+                            .formatted(MAX_DECODED_REQUEST_BYTES));
+        }
+        return ProducedBatch.decode(
+                partition.records() instanceof MemoryRecords records ? records : MemoryRecords.EMPTY,
+                backend.getLoop().getScratchBuffer());
+    }
+
+    private CompletableFuture<Long> appendBatch(Layout layout, int partition, ProducedBatch batch) {
+        if (!layout.stream().config().isPartitioned()) {
+            return backend.getKeyedProducer(layout.stream(), batch.producerId(), partition)
+                    .appendBatch(batch)
+                    .thenApply(_ -> PartitionResult.UNKNOWN_OFFSET);
+        }
+        PartitionWriter writer = backend.getPartitionWriter(layout, partition);
+        if (!batch.isIdempotent()) {
+            return writer.appendUnsequenced(batch.eventCount(), batch.records());
+        }
+        var session =
+                new WriterSession(batch.producerId() + PartitionMessage.WRITER_ID_SUFFIX, batch.producerEpoch(), false);
+        return writer.append(session, batch.firstSequence(), batch.records()).exceptionallyCompose(error -> {
+            Errors sequenceError = KafkaErrors.hasCode(error, ErrorCode.OUT_OF_ORDER)
+                    ? Errors.OUT_OF_ORDER_SEQUENCE_NUMBER
+                    : KafkaErrors.hasCode(error, ErrorCode.SESSION_SUPERSEDED) ? Errors.INVALID_PRODUCER_EPOCH : null;
+            return failedFuture(
+                    sequenceError == null
+                            ? error
+                            : sequenceError.exception(
+                                    Failures.unwrapError(error).getMessage()));
+        });
+    }
+
+    private ApiError convertAppendError(String topic, Throwable error) {
+        if (KafkaErrors.hasCode(error, ErrorCode.STREAM_NOT_FOUND)) {
+            backend.getLayouts().removeLayout(topic);
+        }
+        return KafkaErrors.convertTopicError(error);
+    }
+
+    private static PartitionProduceResponse setError(PartitionProduceResponse result, ApiError error) {
+        return result.setErrorCode(error.error().code()).setErrorMessage(error.message());
+    }
+
+    private static void throwError(PartitionProduceResponse result) {
+        if (result.errorCode() != Errors.NONE.code()) {
+            throw Errors.forCode(result.errorCode()).exception(result.errorMessage());
+        }
+    }
+}

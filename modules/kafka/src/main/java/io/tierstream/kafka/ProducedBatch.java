@@ -1,0 +1,103 @@
+package io.tierstream.kafka;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.tierstream.protocol.event.EventRecord;
+import io.tierstream.protocol.event.Header;
+import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.Limits;
+import io.tierstream.protocol.model.TierstreamException;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import org.apache.kafka.common.InvalidRecordException;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.MutableRecordBatch;
+import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.utils.internals.BufferSupplier;
+import org.apache.kafka.common.utils.internals.CloseableIterator;
+
+/**
+ * A Kafka record batch, converted to event records.
+ *
+ * @param producerId negative unless the producer is idempotent
+ */
+record ProducedBatch(long producerId, short producerEpoch, int firstSequence, int eventCount, Bytes records) {
+    private static final long MAX_TIMESTAMP_MILLIS = Long.MAX_VALUE / 1000;
+
+    /** Validates and converts the records of one partition. Throws an {@link ApiException} or {@code EVENT_TOO_LARGE}. */
+    static ProducedBatch decode(MemoryRecords input, ByteBuf scratch) {
+        Iterator<MutableRecordBatch> batches = input.batches().iterator();
+        if (!batches.hasNext()
+                || !(batches.next() instanceof DefaultRecordBatch batch)
+                || batch.sizeInBytes() != input.sizeInBytes()) {
+            throw new InvalidRecordException("a partition needs exactly one complete record batch with magic=2");
+        }
+        batch.ensureValid();
+        if (batch.isTransactional() || batch.isControlBatch()) {
+            throw new InvalidRecordException("tierstream does not support transactions");
+        }
+        if (batch.hasProducerId() && (batch.baseSequence() < 0 || batch.producerEpoch() < 0)) {
+            throw new InvalidRecordException("baseSequence=%d and producerEpoch=%d must not be negative"
+                    .formatted(batch.baseSequence(), batch.producerEpoch()));
+        }
+        int eventCount = 0;
+        try (CloseableIterator<Record> records =
+                batch.streamingIterator(BufferSupplier.NO_CACHING, Limits.MAX_APPEND_REQUEST_BYTES)) {
+            for (; records.hasNext(); eventCount++) {
+                writeEvent(records.next(), scratch);
+            }
+        } catch (ApiException | TierstreamException exception) {
+            throw exception;
+        } catch (RuntimeException exception) {
+            throw new InvalidRecordException(
+                    "cannot decode a batch with compression=%s: %s".formatted(batch.compressionType(), exception),
+                    exception);
+        }
+        if (eventCount == 0 || eventCount != batch.lastOffset() - batch.baseOffset() + 1) {
+            throw new InvalidRecordException("a batch has %d records, but offsets [%d, %d]"
+                    .formatted(eventCount, batch.baseOffset(), batch.lastOffset()));
+        }
+        return new ProducedBatch(
+                batch.producerId(),
+                batch.producerEpoch(),
+                batch.baseSequence(),
+                eventCount,
+                Bytes.wrap(ByteBufUtil.getBytes(scratch)));
+    }
+
+    boolean isIdempotent() {
+        return producerId >= 0;
+    }
+
+    private static void writeEvent(Record record, ByteBuf output) {
+        long timestamp = record.timestamp();
+        if (timestamp < RecordBatch.NO_TIMESTAMP || timestamp > MAX_TIMESTAMP_MILLIS) {
+            throw Errors.INVALID_TIMESTAMP.exception(
+                    "timestamp=%d is outside the range [-1, %d]".formatted(timestamp, MAX_TIMESTAMP_MILLIS));
+        }
+        if (record.keySize() > Limits.MAX_KEY_BYTES) {
+            throw new InvalidRecordException(
+                    "key length=%d exceeds the limit of %d bytes".formatted(record.keySize(), Limits.MAX_KEY_BYTES));
+        }
+        List<Header> headers = record.headers().length == 0
+                ? List.of()
+                : Arrays.stream(record.headers())
+                        .map(header -> new Header(header.key(), header.value()))
+                        .toList();
+        EventRecord.write(
+                output,
+                record.key(),
+                record.value(),
+                timestamp == RecordBatch.NO_TIMESTAMP ? EventRecord.NO_EVENT_TIME : timestamp * 1000,
+                headers);
+        if (output.readableBytes() > Limits.MAX_APPEND_REQUEST_BYTES) {
+            throw Errors.MESSAGE_TOO_LARGE.exception("a batch exceeds the limit of %d bytes after decompression"
+                    .formatted(Limits.MAX_APPEND_REQUEST_BYTES));
+        }
+    }
+}

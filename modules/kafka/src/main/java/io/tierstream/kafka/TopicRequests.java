@@ -1,0 +1,207 @@
+package io.tierstream.kafka;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.tierstream.client.admin.AdminOperations;
+import io.tierstream.client.cluster.Failures;
+import io.tierstream.client.cluster.Futures;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.Partitions;
+import io.tierstream.protocol.model.StreamConfig;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.internals.Topic;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopicConfig;
+import org.apache.kafka.common.message.CreateTopicsResponseData;
+import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicResult;
+import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicResultCollection;
+import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.message.DeleteTopicsResponseData;
+import org.apache.kafka.common.message.DeleteTopicsResponseData.DeletableTopicResult;
+import org.apache.kafka.common.message.DeleteTopicsResponseData.DeletableTopicResultCollection;
+import org.apache.kafka.common.message.DescribeConfigsRequestData;
+import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
+import org.apache.kafka.common.message.DescribeConfigsResponseData;
+import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResourceResult;
+import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResult;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ApiError;
+import org.apache.kafka.common.requests.DescribeConfigsResponse;
+
+/** Serves CreateTopics, DeleteTopics and DescribeConfigs. A topic is a partitioned stream. */
+record TopicRequests(Backend backend) {
+    private static final String RETENTION = "retention.ms";
+    private static final String RETENTION_BYTES = "retention.bytes";
+    private static final String CLEANUP_POLICY = "cleanup.policy";
+    private static final String TIMESTAMP_TYPE = "message.timestamp.type";
+    private static final int DEFAULT_PARTITION_COUNT = 1;
+
+    /** The settings that have only one valid value. */
+    private static final Map<String, String> FIXED_SETTINGS =
+            new TreeMap<>(Map.of(CLEANUP_POLICY, "delete", TIMESTAMP_TYPE, "CreateTime"));
+
+    /** Tuning of a Kafka broker's replicas and files, which has no effect on what clients see here. */
+    private static final Set<String> IGNORED_SETTINGS = Set.of(
+            "min.insync.replicas",
+            "unclean.leader.election.enable",
+            "flush.messages",
+            "flush.ms",
+            "segment.bytes",
+            "segment.ms",
+            "compression.type");
+
+    CompletableFuture<CreateTopicsResponseData> createTopics(CreateTopicsRequestData request) {
+        var response = new CreateTopicsResponseData();
+        return Futures.collectResults(request.topics().stream()
+                        .map(topic -> convertOutcome(createTopic(topic, request.validateOnly()))
+                                .thenApply(error -> new CreatableTopicResult()
+                                        .setName(topic.name())
+                                        .setErrorCode(error.error().code())
+                                        .setErrorMessage(error.message())))
+                        .toList())
+                .thenApply(results -> response.setTopics(new CreatableTopicResultCollection(results)));
+    }
+
+    CompletableFuture<DeleteTopicsResponseData> deleteTopics(DeleteTopicsRequestData request) {
+        return Futures.collectResults(request.topicNames().stream()
+                        .distinct()
+                        .map(name -> convertOutcome(deleteTopic(name))
+                                .thenApply(error -> new DeletableTopicResult()
+                                        .setName(name)
+                                        .setErrorCode(error.error().code())))
+                        .toList())
+                .thenApply(results ->
+                        new DeleteTopicsResponseData().setResponses(new DeletableTopicResultCollection(results)));
+    }
+
+    CompletableFuture<DescribeConfigsResponseData> describeConfigs(DescribeConfigsRequestData request) {
+        return Futures.collectResults(
+                        request.resources().stream().map(this::describeResource).toList())
+                .thenApply(results -> new DescribeConfigsResponseData().setResults(results));
+    }
+
+    private CompletableFuture<?> createTopic(CreatableTopic topic, boolean validateOnly) {
+        StreamConfig config;
+        try {
+            Topic.validate(topic.name());
+            config = parseConfig(topic);
+        } catch (ApiException exception) {
+            return failedFuture(exception);
+        }
+        if (!validateOnly) {
+            return new AdminOperations(backend.getCluster()).createStream(topic.name(), config, List.of());
+        }
+        return backend.getLayouts().fetchLayout(topic.name()).handle((_, error) -> {
+            if (error == null) {
+                throw Errors.TOPIC_ALREADY_EXISTS.exception("topic='%s' already exists".formatted(topic.name()));
+            } else if (!KafkaErrors.hasCode(error, ErrorCode.STREAM_NOT_FOUND)) {
+                throw Failures.unwrapError(error);
+            }
+            return config;
+        });
+    }
+
+    private CompletableFuture<?> deleteTopic(String name) {
+        return new AdminOperations(backend.getCluster())
+                .deleteStream(name)
+                .thenRun(() -> backend.getLayouts().removeLayout(name));
+    }
+
+    private static StreamConfig parseConfig(CreatableTopic topic) {
+        if (!topic.assignments().isEmpty()) {
+            throw Errors.INVALID_REPLICA_ASSIGNMENT.exception(
+                    "the controller assigns partitions; pass only their number");
+        }
+        int partitionCount = topic.numPartitions() == -1 ? DEFAULT_PARTITION_COUNT : topic.numPartitions();
+        if (partitionCount < 1 || partitionCount > Partitions.MAX_COUNT) {
+            throw Errors.INVALID_PARTITIONS.exception(
+                    "partitions=%d is outside the range [1, %d]".formatted(partitionCount, Partitions.MAX_COUNT));
+        }
+        long retentionMillis = 0;
+        long partitionBytes = 0;
+        for (CreatableTopicConfig setting : topic.configs()) {
+            String fixedValue = FIXED_SETTINGS.get(setting.name());
+            if (setting.name().equals(RETENTION)) {
+                retentionMillis = parseLimit(setting);
+            } else if (setting.name().equals(RETENTION_BYTES)) {
+                partitionBytes = parseLimit(setting);
+            } else if (fixedValue != null && !fixedValue.equals(setting.value())) {
+                throw Errors.INVALID_CONFIG.exception("%s=%s is not supported; the only value is %s"
+                        .formatted(setting.name(), setting.value(), fixedValue));
+            } else if (fixedValue == null && !IGNORED_SETTINGS.contains(setting.name())) {
+                throw Errors.INVALID_CONFIG.exception(
+                        "the topic setting %s is not supported".formatted(setting.name()));
+            }
+        }
+
+        return StreamConfig.DEFAULT
+                .withRetention(retentionMillis, partitionBytes * partitionCount)
+                .withPartitions(partitionCount);
+    }
+
+    /** Returns 0, which means no limit here, for Kafka's -1. */
+    private static long parseLimit(CreatableTopicConfig setting) {
+        String value = String.valueOf(setting.value()).strip();
+        if (!value.matches("-1|[1-9][0-9]{0,13}")) {
+            throw Errors.INVALID_CONFIG.exception(
+                    "%s=%s must be -1, or a positive integer of at most 14 digits".formatted(setting.name(), value));
+        }
+        return Math.max(Long.parseLong(value), 0);
+    }
+
+    private static String formatLimit(long limit) {
+        return String.valueOf(limit == 0 ? -1 : limit);
+    }
+
+    private CompletableFuture<DescribeConfigsResult> describeResource(DescribeConfigsResource resource) {
+        var result = new DescribeConfigsResult()
+                .setResourceType(resource.resourceType())
+                .setResourceName(resource.resourceName());
+        if (resource.resourceType() != ConfigResource.Type.TOPIC.id()) {
+            return completedFuture(result);
+        }
+        return convertOutcome(backend.getLayouts()
+                        .getRecentLayout(resource.resourceName())
+                        .thenAccept(layout -> {
+                            StreamConfig config = layout.stream().config();
+                            Map<String, String> settings = new TreeMap<>(FIXED_SETTINGS);
+                            settings.put(RETENTION, formatLimit(config.retentionMillis()));
+                            settings.put(
+                                    RETENTION_BYTES,
+                                    formatLimit(Math.ceilDiv(
+                                            config.retentionBytes(),
+                                            backend.getConfig().countPartitions(layout.stream()))));
+                            if (resource.configurationKeys() != null
+                                    && !resource.configurationKeys().isEmpty()) {
+                                settings.keySet().retainAll(resource.configurationKeys());
+                            }
+                            settings.forEach((name, value) -> result.configs()
+                                    .add(new DescribeConfigsResourceResult()
+                                            .setName(name)
+                                            .setValue(value)
+                                            .setReadOnly(true)
+                                            .setConfigSource((FIXED_SETTINGS.containsKey(name) || value.equals("-1")
+                                                            ? DescribeConfigsResponse.ConfigSource.DEFAULT_CONFIG
+                                                            : DescribeConfigsResponse.ConfigSource.TOPIC_CONFIG)
+                                                    .id())));
+                        }))
+                .thenApply(error -> result.setErrorCode(error.error().code()).setErrorMessage(error.message()));
+    }
+
+    private static CompletableFuture<ApiError> convertOutcome(CompletableFuture<?> outcome) {
+        return outcome.handle((_, failure) -> {
+            ApiError error = failure == null ? ApiError.NONE : KafkaErrors.convertTopicError(failure);
+            return error.is(Errors.NOT_LEADER_OR_FOLLOWER)
+                    ? new ApiError(Errors.REQUEST_TIMED_OUT, error.message())
+                    : error;
+        });
+    }
+}
