@@ -16,6 +16,13 @@ whole. None of that reaches 2 GB/s. The changes below landed together, so their 
 At 2,000,000 events/s of 100 bytes, on shared cores, the generator's threads took 0.75 cores, the writer's `append`
 included, and the checkers 0.67. The client library's loops took 3.9, so the library limits the generator's process.
 
+Against a writer that acknowledges at once, four threads on shared cores held 5,000,000/s of 100 bytes at 467 ns an event, and
+2,000,000/s of 1 KB at 871 ns; with the checker, 596 and 1,132 ns. Nothing was allocated, and the lag was 0.3 ms at p99. That is
+several times the estimate. A profile put most of it on the lines that index per-key tables, which suggests cache misses.
+
+The end of a run was first taken after flushing each writer in turn. For 15,000 writers that took 2 s, and understated the
+rate. It is now the last acknowledgement.
+
 ## Bounded disk use
 
 Replaying everything from object storage during the run would add a full cold read to the measured server CPU. So the tail

@@ -51,9 +51,8 @@ public final class KafkaIngest implements KafkaBenchmark {
             throws IOException, InterruptedException {
         RunSettings settings = requested.boundStorage(options, IngestScenario.DEFAULT_RETENTION);
         boolean ownListeners = kafka.target() == Target.TIERSTREAM_KAFKA;
-        try (BenchCluster cluster = ownListeners
-                ? launcher.launchCluster(Map.of(), settings.estimateStoredBytes(options))
-                : KafkaBrokers.start(kafka)) {
+        try (BenchCluster cluster =
+                ownListeners ? settings.launchCluster(launcher, options) : KafkaBrokers.start(kafka)) {
             String endpoints = ownListeners ? fetchKafkaEndpoints(cluster) : cluster.getEndpoints();
             var topic = new Topic(
                     kafka,

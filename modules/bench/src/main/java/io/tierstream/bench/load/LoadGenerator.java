@@ -132,11 +132,18 @@ public final class LoadGenerator implements AppendCallback {
         return abandoned;
     }
 
+    /** Waits until every event has been sent and acknowledged, or a writer has failed. Many writers flush more slowly. */
+    public void awaitAcknowledgements() throws InterruptedException {
+        joinThreads();
+        long sentCount = sumCounts(sentCounts);
+        while (failure.get() == null && getTotalAcknowledgedCount() < sentCount) {
+            Thread.sleep(1);
+        }
+    }
+
     /** Waits until every event has been sent and has completed. */
     public void awaitCompletion() throws InterruptedException {
-        for (Thread thread : threads) {
-            thread.join();
-        }
+        joinThreads();
         try {
             Arrays.stream(writers).forEach(EventSink::flush);
         } catch (TierstreamException exception) {
@@ -168,9 +175,7 @@ public final class LoadGenerator implements AppendCallback {
     }
 
     public long getTotalAcknowledgedCount() {
-        return IntStream.range(0, acknowledgedCounts.length())
-                .mapToLong(acknowledgedCounts::get)
-                .sum();
+        return sumCounts(acknowledgedCounts);
     }
 
     public long getSentValueBytes() {
@@ -190,6 +195,16 @@ public final class LoadGenerator implements AppendCallback {
         }
         acknowledgedCounts.incrementAndGet((int) (context & ((1 << COUNTER_INDEX_BITS) - 1)));
         appendLatencies.recordLatency(context >>> COUNTER_INDEX_BITS, clock.getMicros());
+    }
+
+    private void joinThreads() throws InterruptedException {
+        for (Thread thread : threads) {
+            thread.join();
+        }
+    }
+
+    private static long sumCounts(AtomicIntegerArray counts) {
+        return IntStream.range(0, counts.length()).mapToLong(counts::get).sum();
     }
 
     private void sendEvents(Schedule[] schedules) {

@@ -47,7 +47,7 @@ public final class DirectWritersScenario {
                 .toList();
         var workload =
                 new LoadRun.Workload(steady.scenarioName(), keySpace, steady.config(), splitKeys, steady.flows());
-        try (BenchCluster cluster = launcher.launchCluster(Map.of(), settings.estimateStoredBytes(options))) {
+        try (BenchCluster cluster = settings.launchCluster(launcher, options)) {
             Map<String, Long> memory = cluster.getNodeProcesses().isEmpty()
                     ? Map.of()
                     : IdleConnectionMemory.measureConnections(cluster, keySpace, splitKeys);

@@ -68,7 +68,7 @@ public final class FleetScenario {
     }
 
     public Report runScenario(BenchCluster.Launcher launcher) throws IOException, InterruptedException {
-        try (BenchCluster cluster = launcher.launchCluster(Map.of(), settings.estimateStoredBytes(options))) {
+        try (BenchCluster cluster = settings.launchCluster(launcher, options)) {
             FaultControl killer = fleet.killNode ? cluster.getFaultControl("--kill-node") : null;
             if (fleet.putLatency.isPositive()) {
                 cluster.getFaultControl("--put-latency")

@@ -7,7 +7,6 @@ import io.tierstream.protocol.model.StreamConfig;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Steady keyed ingest with one tail consumer, on a stream that starts with one segment and default settings. */
@@ -23,7 +22,7 @@ public final class IngestScenario {
             throws IOException, InterruptedException {
         RunSettings settings = requested.boundStorage(options, DEFAULT_RETENTION);
         var workload = LoadRun.Workload.createSteady("ingest", options, StreamConfig.DEFAULT);
-        try (BenchCluster cluster = launcher.launchCluster(Map.of(), settings.estimateStoredBytes(options));
+        try (BenchCluster cluster = settings.launchCluster(launcher, options);
                 var run = new LoadRun(options, settings, cluster, workload)) {
             run.start();
             Report report = run.finish();

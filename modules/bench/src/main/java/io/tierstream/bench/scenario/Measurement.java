@@ -138,8 +138,9 @@ public final class Measurement {
 
     /** Waits for the end of the load and for the tail consumers, and returns the figures and the violations. */
     public Report finish() throws IOException, InterruptedException {
-        generator.awaitCompletion();
+        generator.awaitAcknowledgements();
         completionSeconds = clock.getMicros() / 1e6;
+        generator.awaitCompletion();
         RuntimeException failure = generator.getFailure();
         if (failure != null) {
             report.addViolations(1, List.of("a writer failed: " + failure));

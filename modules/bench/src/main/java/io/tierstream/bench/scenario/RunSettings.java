@@ -1,10 +1,13 @@
 package io.tierstream.bench.scenario;
 
+import io.tierstream.bench.BenchCluster;
 import io.tierstream.bench.BenchOptions;
 import io.tierstream.bench.load.Shard;
 import io.tierstream.client.ClientOptions;
+import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +34,9 @@ public record RunSettings(
     /** Covers the time from the expiry of an event to the deletion of its object. */
     private static final Duration DELETION_DELAY = Duration.ofSeconds(15);
 
+    private static final Map<String, String> PROMPT_DELETION =
+            Map.of("catalog.interval", "2s", "catalog.deletion-delay", "1s");
+
     public RunSettings {
         if (retention != null) {
             BenchOptions.checkRange("retention in seconds", retention.toSeconds(), 1, Integer.MAX_VALUE);
@@ -52,7 +58,12 @@ public record RunSettings(
         return new RunSettings(Shard.WHOLE, startTime, retention, maxBatchDelay, sendTimeout);
     }
 
-    public long estimateStoredBytes(BenchOptions options) {
+    /** Provides a cluster with space for the run, which deletes the objects of expired events within seconds. */
+    public BenchCluster launchCluster(BenchCluster.Launcher launcher, BenchOptions options) throws IOException {
+        return launcher.launchCluster(retention == null ? Map.of() : PROMPT_DELETION, estimateStoredBytes(options));
+    }
+
+    private long estimateStoredBytes(BenchOptions options) {
         long keptSeconds = retention == null
                 ? Integer.MAX_VALUE
                 : retention.plus(DELETION_DELAY).toSeconds();
