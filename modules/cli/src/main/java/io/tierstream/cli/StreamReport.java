@@ -88,6 +88,7 @@ final class StreamReport {
         fields.put("segment_target_bytes_per_s", stream.config().segmentTargetBytesPerSecond());
         fields.put("retention_ms", stream.config().retentionMillis());
         fields.put("retention_bytes", stream.config().retentionBytes());
+        fields.put("quota_bytes_per_s", stream.config().quotaBytesPerSecond());
         fields.put("priority", Output.formatConstant(stream.config().priority()));
         return fields;
     }

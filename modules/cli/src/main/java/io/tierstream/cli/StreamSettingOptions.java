@@ -44,12 +44,24 @@ final class StreamSettingOptions {
     @Nullable
     Priority priority;
 
+    @Option(
+            names = "--quota",
+            paramLabel = "RATE",
+            converter = Converters.BytesPerSecond.class,
+            description = "Delay appends beyond this rate, such as 10MB/s. Initially 0: no limit.")
+    @Nullable
+    Long quotaBytesPerSecond;
+
     StreamUpdate createUpdate() {
         if (segmentTargetBytesPerSecond != null && segmentTargetBytesPerSecond == 0) {
             throw Converters.createUsageError("--segment-target=0 must be at least 1B/s");
         }
         return new StreamUpdate(
-                segmentTargetBytesPerSecond, retention == null ? null : retention.toMillis(), priority, retentionBytes);
+                segmentTargetBytesPerSecond,
+                retention == null ? null : retention.toMillis(),
+                priority,
+                retentionBytes,
+                quotaBytesPerSecond);
     }
 
     StreamConfig createConfig(Routing routing, @Nullable Integer partitionCount) {
@@ -68,6 +80,7 @@ final class StreamSettingOptions {
                 requireNonNullElse(update.retentionMillis(), defaults.retentionMillis()),
                 requireNonNullElse(update.priority(), defaults.priority()),
                 requireNonNullElse(partitionCount, 0),
-                requireNonNullElse(retentionBytes, 0L));
+                requireNonNullElse(retentionBytes, 0L),
+                requireNonNullElse(quotaBytesPerSecond, 0L));
     }
 }

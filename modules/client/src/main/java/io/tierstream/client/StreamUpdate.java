@@ -8,10 +8,11 @@ public record StreamUpdate(
         @Nullable Long segmentTargetBytesPerSecond,
         @Nullable Long retentionMillis,
         @Nullable Priority priority,
-        @Nullable Long retentionBytes) {
-    /** Creates an update that keeps the size limit. */
+        @Nullable Long retentionBytes,
+        @Nullable Long quotaBytesPerSecond) {
+    /** Creates an update that keeps the size limit and the quota. */
     public StreamUpdate(
             @Nullable Long segmentTargetBytesPerSecond, @Nullable Long retentionMillis, @Nullable Priority priority) {
-        this(segmentTargetBytesPerSecond, retentionMillis, priority, null);
+        this(segmentTargetBytesPerSecond, retentionMillis, priority, null, null);
     }
 }

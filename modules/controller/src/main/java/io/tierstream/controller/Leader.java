@@ -117,10 +117,12 @@ final class Leader {
                     Long target,
                     Long retentionMillis,
                     Priority priority,
-                    Long retentionBytes) -> {
+                    Long retentionBytes,
+                    Long quota) -> {
                 Validation.checkStreamName(name);
                 proposer.submitCommand(
-                        new Command.ChangeStreamConfig(name, target, retentionMillis, priority, retentionBytes), reply);
+                        new Command.ChangeStreamConfig(name, target, retentionMillis, priority, retentionBytes, quota),
+                        reply);
             }
             case TruncateStream truncate -> {
                 Validation.checkStreamName(truncate.name());

@@ -90,7 +90,7 @@ class RequestTest {
                     "boundary");
         }
         assertFailure(
-                new ConfigureStream("x".repeat(249), 0L, null, null, null),
+                new ConfigureStream("x".repeat(249), 0L, null, null, null, null),
                 ErrorCode.INVALID_ARGUMENT,
                 "segmentTarget");
         assertFailure(new GetExtents(-1, 1), ErrorCode.INVALID_ARGUMENT, "containerId=-1");
@@ -197,7 +197,8 @@ class RequestTest {
         cluster.containers.refusedRequests = CreateSegments.class::isInstance;
         cluster.sendRequest(cluster.createScaleRequest("fleet", toKeys("c", "m"), List.of()));
         cluster.world.runFor(Duration.ofMillis(100));
-        var layout = (Layout) cluster.callController(new ConfigureStream("fleet", null, 5000L, Priority.HIGH, null));
+        var layout =
+                (Layout) cluster.callController(new ConfigureStream("fleet", null, 5000L, Priority.HIGH, null, null));
         cluster.world.runFor(Duration.ofMillis(100));
         cluster.containers.refusedRequests = _ -> false;
         cluster.world.runFor(Duration.ofSeconds(1));

@@ -3,6 +3,8 @@ package io.tierstream.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.protocol.message.SegmentMessage.ActivateSegment;
+import io.tierstream.protocol.message.SegmentMessage.SealSegment;
+import io.tierstream.protocol.message.SegmentMessage.SegmentSealed;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Handoff;
 import io.tierstream.protocol.model.KeyRange;
@@ -44,6 +46,21 @@ class DeduplicationTest extends StoreFixture {
         assertThat(writer.getDuplicateCount()).isZero();
         assertThat(journal.truncationIndex).isPositive();
         assertThat(readEvents(ROOT)).containsExactly("a:1", "b:2", "c:3", "a:4");
+    }
+
+    @Test
+    void reopenedWriterLeavesTwoEntriesThatFenceItsEarlierKeys() {
+        var first = new WriterSession("named", 1, false);
+        connect().openWriter(first).append(ROOT, "z:1");
+        for (int epoch = 2; epoch < 20; epoch++) {
+            connect().openWriter(new WriterSession("named", epoch, false)).append(ROOT, "a:1");
+        }
+        var sealed = (SegmentSealed) connect().sendRequest(new SealSegment(ROOT, List.of(LEFT, RIGHT)));
+        scale(List.of(ROOT), LEFT, RIGHT);
+
+        assertThat(sealed.handoff().writerEntries()).hasSizeLessThanOrEqualTo(2);
+        assertThat(connect().openWriter(first).append(RIGHT.segmentId(), "z:1"))
+                .isEqualTo(ErrorCode.SESSION_SUPERSEDED);
     }
 
     @Test

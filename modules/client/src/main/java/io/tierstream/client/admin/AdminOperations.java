@@ -65,7 +65,8 @@ public final class AdminOperations {
                 update.segmentTargetBytesPerSecond(),
                 update.retentionMillis(),
                 update.priority(),
-                update.retentionBytes());
+                update.retentionBytes(),
+                update.quotaBytesPerSecond());
         return cluster.callController(request, Layout.class);
     }
 

@@ -4,6 +4,7 @@ import io.tierstream.controller.ControllerConfig;
 import io.tierstream.controller.state.Command.StartEpoch;
 import io.tierstream.controller.state.MetadataState;
 import io.tierstream.controller.state.Operation;
+import io.tierstream.controller.state.StreamState;
 import io.tierstream.protocol.message.SegmentMessage.GetLoad;
 import io.tierstream.protocol.message.SegmentMessage.LoadReport;
 import io.tierstream.protocol.model.ClusterView.Ownership;
@@ -26,6 +27,7 @@ public final class AutoScaler {
     private final ScalingPolicy policy;
     private final Consumer<StartEpoch> submitter;
     private final Set<Integer> pollingContainerIds = new HashSet<>();
+    private final QuotaAllocator quotas = new QuotaAllocator(this::findQuota);
     private boolean closed;
 
     public AutoScaler(
@@ -68,12 +70,22 @@ public final class AutoScaler {
     }
 
     private void pollContainer(int containerId) {
-        containers.sendRequest(containerId, new GetLoad(), config.pollInterval().toNanos() * 2, result -> {
-            pollingContainerIds.remove(containerId);
-            if (!closed && result instanceof LoadReport report) {
-                submitEpochs(policy.planSplits(containerId, report, loop.getNanos()));
-            }
-        });
+        containers.sendRequest(
+                containerId,
+                new GetLoad(quotas.computeShares(containerId)),
+                config.pollInterval().toNanos() * 2,
+                result -> {
+                    pollingContainerIds.remove(containerId);
+                    if (!closed && result instanceof LoadReport report) {
+                        quotas.recordReport(containerId, report);
+                        submitEpochs(policy.planSplits(containerId, report, loop.getNanos()));
+                    }
+                });
+    }
+
+    private long findQuota(long streamId) {
+        StreamState stream = state.getStreams().findStream(streamId);
+        return stream == null ? 0 : stream.getInfo().config().quotaBytesPerSecond();
     }
 
     private void submitEpochs(List<StartEpoch> epochs) {

@@ -64,7 +64,8 @@ public sealed interface Command {
             @Nullable Long segmentTargetBytesPerSecond,
             @Nullable Long retentionMillis,
             @Nullable Priority priority,
-            @Nullable Long retentionBytes)
+            @Nullable Long retentionBytes,
+            @Nullable Long quotaBytesPerSecond)
             implements Command {}
 
     /**

@@ -196,6 +196,9 @@ public final class StreamCatalog {
         long retentionBytes = Objects.requireNonNullElse(
                 command.retentionBytes(), info.config().retentionBytes());
         Validation.checkRange("retentionBytes", retentionBytes, 0, Long.MAX_VALUE);
+        long quota = Objects.requireNonNullElse(
+                command.quotaBytesPerSecond(), info.config().quotaBytesPerSecond());
+        Validation.checkRange("quotaBytesPerSecond", quota, 0, Long.MAX_VALUE);
         Priority priority =
                 Objects.requireNonNullElse(command.priority(), info.config().priority());
 
@@ -205,7 +208,8 @@ public final class StreamCatalog {
                 retentionMillis,
                 priority,
                 info.config().partitionCount(),
-                retentionBytes);
+                retentionBytes,
+                quota);
         if (!config.equals(info.config())) {
             stream.setInfo(new StreamInfo(info.streamId(), info.name(), config, info.configVersion() + 1));
             startConfigDelivery(stream);

@@ -179,7 +179,7 @@ class MetadataStateTest {
             case 3 ->
                 new Command.AddStream(
                         random.nextInt(2), name, StreamConfig.DEFAULT, drawSuccessors(Bytes.EMPTY, random));
-            case 4 -> new Command.ChangeStreamConfig(name, random.nextLong(3), null, Priority.HIGH, null);
+            case 4 -> new Command.ChangeStreamConfig(name, random.nextLong(3), null, Priority.HIGH, null, null);
             default -> new Command.IncrementSessionEpoch();
         };
     }

@@ -112,7 +112,8 @@ public sealed interface ControllerMessage extends Message {
             @Nullable Long segmentTargetBytesPerSecond,
             @Nullable Long retentionMillis,
             @Nullable Priority priority,
-            @Nullable Long retentionBytes)
+            @Nullable Long retentionBytes,
+            @Nullable Long quotaBytesPerSecond)
             implements ControllerMessage {}
 
     /** Lists streams in name order, from the first name after {@code afterName}. The result is {@link Streams}. */

@@ -75,7 +75,14 @@ public sealed interface SegmentMessage extends Message {
      * result is {@link LoadReport}.
      */
     @TypeId(76)
-    record GetLoad() implements SegmentMessage {}
+    record GetLoad(List<QuotaShare> quotaShares) implements SegmentMessage {
+        public GetLoad() {
+            this(List.of());
+        }
+    }
+
+    /** The part of a stream's rate quota that a container may use until the next {@link GetLoad}. */
+    record QuotaShare(long streamId, long bytesPerSecond) {}
 
     /**
      * The active segments that received events during {@code intervalNanos}. Other segments had no load.

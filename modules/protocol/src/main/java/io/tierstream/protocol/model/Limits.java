@@ -35,6 +35,9 @@ public final class Limits {
     /** The limit on the names of reader groups and of their members. */
     public static final int MAX_GROUP_NAME_LENGTH = 249;
 
+    /** The limit on the writer ids that a segment remembers, beyond which it refuses new ones. */
+    public static final int MAX_WRITERS_PER_SEGMENT = 1_000_000;
+
     public static final int MAX_GROUPS_PER_STREAM = 1024;
     public static final int MAX_MEMBERS_PER_GROUP = 1024;
     public static final Duration MIN_SESSION_TIMEOUT = Duration.ofMillis(500);

@@ -7,6 +7,7 @@ package io.tierstream.protocol.model;
  * @param retentionMillis the age at which events expire, or 0 to keep them indefinitely
  * @param partitionCount 0 unless {@code routing} is {@code PARTITIONED}
  * @param retentionBytes the stored size of the newest events beyond which older ones expire at any age, or 0
+ * @param quotaBytesPerSecond the append rate beyond which writers are delayed, or 0 for no limit
  */
 public record StreamConfig(
         Routing routing,
@@ -14,23 +15,43 @@ public record StreamConfig(
         long retentionMillis,
         Priority priority,
         int partitionCount,
-        long retentionBytes) {
+        long retentionBytes,
+        long quotaBytesPerSecond) {
     public static final StreamConfig DEFAULT = new StreamConfig(Routing.ORDERED, 4_000_000, 0, Priority.NORMAL);
 
     /** Creates the settings of a stream that is not partitioned. */
     public StreamConfig(Routing routing, long segmentTargetBytesPerSecond, long retentionMillis, Priority priority) {
-        this(routing, segmentTargetBytesPerSecond, retentionMillis, priority, 0, 0);
+        this(routing, segmentTargetBytesPerSecond, retentionMillis, priority, 0, 0, 0);
     }
 
     /** Returns these settings with other limits on the age and the size of the retained events; 0 means no limit. */
     public StreamConfig withRetention(long millis, long bytes) {
-        return new StreamConfig(routing, segmentTargetBytesPerSecond, millis, priority, partitionCount, bytes);
+        return new StreamConfig(
+                routing, segmentTargetBytesPerSecond, millis, priority, partitionCount, bytes, quotaBytesPerSecond);
     }
 
     /** Returns these settings with {@code PARTITIONED} routing. */
     public StreamConfig withPartitions(int count) {
         return new StreamConfig(
-                Routing.PARTITIONED, segmentTargetBytesPerSecond, retentionMillis, priority, count, retentionBytes);
+                Routing.PARTITIONED,
+                segmentTargetBytesPerSecond,
+                retentionMillis,
+                priority,
+                count,
+                retentionBytes,
+                quotaBytesPerSecond);
+    }
+
+    /** Returns these settings with another append rate quota; 0 means no limit. */
+    public StreamConfig withQuota(long bytesPerSecond) {
+        return new StreamConfig(
+                routing,
+                segmentTargetBytesPerSecond,
+                retentionMillis,
+                priority,
+                partitionCount,
+                retentionBytes,
+                bytesPerSecond);
     }
 
     public boolean isPartitioned() {
@@ -48,6 +69,10 @@ public record StreamConfig(
         if (segmentTargetBytesPerSecond <= 0) {
             throw new IllegalArgumentException(
                     "segmentTargetBytesPerSecond=%d must be positive".formatted(segmentTargetBytesPerSecond));
+        }
+        if (quotaBytesPerSecond < 0) {
+            throw new IllegalArgumentException(
+                    "quotaBytesPerSecond=%d must not be negative".formatted(quotaBytesPerSecond));
         }
         if (retentionBytes < 0) {
             throw new IllegalArgumentException("retentionBytes=%d must not be negative".formatted(retentionBytes));

@@ -9,7 +9,9 @@ import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.Message.Request;
 import io.tierstream.protocol.message.Message.Response;
+import io.tierstream.protocol.message.ReadMessage.SegmentEnd;
 import io.tierstream.protocol.message.ReadMessage.TieredSlices;
+import io.tierstream.protocol.message.SegmentMessage.SegmentTails;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.TierstreamException;
@@ -23,6 +25,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /**
@@ -111,13 +114,26 @@ final class AccessGuard implements Connection, ConnectionHandler {
             return;
         }
         try {
-            authorizer.recheckSubscriptions();
-            if (message instanceof Response response) {
+            if (message instanceof Response response && response.body() instanceof SegmentTails result) {
+                CompletableFuture<?>[] checks = result.tails().stream()
+                        .map(tail -> authorizer.checkDescribedSegment(tail.segmentId()))
+                        .toArray(CompletableFuture<?>[]::new);
+                pendingRequests.remove(response.requestId());
+                sendWhenChecked(CompletableFuture.allOf(checks).thenApply(checked -> message));
+            } else if (message instanceof Response response) {
                 sendResponse(response);
             } else if (message instanceof TieredSlices tiered) {
-                connection.send(new TieredSlices(
-                        tiered.segmentId(), authorizer.signSlices(tiered.segmentId(), tiered.slices())));
+                authorizer.forgetSubscription(tiered.segmentId());
+                sendWhenChecked(authorizer
+                        .checkDescribedSegment(tiered.segmentId())
+                        .thenApply(name ->
+                                new TieredSlices(tiered.segmentId(), authorizer.signSlices(name, tiered.slices()))));
+            } else if (message instanceof SegmentEnd end) {
+                authorizer.forgetSubscription(end.segmentId());
+                sendWhenChecked(
+                        authorizer.checkDescribedSegment(end.segmentId()).thenApply(name -> message));
             } else {
+                authorizer.recheckSubscriptions();
                 connection.send(message);
             }
         } catch (TierstreamException exception) {
@@ -172,6 +188,19 @@ final class AccessGuard implements Connection, ConnectionHandler {
             return;
         }
         service.onMessage(this, new Request(request.requestId(), body));
+    }
+
+    /** Sends at once unless a segment must be loaded. The message ends its subscription or request, so it may be late. */
+    private void sendWhenChecked(CompletableFuture<Message> checkedMessage) {
+        checkedMessage.whenComplete((message, error) -> {
+            if (error == null) {
+                connection.send(message);
+            } else if (error.getCause() instanceof TierstreamException cause) {
+                refuseConnection(cause);
+            } else {
+                refuseConnection(new TierstreamException(ErrorCode.UNAVAILABLE, "cannot load a segment: " + error));
+            }
+        });
     }
 
     private void sendResponse(Response response) {

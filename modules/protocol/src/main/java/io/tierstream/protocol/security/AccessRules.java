@@ -40,6 +40,7 @@ public final class AccessRules {
             JournalMessage.class,
             AppendMessage.AppendResult.class,
             AppendMessage.SegmentReady.class,
+            AppendMessage.BatchPaced.class,
             ReadMessage.Events.class,
             ReadMessage.TieredSlices.class,
             ReadMessage.SegmentEnd.class,
@@ -142,7 +143,7 @@ public final class AccessRules {
                 (message, access) -> access.checkStreamId(READ, message.streamId()));
         allow(
                 RetentionMessage.FindLineageMark.class,
-                (message, access) -> access.checkStreamId(READ, message.streamId()));
+                (message, access) -> access.checkKnownStreamId(READ, message.streamId()));
         allow(SegmentMessage.ListChunks.class, (message, access) -> access.checkStreamId(READ, message.streamId()));
 
         // Reader groups. A member's other messages follow its AttachMember on the same connection.

@@ -13,17 +13,18 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The checks that {@link AccessRules} applies for one connection. Each throws {@code PERMISSION_DENIED}. Confined to the
  * connection's loop.
  *
- * <p>An id that the service does not know passes, since the service then has nothing to reveal or change. Only a
- * subscription outlasts that moment, so its segment is checked again before each later output.
+ * <p>An id that the service does not hold in memory passes, since nothing of it can be changed. It is checked again when
+ * the service is about to reveal the segment, which may have been created or loaded since.
  */
 final class Authorizer {
-    private static final int MAX_UNKNOWN_SUBSCRIPTIONS = 1024;
+    private static final int MAX_UNKNOWN_SUBSCRIPTIONS = 8192;
 
     private final TokenInfo token;
     private final SliceSigner signer;
@@ -77,6 +78,15 @@ final class Authorizer {
         }
     }
 
+    /** For a request that the service answers from object storage, even if it does not hold the stream. */
+    void checkKnownStreamId(Right right, long streamId) {
+        checkStreamId(right, streamId);
+        if (resolver != null && resolver.findStreamName(streamId) == null && !token.allows(right, "")) {
+            throw new TierstreamException(
+                    ErrorCode.SEGMENT_NOT_READY, "streamId=%d is not in this container".formatted(streamId));
+        }
+    }
+
     /** Returns whether the service knows the segment. */
     boolean checkSegment(Right right, long segmentId) {
         String name = findSegmentStreamName(segmentId);
@@ -111,7 +121,7 @@ final class Authorizer {
         if (unknownSubscriptionIds.size() >= MAX_UNKNOWN_SUBSCRIPTIONS) {
             throw new TierstreamException(
                     ErrorCode.SEGMENT_NOT_READY,
-                    "a connection is limited to %d subscriptions to segments that do not exist yet"
+                    "a connection is limited to %d subscriptions to segments that are not in memory"
                             .formatted(MAX_UNKNOWN_SUBSCRIPTIONS));
         }
         unknownSubscriptionIds.add(segmentId);
@@ -128,9 +138,26 @@ final class Authorizer {
         }
     }
 
-    /** Signs the slices of a segment. Those of an unknown segment are only for a token that may read all streams. */
-    List<Slice> signSlices(long segmentId, List<Slice> slices) {
-        String name = Objects.requireNonNullElse(findSegmentStreamName(segmentId), "");
+    /**
+     * Checks the right to read a segment that the service is about to describe, and which may be only in object storage.
+     * The result is the name of its stream, which is empty if unknown.
+     */
+    CompletableFuture<String> checkDescribedSegment(long segmentId) {
+        String name = findSegmentStreamName(segmentId);
+        if (name != null || resolver == null || token.allows(Right.READ, "")) {
+            checkSegment(Right.READ, segmentId);
+            return CompletableFuture.completedFuture(Objects.requireNonNullElse(name, ""));
+        }
+        return resolver.loadSegmentStreamName(segmentId).thenApply(loaded -> {
+            if (loaded.isPresent() && !token.allows(Right.READ, loaded.get())) {
+                throw createDenial(Right.READ, "the stream of segmentId=" + segmentId);
+            }
+            return loaded.orElse("");
+        });
+    }
+
+    /** Slices of an unknown stream, whose {@code name} is empty, are only for a token that may read all streams. */
+    List<Slice> signSlices(String name, List<Slice> slices) {
         checkStream(Right.READ, name);
         return slices.stream().map(slice -> signer.signSlice(name, slice)).toList();
     }

@@ -1,5 +1,7 @@
 package io.tierstream.protocol.security;
 
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +16,10 @@ public interface StreamResolver {
     @Nullable
     String findStreamName(long streamId);
 
-    /** Returns the name of a segment's stream, or null when the service holds nothing of the segment. */
+    /** Returns the name of a segment's stream, or null when the segment is not in the service's memory. */
     @Nullable
     String findSegmentStreamName(long segmentId);
+
+    /** Also finds a segment that has moved to object storage. Completes on the loop; empty if there is no such segment. */
+    CompletableFuture<Optional<String>> loadSegmentStreamName(long segmentId);
 }

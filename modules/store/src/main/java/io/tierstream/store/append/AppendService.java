@@ -4,10 +4,10 @@ import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.event.AppendBatch;
 import io.tierstream.protocol.event.EventRecord;
 import io.tierstream.protocol.message.Message.Failure;
+import io.tierstream.protocol.message.SegmentMessage.QuotaShare;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.Limits;
-import io.tierstream.protocol.model.Priority;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.model.WriterSession;
 import io.tierstream.protocol.runtime.Connection;
@@ -36,6 +36,11 @@ public final class AppendService {
     private static final Failure OUT_OF_ORDER =
             new Failure(ErrorCode.OUT_OF_ORDER, "the batch does not follow the last accepted batch of its attempt");
 
+    static final Failure TOO_MANY_WRITERS = new Failure(
+            ErrorCode.INVALID_ARGUMENT,
+            "a segment is limited to %d writer ids within %d days; reuse writer ids"
+                    .formatted(Limits.MAX_WRITERS_PER_SEGMENT, Limits.DEDUPLICATION_WINDOW.toDays()));
+
     private final ContainerContext context;
     private final LoadMeter loadMeter;
     private final AppendClock clock;
@@ -55,6 +60,10 @@ public final class AppendService {
 
     public AppendConnection createConnection(Connection connection) {
         return new AppendConnection(this, context.writer(), connection);
+    }
+
+    public void setQuotaShares(List<QuotaShare> shares) {
+        throttle.setQuotaShares(shares);
     }
 
     public boolean isPacing() {
@@ -153,6 +162,10 @@ public final class AppendService {
                     segment.getSuccessors());
             return;
         }
+        if (!segment.hasRoomForWriter(session.getSession())) {
+            connection.refuseBatch(TOO_MANY_WRITERS, List.of());
+            return;
+        }
         SegmentWriter writer = segment.getWriter(session.getSession());
         Failure failure = checkBatch(segment, writer, session.getSession(), batches, index);
         if (failure != null) {
@@ -169,7 +182,7 @@ public final class AppendService {
             connection.refuseBatch(new Failure(ErrorCode.INVALID_ARGUMENT, message), List.of());
             return;
         }
-        long delayNanos = throttle.chargeBatch(segment.getStream().config().priority(), endIndex - index);
+        long delayNanos = throttle.chargeBatch(segment.getStream(), endIndex - index);
         if (delayNanos != AppendThrottle.NOT_PACED) {
             connection.paceBatch(delayNanos);
         }
@@ -212,11 +225,11 @@ public final class AppendService {
                     "ageSeconds=%d exceeds the deduplication limit of %d; the events may or may not be stored"
                             .formatted(ageSeconds, MAX_BATCH_AGE_SECONDS));
         }
-        if (!throttle.hasSpaceFor(
-                segment.getStream().config().priority(), AppendBatch.getEndIndex(batches, index) - index)) {
+        if (!throttle.hasSpaceFor(segment.getStream(), AppendBatch.getEndIndex(batches, index) - index)) {
             return new Failure(
                     ErrorCode.THROTTLED,
-                    "the journal has no space for stream=" + segment.getStream().name());
+                    "the journal has no space, or the quota is used up, for stream="
+                            + segment.getStream().name());
         }
         if (ageSeconds > 0) {
             loadMeter.recordBacklog(
@@ -230,10 +243,9 @@ public final class AppendService {
 
     /** Admits a batch of a client that cannot be paced. It counts against the paced rate, and is refused beyond it. */
     boolean admitUnpacedBatch(Segment segment, int batchBytes) {
-        Priority priority = segment.getStream().config().priority();
-        boolean admitted = throttle.hasSpaceFor(priority, batchBytes);
+        boolean admitted = throttle.hasSpaceFor(segment.getStream(), batchBytes);
         if (admitted) {
-            throttle.chargeBatch(priority, batchBytes);
+            throttle.chargeBatch(segment.getStream(), batchBytes);
         }
         return admitted;
     }

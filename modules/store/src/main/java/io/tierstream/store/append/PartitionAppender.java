@@ -79,6 +79,9 @@ public final class PartitionAppender {
         ByteBuf records = Unpooled.wrappedBuffer(batch.records().getArray());
         int eventCount = validateBatch(batch, records);
         WriterSession session = batch.session();
+        if (!segment.hasRoomForWriter(session)) {
+            return new PartitionResult(PartitionResult.UNKNOWN_OFFSET, AppendService.TOO_MANY_WRITERS, null);
+        }
         SegmentWriter writer = segment.getWriter(session);
         if (!writer.selectSession(session)) {
             return refuseBatch(

@@ -17,6 +17,8 @@ import io.tierstream.store.read.ReadCursor;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +66,11 @@ final class ClientConnection implements ConnectionHandler, StreamResolver {
     @Override
     public @Nullable String findSegmentStreamName(long segmentId) {
         return Objects.requireNonNull(services).findSegmentStreamName(segmentId);
+    }
+
+    @Override
+    public CompletableFuture<Optional<String>> loadSegmentStreamName(long segmentId) {
+        return Objects.requireNonNull(services).loadSegmentStreamName(segmentId);
     }
 
     @Override

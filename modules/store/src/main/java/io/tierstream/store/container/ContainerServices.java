@@ -22,6 +22,7 @@ import io.tierstream.protocol.message.SegmentMessage.GetStreamTotals;
 import io.tierstream.protocol.message.SegmentMessage.GetTailsAfterTime;
 import io.tierstream.protocol.message.SegmentMessage.InheritWriterEntries;
 import io.tierstream.protocol.message.SegmentMessage.ListChunks;
+import io.tierstream.protocol.message.SegmentMessage.QuotaShare;
 import io.tierstream.protocol.message.SegmentMessage.ReleaseHandoff;
 import io.tierstream.protocol.message.SegmentMessage.SealSegment;
 import io.tierstream.protocol.message.SegmentMessage.UpdateStream;
@@ -47,6 +48,8 @@ import io.tierstream.store.table.TableService;
 import io.tierstream.store.tiering.Tierer;
 import io.tierstream.store.tiering.TieringTarget;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -96,6 +99,11 @@ final class ContainerServices {
     String findSegmentStreamName(long segmentId) {
         Segment segment = context.state().findSegment(segmentId);
         return segment == null ? null : segment.getStream().name();
+    }
+
+    CompletableFuture<Optional<String>> loadSegmentStreamName(long segmentId) {
+        return catalog.loadSegment(segmentId)
+                .thenApply(loaded -> loaded.map(segment -> segment.getStream().name()));
     }
 
     GroupService getGroupService() {
@@ -180,9 +188,11 @@ final class ContainerServices {
                     Message results = partitionAppender.appendBatches(append);
                     context.writer().runAfterCommit(() -> sender.accept(results));
                 }
-                case GetLoad _ ->
+                case GetLoad(List<QuotaShare> shares) -> {
+                    appendService.setQuotaShares(shares);
                     sender.accept(
                             loadMeter.createReport(context.budget().hasSpaceForSplits() && !appendService.isPacing()));
+                }
                 case AwaitTiered(long endIndex) ->
                     tierer.runWhenTiered(connection, endIndex, () -> checkedSender.accept(new Success()));
                 case Message body -> checkedSender.accept(executeRequest(body));

@@ -5,6 +5,7 @@ import io.tierstream.protocol.event.EventBlock;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.KeyRouter;
+import io.tierstream.protocol.model.Limits;
 import io.tierstream.protocol.model.PartitionState;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.Slice;
@@ -150,6 +151,10 @@ public final class Segment {
             writers.put(session.writerId(), writer);
         }
         return writer;
+    }
+
+    public boolean hasRoomForWriter(WriterSession session) {
+        return writers.size() < Limits.MAX_WRITERS_PER_SEGMENT || writers.containsKey(session.writerId());
     }
 
     /** Returns the unexpired writer entries, and forgets the writers that have none. */

@@ -1,12 +1,15 @@
 package io.tierstream.store.state;
 
+import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.Limits;
 import io.tierstream.protocol.model.WriterEntry;
 import io.tierstream.protocol.model.WriterSession;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -115,6 +118,9 @@ public final class SegmentWriter {
     }
 
     void recordAppend(KeyRange extendedRange, long lastSequence, long nowNanos) {
+        if (ownRange == null && !frozenEntries.isEmpty()) {
+            fenceSupersededEntries(nowNanos);
+        }
         ownRange = extendedRange;
         ownLastSequence = Math.max(ownLastSequence, lastSequence);
         ownLastAppendNanos = nowNanos;
@@ -147,6 +153,28 @@ public final class SegmentWriter {
             }
         }
         return output.size() > initialSize;
+    }
+
+    /**
+     * Replaces the entries that only superseded sessions could use by one entry of the latest session, which covers their
+     * keys and no sequence. Successors inherit it, and so refuse those sessions instead of storing their events again.
+     */
+    private void fenceSupersededEntries(long nowNanos) {
+        Predicate<FrozenEntry> superseded = entry ->
+                entry.session.epoch() < session.epoch() && (!entry.session.callerSequences() || entry.lastSequence < 0);
+        List<FrozenEntry> entries = frozenEntries.stream().filter(superseded).toList();
+        if (!entries.isEmpty()) {
+            Bytes start = entries.stream()
+                    .map(entry -> entry.range.start())
+                    .min(Comparator.naturalOrder())
+                    .orElseThrow();
+            KeyRange last = entries.stream()
+                    .map(FrozenEntry::range)
+                    .max(Comparator.comparing(KeyRange::end, Comparator.nullsLast(Comparator.naturalOrder())))
+                    .orElseThrow();
+            frozenEntries.removeIf(superseded);
+            frozenEntries.add(new FrozenEntry(session, new KeyRange(start, last.end()), -1, nowNanos));
+        }
     }
 
     private @Nullable FrozenEntry getOwnEntry() {

@@ -1,11 +1,14 @@
 package io.tierstream.store.throttle;
 
+import io.tierstream.protocol.message.SegmentMessage.QuotaShare;
 import io.tierstream.protocol.model.Priority;
+import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.store.log.ContainerContext;
 import java.util.Arrays;
+import java.util.List;
 
 /**
- * The backpressure on one container's appends. As the journal fills, each priority is first paced and then refused.
+ * The backpressure on one container's appends. As the journal fills, each priority is first paced and then refused. So is a stream beyond its quota.
  * Confined to the container's loop.
  */
 public final class AppendThrottle {
@@ -18,6 +21,7 @@ public final class AppendThrottle {
     private final ContainerContext context;
     private final OversizedBatchGate oversizedBatchGate;
     private final Level[] levels = new Level[Priority.values().length];
+    private final StreamQuotas quotas = new StreamQuotas();
     private long requestNumber;
     private long nowNanos;
 
@@ -45,11 +49,12 @@ public final class AppendThrottle {
     }
 
     /** Returns whether a batch may be appended now. If not, its writer retries it. */
-    public boolean hasSpaceFor(Priority priority, int batchBytes) {
-        Level level = getLevel(priority);
+    public boolean hasSpaceFor(StreamInfo stream, int batchBytes) {
+        Level level = getLevel(stream.config().priority());
         long uncommittedBytes = context.writer().getUncommittedBytes();
         if (uncommittedBytes > MAX_UNCOMMITTED_OVERSHOOT * context.config().maxUncommittedBytes()
-                || level.pacer.isOverdrawn()) {
+                || level.pacer.isOverdrawn()
+                || quotas.isOverdrawn(stream, nowNanos)) {
             return false;
         }
         return uncommittedBytes + batchBytes <= level.admissibleBytes
@@ -57,8 +62,14 @@ public final class AppendThrottle {
     }
 
     /** Counts an accepted batch, and returns how long its writer must wait before the next one to that segment. */
-    public long chargeBatch(Priority priority, int batchBytes) {
-        return getLevel(priority).pacer.chargeBatch(batchBytes);
+    public long chargeBatch(StreamInfo stream, int batchBytes) {
+        return Math.max(
+                getLevel(stream.config().priority()).pacer.chargeBatch(batchBytes),
+                quotas.chargeBatch(stream, batchBytes, nowNanos));
+    }
+
+    public void setQuotaShares(List<QuotaShare> shares) {
+        quotas.setShares(shares, context.loop().getNanos());
     }
 
     /** Returns whether any writers are paced, so that the measured load is not the offered load. */

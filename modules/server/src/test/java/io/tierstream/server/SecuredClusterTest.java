@@ -1,0 +1,189 @@
+package io.tierstream.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import io.tierstream.client.Admin;
+import io.tierstream.client.ClientOptions;
+import io.tierstream.client.Credentials;
+import io.tierstream.client.EventReader;
+import io.tierstream.client.EventWriter;
+import io.tierstream.client.GroupOptions;
+import io.tierstream.client.GroupReader;
+import io.tierstream.client.ReaderOptions;
+import io.tierstream.client.TierstreamClient;
+import io.tierstream.client.WriterOptions;
+import io.tierstream.protocol.message.GroupMessage.GroupSummary;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.StreamConfig;
+import io.tierstream.protocol.model.StreamInfo;
+import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.security.Permission;
+import io.tierstream.protocol.security.Right;
+import io.tierstream.protocol.security.Token;
+import io.tierstream.protocol.security.TokenInfo;
+import io.tierstream.protocol.security.TokenTable;
+import io.tierstream.server.config.NodeConfig;
+import io.tierstream.server.config.Settings;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The client's public API against three secured nodes. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class SecuredClusterTest {
+    private static final byte[] KEY = {1};
+
+    private SecuredCluster secured;
+    private Admin admin;
+
+    @BeforeAll
+    void startCluster(@TempDir Path directory) throws IOException {
+        secured = new SecuredCluster(directory, 3);
+        admin = secured.connectAdmin().getAdmin();
+    }
+
+    @AfterAll
+    void stopCluster() {
+        secured.close();
+    }
+
+    @Test
+    void writerIdsAndGroupsBelongToTheirPrincipal() {
+        admin.createStream("shared.events", StreamConfig.DEFAULT, List.of());
+        admin.createStream("hidden.events", StreamConfig.DEFAULT, List.of());
+        TierstreamClient alice = connectUser("alice", "shared.");
+        TierstreamClient bob = connectUser("bob", "shared.");
+        TierstreamClient aliceRotated = connectUser("alice", "shared.");
+        for (TierstreamClient client : List.of(alice, bob, aliceRotated)) {
+            try (EventWriter writer =
+                    client.createWriter("shared.events", WriterOptions.DEFAULT.withCallerSequences("w".repeat(249)))) {
+                writer.appendWithSequence(7, KEY, KEY).join();
+            }
+        }
+        admin.flushStream("shared.events");
+
+        assertThat(countGroupEvents(alice)).isEqualTo(2);
+        assertThat(countGroupEvents(aliceRotated)).isZero();
+        assertThat(countGroupEvents(bob)).isEqualTo(2);
+        assertThat(bob.getAdmin().listGroups("shared.events"))
+                .extracting(GroupSummary::name)
+                .containsExactly("group");
+        assertThat(admin.listGroups("shared.events"))
+                .extracting(GroupSummary::name)
+                .containsExactly("alice/group", "bob/group");
+        assertFailure(ErrorCode.PERMISSION_DENIED, () -> bob.getAdmin().describeGroup("shared.events", "alice/group"));
+        assertThat(bob.getAdmin().listStreams()).extracting(StreamInfo::name).containsExactly("shared.events");
+        admin.deleteGroup("shared.events", "alice/group");
+        assertThat(alice.getAdmin().listGroups("shared.events")).isEmpty();
+    }
+
+    @Test
+    void revocationEndsOpenWritersAndReaders() {
+        admin.createStream("revoked.events", StreamConfig.DEFAULT, List.of());
+        Token token = secured.createToken("carol", new Permission(Right.ADMIN, "revoked."));
+        TierstreamClient client = secured.connectClient(token);
+        EventWriter writer = client.createWriter("revoked.events", WriterOptions.DEFAULT);
+        EventReader reader = client.createReader("revoked.events", ReaderOptions.DEFAULT.withFollow(true));
+        writer.append(KEY, KEY).join();
+        assertThat(reader.poll(Duration.ofSeconds(30))).hasSize(1);
+
+        admin.revokeToken(token.tokenId());
+
+        assertFailure(ErrorCode.UNAUTHENTICATED, () -> reader.poll(Duration.ofSeconds(30)));
+        assertFailure(ErrorCode.UNAUTHENTICATED, () -> {
+            writer.append(KEY, KEY);
+            writer.flush();
+        });
+        assertThat(admin.listTokens()).extracting(TokenInfo::tokenId).doesNotContain(token.tokenId());
+        assertFailure(ErrorCode.INVALID_ARGUMENT, () -> admin.revokeToken(TokenTable.INITIAL_TOKEN_ID));
+    }
+
+    @Test
+    void quotaDelaysAppendsAndLosesNone() {
+        admin.createStream("limited.events", StreamConfig.DEFAULT.withQuota(100_000), List.of());
+        long startNanos = System.nanoTime();
+        try (EventWriter writer =
+                connectUser("dave", "limited.").createWriter("limited.events", WriterOptions.DEFAULT)) {
+            for (int index = 0; index < 30; index++) {
+                writer.append(KEY, new byte[10_000]).join();
+            }
+        }
+
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(Duration.ofMillis(2500));
+        assertThat(admin.describeStream("limited.events").eventCount()).isEqualTo(30);
+    }
+
+    @Test
+    void restartedNodeAuthenticatesWithoutQuorum(@TempDir Path directory) throws IOException {
+        try (var other = new SecuredCluster(directory, 3)) {
+            Token revoked = other.createToken("erin", Permission.CLUSTER_ADMIN);
+            other.connectAdmin().getAdmin().revokeToken(revoked.tokenId());
+            Token valid = other.createToken("erin", Permission.CLUSTER_ADMIN);
+            List.of(1, 2, 3).forEach(nodeId -> other.cluster.removeNode(nodeId).close());
+
+            other.startNode(1);
+
+            assertFailure(ErrorCode.UNAUTHENTICATED, () -> other.connectClient(revoked));
+            // Without a quorum the node has no view to return, which it says only to a valid token.
+            ClientOptions options = ClientOptions.DEFAULT
+                    .withConnectTimeout(Duration.ofSeconds(1))
+                    .withCredentials(new Credentials(other.authority.getCaFile(), valid));
+            assertFailure(
+                    ErrorCode.TIMEOUT,
+                    () -> TierstreamClient.connect(SecuredCluster.HOST + ":" + other.cluster.getPort(1), options));
+        }
+    }
+
+    @Test
+    void refusesToListenBeyondLoopbackWithoutSecurity() {
+        Map<String, String> settings = new HashMap<>(Map.of(
+                "node.id",
+                "1",
+                "controller.voters",
+                "1@node1:7400:7401",
+                "node.roles",
+                "controller",
+                "data.directory",
+                "unused",
+                "listen.host",
+                "0.0.0.0"));
+
+        assertThatExceptionOfType(TierstreamException.class)
+                .isThrownBy(() -> NodeConfig.of(settings))
+                .withMessageContaining("security.directory");
+        settings.put("security.enabled", "false");
+        assertThat(NodeConfig.of(settings).getValue(Settings.SECURITY_ENABLED)).isFalse();
+    }
+
+    private TierstreamClient connectUser(String principal, String prefix) {
+        return secured.connectClient(secured.createToken(
+                principal, new Permission(Right.READ, prefix), new Permission(Right.APPEND, prefix)));
+    }
+
+    private static int countGroupEvents(TierstreamClient client) {
+        int eventCount = 0;
+        try (GroupReader reader =
+                client.joinReaderGroup("shared.events", "group", GroupOptions.DEFAULT.withFollow(false))) {
+            while (!reader.isEndOfStream()) {
+                eventCount += reader.poll(Duration.ofMillis(100)).size();
+            }
+            reader.commit();
+        }
+        return eventCount;
+    }
+
+    private static void assertFailure(ErrorCode expectedCode, Runnable operation) {
+        assertThatExceptionOfType(TierstreamException.class)
+                .isThrownBy(operation::run)
+                .returns(expectedCode, TierstreamException::getCode);
+    }
+}
