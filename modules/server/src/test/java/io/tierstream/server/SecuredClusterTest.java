@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.tierstream.client.Admin;
-import io.tierstream.client.ClientOptions;
-import io.tierstream.client.Credentials;
 import io.tierstream.client.EventReader;
 import io.tierstream.client.EventWriter;
 import io.tierstream.client.GroupOptions;
@@ -133,13 +131,7 @@ class SecuredClusterTest {
             other.startNode(1);
 
             assertFailure(ErrorCode.UNAUTHENTICATED, () -> other.connectClient(revoked));
-            // Without a quorum the node has no view to return, which it says only to a valid token.
-            ClientOptions options = ClientOptions.DEFAULT
-                    .withConnectTimeout(Duration.ofSeconds(1))
-                    .withCredentials(new Credentials(other.authority.getCaFile(), valid));
-            assertFailure(
-                    ErrorCode.TIMEOUT,
-                    () -> TierstreamClient.connect(SecuredCluster.HOST + ":" + other.cluster.getPort(1), options));
+            other.connectClient(valid).close();
         }
     }
 

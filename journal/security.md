@@ -1,0 +1,28 @@
+# Where rights are checked
+
+## Problem
+
+Three listeners, and messages that name streams in four ways: by name, by stream id, by segment id, and by object key.
+The append path had to stay free of per-event cost, and message types were being added at the same time.
+
+## Decisions
+
+| Question | Chosen | Rejected, and why |
+| --- | --- | --- |
+| Where to check | A decorator of `ServiceRegistry` with a table by message type | Checks in each service: a forgotten one fails open |
+| Edge listeners | They send the client's token on their in-process connections | Passing a principal object: a second path into the guard |
+| Tokens | A replicated table of hashes, copied to each node's disk | Signed tokens: revocation needs the table anyway. The cluster view: every client receives it |
+| A token newer than a node's table | The id is the table version, so the node answers with a retryable error | Waiting for all nodes on creation: one dead node would block it |
+| Slices | An HMAC appended to the object key, on the way out | The stream id in the key: shared chunks hold many streams |
+| Writer ids and groups | A namespace for each principal | An owner field: the first user of a name could block all others |
+| Quota | Each container paces; the controller divides the rate with its load polls | A fixed share for each segment: skewed keys would get a fraction of the quota |
+
+## Wrong guesses
+
+- The first signature covered the whole `Slice`. Key-range reads fetch parts of a slice, so it covers the byte range instead.
+- The first guard assumed that a segment missing from memory does not exist. Sealed segments move to the index, so the check
+  also runs on output, and loads the segment when needed. Holding the input instead would have made tail reads wait for S3.
+- Dropping the entries of a writer's superseded sessions looked safe, and is not: a successor that inherits no entry would
+  store the old session's resent events again. They are replaced by one entry of the new session that covers their keys.
+- `FindLineageMark` is answered from the bucket by any container, so "an unknown id reveals nothing" did not hold for it.
+- Netty's TLS handler keeps the buffers that it reads, so a TLS socket cannot read straight into frame buffers.
