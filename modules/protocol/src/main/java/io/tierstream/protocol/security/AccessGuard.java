@@ -219,6 +219,8 @@ final class AccessGuard implements Connection, ConnectionHandler {
             result = new Streams(visible);
         } else if (result instanceof Groups groups && request instanceof ListGroups list) {
             result = new Groups(groups.generation(), selectVisibleGroups(list.streamId(), groups.groups()));
+        } else if (result instanceof SegmentTails tails) { // A segment in the index was unknown to the request's check.
+            tails.tails().forEach(tail -> authorizer.checkSegment(Right.READ, tail.segmentId()));
         }
         connection.send(new Response(requestId, result));
     }

@@ -103,10 +103,8 @@ public final class Catalog {
                 context.getLoop(),
                 Tasks.mapInParallel(archivedIds, this::loadSegment),
                 results -> {
-                    List<Segment> segments = results.stream()
-                            .flatMap(Optional::stream)
-                            .filter(segment -> state.mayBeArchived(segment.getId()))
-                            .toList();
+                    List<Segment> segments =
+                            results.stream().flatMap(Optional::stream).toList();
                     Set<Long> unresolvedIds = new HashSet<>(segmentIds);
                     segments.forEach(segment -> unresolvedIds.remove(segment.getId()));
                     if (updateCount != state.getCatalog().getUpdateCount()
@@ -132,13 +130,6 @@ public final class Catalog {
                         ? CompletableFuture.completedFuture(recent)
                         : context.index().findSlices(range, filter, maxCount))
                 .thenApply(entries -> entries.stream().map(SliceEntry::slice).toList());
-    }
-
-    /** Returns the stored size of a stream's slices whose last event is at or after {@code sinceMicros}. */
-    public CompletableFuture<Long> sumStoredBytes(long streamId, long sinceMicros) {
-        return context.index()
-                .summarizeSlices(IndexRange.ofStream(streamId), sinceMicros)
-                .thenApply(IndexSummary::storedBytes);
     }
 
     public CompletableFuture<ChunkUrls> listChunks(ListChunks request) {

@@ -47,10 +47,12 @@ import io.tierstream.store.state.StoredStream;
 import io.tierstream.store.table.TableService;
 import io.tierstream.store.tiering.Tierer;
 import io.tierstream.store.tiering.TieringTarget;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The parts of a recovered container, and the dispatch of commits and requests to them. */
@@ -86,7 +88,7 @@ final class ContainerServices {
         this.lifecycle = new SegmentLifecycle(context, appendService, readService);
         this.queries = new StreamQueries(context.state());
         this.groupService = new GroupService(context);
-        this.retention = new RetentionService(context, appendService, groupService, target.objectStore());
+        this.retention = new RetentionService(context, appendService, readService, groupService, target.objectStore());
     }
 
     @Nullable
@@ -140,7 +142,7 @@ final class ContainerServices {
 
     /** Answers a request from the present state, once that state is known to be committed and current. */
     void handleRequest(Connection connection, Request request) {
-        Consumer<Message> sender = result -> sendConfirmedResult(connection, request, result);
+        Consumer<Message> sender = result -> sendWhenConfirmed(createSender(connection, request), result);
         Consumer<TierstreamException> errorSender = error -> sender.accept(Failure.of(error));
         if (request.body() instanceof ListChunks listing) {
             Tasks.handleOutcome(context.loop(), catalog.listChunks(listing), sender::accept, errorSender);
@@ -151,10 +153,18 @@ final class ContainerServices {
     }
 
     /** Sends a result that added nothing to the log, once the state that it reflects is known to be committed and current. */
-    private void sendConfirmedResult(Connection connection, Request request, Message result) {
-        context.writer()
-                .runAfterCommit(() -> context.log()
-                        .confirmOwnership(() -> connection.send(new Response(request.requestId(), result))));
+    private void sendWhenConfirmed(Consumer<Message> sender, Message result) {
+        context.writer().runAfterCommit(() -> context.log().confirmOwnership(() -> sender.accept(result)));
+    }
+
+    /** A secured connection looks up the streams of the request's segments when it sends the result. */
+    private Consumer<Message> createSender(Connection connection, Request request) {
+        List<Segment> segments = new ArrayList<>(0);
+        for (long segmentId : getSegmentIds(request.body())) {
+            Stream.ofNullable(context.state().findSegment(segmentId)).forEach(segments::add);
+        }
+        return result -> context.state()
+                .runWithSegments(segments, () -> connection.send(new Response(request.requestId(), result)));
     }
 
     /** Returns the segments that a request must find even if they have left memory. */
@@ -173,15 +183,14 @@ final class ContainerServices {
     }
 
     private void dispatchRequest(Connection connection, Request request) {
-        Consumer<Message> sender = result -> connection.send(new Response(request.requestId(), result));
+        Consumer<Message> sender = createSender(connection, request);
         Consumer<Message> checkedSender =
                 result -> context.writer().runAfterOwnershipCheck(() -> sender.accept(result));
         try {
             switch (request.body()) {
                 case Message body
                 when RetentionService.isMarkRequest(body) -> retention.handleMarkRequest(body, sender);
-                case Message body
-                when isReadOnly(body) -> sendConfirmedResult(connection, request, executeRequest(body));
+                case Message body when isReadOnly(body) -> sendWhenConfirmed(sender, executeRequest(body));
                 // This includes GetLoad: without reports, the controller starts no operation that it cannot finish.
                 case Message _ when isJournalFull() -> sender.accept(JOURNAL_FULL);
                 case AppendToPartitions append -> {

@@ -3,6 +3,7 @@ package io.tierstream.store.container;
 import io.tierstream.protocol.message.SegmentMessage.SegmentTail;
 import io.tierstream.protocol.message.SegmentMessage.SegmentTails;
 import io.tierstream.protocol.message.SegmentMessage.StreamTotals;
+import io.tierstream.store.retention.RetentionState;
 import io.tierstream.store.state.ContainerState;
 import io.tierstream.store.state.Segment;
 import io.tierstream.store.state.StoredStream;
@@ -23,6 +24,9 @@ final class StreamQueries {
         List<SegmentTail> tails = new ArrayList<>();
         for (long segmentId : segmentIds) {
             Segment segment = state.findSegment(segmentId);
+            if (state.isRemoved(segmentId, segment)) {
+                throw RetentionState.createRemovedException(segmentId);
+            }
             if (segment == null || segment.getStatus() == Segment.Status.PENDING) {
                 throw SegmentLifecycle.createNotReadyException(segmentId);
             }

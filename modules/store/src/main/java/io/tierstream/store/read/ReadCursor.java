@@ -159,9 +159,7 @@ public final class ReadCursor {
             if (segment != null && segment.getLastRecordIndex() >= committedIndex) {
                 continue;
             }
-            if (segment == null
-                    ? subscription.needsSegmentLookup(context.state())
-                    : subscription.needsTieredEvents(segment)) {
+            if (subscription.needsLookup(context.state(), segment)) {
                 subscriptions.remove(subscription.getSegmentId());
                 lookups.put(subscription.getSegmentId(), subscription);
                 context.loop().execute(() -> startLookup(subscription));
@@ -186,10 +184,10 @@ public final class ReadCursor {
         long updateCount = context.state().getCatalog().getUpdateCount();
         Tasks.handleOutcome(
                 context.loop(),
-                TieredLookup.findFinalMessage(catalog, subscription),
-                message -> {
+                TieredLookup.resolveSubscription(context.state(), catalog, subscription),
+                result -> {
                     subscription.recordLookup(updateCount);
-                    context.writer().runAfterCommit(() -> finishLookup(subscription, message.orElse(null)));
+                    context.writer().runAfterCommit(() -> finishLookup(subscription, result));
                 },
                 error -> {
                     if (error.isRetryable()) {
@@ -198,18 +196,21 @@ public final class ReadCursor {
                         // A page that this owner misses may have been superseded by a later owner.
                         context.writer()
                                 .runAfterCommit(() -> context.log()
-                                        .confirmOwnership(() -> finishLookup(subscription, Failure.of(error))));
+                                        .confirmOwnership(() -> finishLookup(
+                                                subscription, new TieredLookup.Result(List.of(), Failure.of(error)))));
                     }
                 });
     }
 
-    private void finishLookup(Subscription subscription, @Nullable Message finalMessage) {
+    private void finishLookup(Subscription subscription, TieredLookup.Result result) {
         if (!isAwaitingLookup(subscription)) {
             return;
         }
         lookups.remove(subscription.getSegmentId());
+        Message finalMessage = result.finalMessage();
         if (finalMessage != null) {
-            connection.send(finalMessage);
+            // A secured connection looks up the segment's stream when it sends.
+            context.state().runWithSegments(result.segments(), () -> connection.send(finalMessage));
         } else {
             subscriptions.put(subscription.getSegmentId(), subscription);
             unresolvedIds.add(subscription.getSegmentId());

@@ -42,10 +42,15 @@ final class Subscription {
         absentAtUpdateCount = updateCount;
     }
 
-    /** Returns whether the segment, which is not in memory, has to be searched in the index. */
-    boolean needsSegmentLookup(ContainerState state) {
-        return state.mayBeArchived(segmentId)
-                && absentAtUpdateCount != state.getCatalog().getUpdateCount();
+    /** Returns whether only a {@link TieredLookup} can resolve it. {@code segment} is null if it is not in memory. */
+    boolean needsLookup(ContainerState state, @Nullable Segment segment) {
+        if (state.isRemoved(segmentId, segment)) {
+            return true;
+        }
+        return segment == null
+                ? state.mayBeArchived(segmentId)
+                        && absentAtUpdateCount != state.getCatalog().getUpdateCount()
+                : needsTieredEvents(segment);
     }
 
     boolean needsTieredEvents(Segment segment) {

@@ -1,49 +1,64 @@
 package io.tierstream.store.read;
 
 import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.ReadMessage.TieredSlices;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Slice;
-import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.store.catalog.Catalog;
+import io.tierstream.store.retention.RetentionState;
+import io.tierstream.store.state.ContainerState;
 import io.tierstream.store.state.Segment;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
-/** Resolves a subscription whose segment or next event may be in the index. */
+/** Resolves a subscription whose segment or next event may be in the index, or may have been removed. */
 final class TieredLookup {
     private static final int MAX_SLICES_PER_MESSAGE = 256;
 
+    /**
+     * The outcome of a lookup.
+     *
+     * @param segments the subscription's segment, if it exists
+     * @param finalMessage null if the subscription continues in the log
+     */
+    record Result(List<Segment> segments, @Nullable Message finalMessage) {}
+
     private TieredLookup() {}
 
-    /** Returns the message that ends {@code subscription}, or none if it continues in the log. */
-    static CompletableFuture<Optional<Message>> findFinalMessage(Catalog catalog, Subscription subscription) {
-        return catalog.loadSegment(subscription.getSegmentId()).thenCompose(loaded -> {
-            if (loaded.isEmpty() || !subscription.needsTieredEvents(loaded.get())) {
-                return CompletableFuture.completedFuture(loaded.map(subscription::findSegmentEnd));
+    static CompletableFuture<Result> resolveSubscription(
+            ContainerState state, Catalog catalog, Subscription subscription) {
+        long segmentId = subscription.getSegmentId();
+        return catalog.loadSegment(segmentId).thenCompose(loaded -> {
+            List<Segment> segments = loaded.stream().toList();
+            if (state.isRemoved(segmentId, loaded.orElse(null))) {
+                return CompletableFuture.completedFuture(
+                        new Result(segments, Failure.of(RetentionState.createRemovedException(segmentId))));
             }
-            Segment segment = loaded.get();
+            if (loaded.isEmpty() || !subscription.needsTieredEvents(loaded.get())) {
+                return CompletableFuture.completedFuture(new Result(
+                        segments, loaded.map(subscription::findSegmentEnd).orElse(null)));
+            }
             return catalog.findSlices(
-                            segment,
+                            loaded.get(),
                             subscription.getOffset(),
                             subscription.getMinAppendTimeMicros(),
                             MAX_SLICES_PER_MESSAGE)
-                    .thenApply(slices -> {
-                        checkNoGap(subscription, segment, slices);
-                        return Optional.of(new TieredSlices(segment.getId(), slices));
-                    });
+                    .thenApply(slices -> new Result(segments, createSlicesMessage(subscription, loaded.get(), slices)));
         });
     }
 
     /** Slices before the first one were skipped for their age, or dropped. A dropped slice ends before the start time. */
-    private static void checkNoGap(Subscription subscription, Segment segment, List<Slice> slices) {
-        boolean skipsEvents = slices.isEmpty() || slices.getFirst().firstOffset() > subscription.getOffset();
-        if (slices.isEmpty() || (skipsEvents && subscription.getMinAppendTimeMicros() < segment.getStartMicros())) {
-            throw new TierstreamException(
+    private static Message createSlicesMessage(Subscription subscription, Segment segment, List<Slice> slices) {
+        if (slices.isEmpty()
+                || (slices.getFirst().firstOffset() > subscription.getOffset()
+                        && subscription.getMinAppendTimeMicros() < segment.getStartMicros())) {
+            return new Failure(
                     ErrorCode.DATA_EXPIRED,
-                    "the events of stream=%s at offset=%d of segmentId=%d have been deleted; read from the stream's start again"
+                    "the events of stream=%s at offset=%d of segmentId=%d have expired; a reader or group must start again"
                             .formatted(segment.getStream().name(), subscription.getOffset(), segment.getId()));
         }
+        return new TieredSlices(segment.getId(), slices);
     }
 }

@@ -14,11 +14,13 @@ import io.tierstream.protocol.message.RetentionMessage.StoredInterval;
 import io.tierstream.protocol.message.RetentionMessage.StreamUsage;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.LineageMark;
+import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.runtime.ObjectStore;
 import io.tierstream.protocol.runtime.Timer;
 import io.tierstream.store.append.AppendService;
 import io.tierstream.store.group.GroupService;
 import io.tierstream.store.log.ContainerContext;
+import io.tierstream.store.read.ReadService;
 import io.tierstream.store.state.StoreRecord;
 import io.tierstream.store.state.StoreRecord.AppendTimeAdvanced;
 import io.tierstream.store.state.StoredStream;
@@ -37,14 +39,20 @@ public final class RetentionService {
 
     private final ContainerContext context;
     private final AppendService appendService;
+    private final ReadService readService;
     private final GroupService groupService;
     private final LineageArchive archive;
     private final RetentionState retention;
 
     public RetentionService(
-            ContainerContext context, AppendService appendService, GroupService groupService, ObjectStore objectStore) {
+            ContainerContext context,
+            AppendService appendService,
+            ReadService readService,
+            GroupService groupService,
+            ObjectStore objectStore) {
         this.context = context;
         this.appendService = appendService;
+        this.readService = readService;
         this.groupService = groupService;
         this.archive = new LineageArchive(objectStore);
         this.retention = context.state().getRetention();
@@ -96,14 +104,28 @@ public final class RetentionService {
         }
         long streamId = request.streamId();
         LineageMark start = request.start();
-        if (context.state().findStream(streamId) == null) {
+        StoredStream stream = context.state().findStream(streamId);
+        if (stream == null || stream.isDropped()) {
             return;
         }
         if (start == null) {
             groupService.deleteGroups(streamId);
             appendRecord(new RetentionRecord.StartChanged(streamId, null));
+            stream.getUnfinishedSegments().forEach(segment -> readService.onSegmentSealed(segment.getId()));
+            context.writer().appendRecord(new StoreRecord.StreamDropped(streamId));
         } else if (start.timeMicros() > retention.getStart(streamId).timeMicros()) {
+            dropExpiredData(streamId, start);
             appendRecord(new RetentionRecord.StartChanged(streamId, start));
+        }
+    }
+
+    private void dropExpiredData(long streamId, LineageMark start) {
+        context.writer().appendRecord(new StoreRecord.StreamTruncated(streamId, start.timeMicros()));
+        if (start.getSegmentIdLimit() > retention.getStart(streamId).getSegmentIdLimit()) {
+            List<Long> keptIds =
+                    start.segments().stream().map(SegmentInfo::segmentId).toList();
+            var removal = new StoreRecord.SegmentRemoval(0, start.getSegmentIdLimit(), keptIds);
+            context.writer().appendRecord(new StoreRecord.SegmentsRemoved(streamId, removal));
         }
     }
 

@@ -44,6 +44,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
@@ -121,13 +122,30 @@ public final class ContainerState {
                         0);
     }
 
-    /** Runs {@code task}, during which {@link #findSegment} also finds {@code archivedSegments}. */
-    public void runWithSegments(List<Segment> archivedSegments, Runnable task) {
-        archivedSegments.forEach(segment -> segments.put(segment.getId(), segment));
+    /**
+     * Returns whether a segment's events can no longer be read.
+     *
+     * @param segment the result of a search in memory and in the index
+     */
+    public boolean isRemoved(long segmentId, @Nullable Segment segment) {
+        return segment == null
+                ? retention.isRemoved(segmentId)
+                : segment.getStatus() == Segment.Status.SEALED
+                        && segment.getSuccessors().isEmpty();
+    }
+
+    /** Runs {@code task}, during which {@link #findSegment} finds {@code loadedSegments} even if they have left memory. */
+    public void runWithSegments(List<Segment> loadedSegments, Runnable task) {
+        List<Segment> addedSegments = new ArrayList<>();
+        for (Segment segment : loadedSegments) {
+            if (segments.putIfAbsent(segment.getId(), segment) == null) {
+                addedSegments.add(segment);
+            }
+        }
         try {
             task.run();
         } finally {
-            archivedSegments.forEach(segment -> segments.remove(segment.getId()));
+            addedSegments.forEach(segment -> segments.remove(segment.getId()));
         }
     }
 
@@ -336,7 +354,11 @@ public final class ContainerState {
                 .collect(Collectors.groupingBy(
                         slice -> getSegment(slice.segmentId()).getStream().streamId(),
                         Collectors.mapping(SegmentSlice::slice, Collectors.toList())))
-                .forEach(retention::addSlices);
+                .forEach((streamId, slices) -> {
+                    if (!getStream(streamId).isDropped()) {
+                        retention.addSlices(streamId, slices);
+                    }
+                });
         addSlices(tiered.slices());
         for (Run run : window.getRuns()) {
             run.getSegment().removeTieredRun(entryIndex);

@@ -1,0 +1,288 @@
+package io.tierstream.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.Unpooled;
+import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.message.Message.Failure;
+import io.tierstream.protocol.message.Message.Success;
+import io.tierstream.protocol.message.ReadMessage.SegmentEnd;
+import io.tierstream.protocol.message.ReadMessage.TieredSlices;
+import io.tierstream.protocol.message.RetentionMessage.ExpireStream;
+import io.tierstream.protocol.message.SegmentMessage.ChunkCursor;
+import io.tierstream.protocol.message.SegmentMessage.ChunkUrls;
+import io.tierstream.protocol.message.SegmentMessage.CreateSegments;
+import io.tierstream.protocol.message.SegmentMessage.ListChunks;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.KeyRange;
+import io.tierstream.protocol.model.LineageMark;
+import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.model.Slice;
+import io.tierstream.protocol.model.StreamConfig;
+import io.tierstream.protocol.model.StreamInfo;
+import io.tierstream.protocol.model.WriterSession;
+import io.tierstream.store.catalog.CatalogConfig;
+import io.tierstream.store.catalog.CatalogManifest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
+
+class CatalogTest extends StoreFixture {
+    private static final Duration INTERVAL = Duration.ofSeconds(1);
+    private static final Duration COMPACTION_AGE = Duration.ofHours(1);
+    private static final SegmentInfo ROOT_SEGMENT = new SegmentInfo(ROOT, KeyRange.ALL, 0);
+
+    @Override
+    StoreConfig getConfig() {
+        return CONFIG.withCatalog(
+                new CatalogConfig(3, 1, 8, INTERVAL.toNanos(), 0, 1 << 30, COMPACTION_AGE.toNanos(), 1 << 20));
+    }
+
+    @Test
+    void aCheckpointHoldsOnlyTheRootAndRecentEntries() {
+        tierEvents(0, 5000);
+
+        var catalog = readManifest().checkpoint().catalog();
+
+        assertThat(readSlices(0)).hasSizeGreaterThan(100);
+        assertThat(catalog.root().level()).isGreaterThan(3);
+        assertThat(catalog.recentEntries()).hasSizeLessThan(2);
+        assertThat(catalog.garbageKeys()).isEmpty();
+    }
+
+    @Test
+    void recoversAndRefusesAppendsToAnArchivedSegmentWithoutTheObjectStore() {
+        archiveRootSegment();
+        bucket.setOutage(true);
+        startNextEpoch();
+
+        TestConnection writer = connect().openWriter(SESSION);
+
+        assertThat(writer.append(ROOT, "a:5000")).isEqualTo(ErrorCode.SEGMENT_SEALED);
+        assertThat(writer.getRefusals().getFirst().successors()).isEmpty();
+        assertThat(writer.append(LEFT.segmentId(), "a:5000")).isNull();
+    }
+
+    @Test
+    void aDelayedRequestDoesNotReviveAnArchivedSegment() {
+        archiveRootSegment();
+        startNextEpoch();
+
+        assertThat(awaitResult(new CreateSegments(STREAM, List.of(ROOT_SEGMENT), true)))
+                .isEqualTo(new Success());
+
+        assertThat(connect().openWriter(SESSION).append(ROOT, "a:5000")).isEqualTo(ErrorCode.SEGMENT_SEALED);
+        assertThat(awaitFinalMessage(200)).isEqualTo(new SegmentEnd(ROOT, 200, List.of(LEFT, RIGHT)));
+        assertThat(getTotals().eventCount()).isEqualTo(200);
+    }
+
+    @Test
+    void aReadWaitsForTheEndOfAnOutage() {
+        tierEvents(0, 500);
+        bucket.setOutage(true);
+        startNextEpoch();
+        TestConnection reader = connect().subscribe(ROOT, 0, UNLIMITED_CREDIT);
+        world.runFor(Duration.ofMinutes(1));
+        assertThat(reader.received.getMessages()).isEmpty();
+
+        bucket.setOutage(false);
+        world.runFor(Duration.ofSeconds(5));
+
+        assertThat(reader.received
+                        .getMessages(TieredSlices.class)
+                        .getFirst()
+                        .slices()
+                        .getFirst()
+                        .firstOffset())
+                .isZero();
+    }
+
+    @Test
+    void aCorruptPageIsAnErrorThatNamesIt() {
+        tierEvents(0, 500);
+        var root = readManifest().checkpoint().catalog().root();
+        bucket.findObject(root.objectKey())[(int) root.byteOffset() + root.byteLength() - 1] ^= 1;
+        startNextEpoch();
+
+        var failure = (Failure) awaitFinalMessage(0);
+
+        assertThat(failure.code()).isEqualTo(ErrorCode.DATA_CORRUPT);
+        assertThat(failure.message()).contains(root.objectKey(), "byteOffset=" + root.byteOffset());
+    }
+
+    @Test
+    void aMissingPageIsAnErrorThatNamesItAndStopsOrphanCollection() {
+        tierEvents(0, 500);
+        String packKey = readManifest().checkpoint().catalog().root().objectKey();
+        List<String> chunkKeys = getKeys("data/");
+        var _ = bucket.createClient(node).deleteObjects(List.of(packKey));
+        startNextEpoch();
+        world.runFor(INTERVAL.multipliedBy(100));
+
+        var failure = (Failure) awaitFinalMessage(0);
+
+        assertThat(failure.code()).isEqualTo(ErrorCode.OBJECT_NOT_FOUND);
+        assertThat(failure.message()).contains(packKey);
+        assertThat(getKeys("data/")).isEqualTo(chunkKeys);
+    }
+
+    @Test
+    void collectsOrphansOfThisAndEarlierEpochsOnly() {
+        tierEvents(0, 500);
+        startNextEpoch();
+        List<String> expectedKeys = new ArrayList<>(getKeys("data/"));
+        expectedKeys.addAll(
+                List.of("data/container-0/epoch-3/later", "data/container-1/epoch-1/other", "data/container-0/notes"));
+        List<String> orphanKeys = List.of(
+                "data/container-0/epoch-1/late", "data/container-0/epoch-2/late", "index/container-0/epoch-1/late");
+        expectedKeys.stream().filter(key -> bucket.findObject(key) == null).forEach(this::putObject);
+        orphanKeys.forEach(this::putObject);
+
+        world.runFor(INTERVAL.multipliedBy(100));
+
+        assertThat(getKeys("data/")).containsExactlyInAnyOrderElementsOf(expectedKeys);
+        assertThat(bucket.getKeys()).doesNotContainAnyElementsOf(orphanKeys);
+        assertThat(getKeys("manifest/")).hasSizeBetween(1, 2);
+    }
+
+    @Test
+    void truncationFreesObjectsDespiteFailuresAndFailovers() {
+        tierEvents(0, 2000);
+        List<Slice> slices = readSlices(0);
+        Slice firstKept = slices.get(slices.size() / 2);
+        bucket.setErrorProbability(0.2);
+        bucket.setLostReplyProbability(0.2);
+
+        expireStream(STREAM, new LineageMark(firstKept.lastAppendTimeMicros(), List.of(ROOT_SEGMENT)));
+        for (int round = 0; round < 30; round++) {
+            world.runFor(Duration.ofMillis(100L * round));
+            startNextEpoch();
+        }
+        world.runFor(INTERVAL.multipliedBy(60));
+
+        List<Slice> keptSlices = slices.subList(slices.size() / 2, slices.size());
+        assertThat(readSlices(firstKept.firstOffset())).isEqualTo(keptSlices);
+        assertThat(getKeys("data/"))
+                .hasSameElementsAs(keptSlices.stream().map(Slice::objectKey).toList());
+        assertThat(getTotals().storedBytes())
+                .isEqualTo(keptSlices.stream().mapToLong(Slice::byteLength).sum());
+        assertThat(((Failure) awaitFinalMessage(firstKept.firstOffset() - 1)).code())
+                .isEqualTo(ErrorCode.DATA_EXPIRED);
+    }
+
+    @Test
+    void aSharedChunkOutlivesAllButItsLastStream() {
+        List<StreamInfo> streams = tierSharedChunk();
+        streams.forEach(stream -> expireStream(stream, null));
+        world.runFor(INTERVAL.multipliedBy(10));
+        assertThat(getKeys("data/")).singleElement().asString().endsWith("-shared.parquet");
+
+        expireStream(STREAM, null);
+        world.runFor(INTERVAL.multipliedBy(10));
+
+        assertThat(getKeys("data/")).isEmpty();
+        assertThat(readManifest().checkpoint().streams()).isEmpty();
+    }
+
+    @Test
+    void compactionGivesEachStreamItsOwnChunkAndMergesSlices() {
+        tierSharedChunk();
+        for (int sequence = 2; sequence <= 5; sequence++) {
+            tierEvents(sequence, 1);
+        }
+        assertThat(readSlices(0)).hasSize(5);
+
+        world.runFor(COMPACTION_AGE.plusMinutes(1));
+
+        assertThat(readSlices(0)).singleElement().extracting(Slice::eventCount).isEqualTo(5);
+        assertThat(getKeys("data/")).hasSize(11).allMatch(key -> key.contains("compacted"));
+    }
+
+    @Test
+    void listsChunksInPages() {
+        tierEvents(0, 2000);
+        Set<String> urls = new TreeSet<>();
+        int pageCount = 0;
+        for (ChunkCursor cursor = ChunkCursor.START; cursor != null; pageCount++) {
+            var page =
+                    (ChunkUrls) awaitResult(new ListChunks(STREAM.streamId(), KeyRange.ALL, 0, Long.MAX_VALUE, cursor));
+            urls.addAll(page.urls());
+            cursor = page.nextCursor();
+        }
+
+        assertThat(pageCount).isGreaterThan(2);
+        assertThat(urls)
+                .hasSameElementsAs(getKeys("data/").stream()
+                        .map(bucket.createClient(node)::getUrl)
+                        .toList());
+    }
+
+    private List<StreamInfo> tierSharedChunk() {
+        TestConnection writer = connect().openWriter(SESSION);
+        writer.append(ROOT, "a:1");
+        List<StreamInfo> streams = new ArrayList<>();
+        for (int streamId = 10; streamId < 20; streamId++) {
+            streams.add(new StreamInfo(streamId, "s" + streamId, StreamConfig.DEFAULT, 0));
+            createSegments(streams.getLast(), true, new SegmentInfo(streamId, KeyRange.ALL, 0));
+            writer.append(streamId, "a:1");
+        }
+        flushStream();
+        return streams;
+    }
+
+    private void archiveRootSegment() {
+        tierEvents(0, 200);
+        scale(List.of(ROOT), LEFT, RIGHT);
+        world.runFor(INTERVAL.multipliedBy(5));
+    }
+
+    private void tierEvents(int firstSequence, int eventCount) {
+        var session = new WriterSession("writer-" + firstSequence, 1, false);
+        appendEvents(connect().openWriter(session), firstSequence, eventCount);
+        flushStream();
+        world.runFor(INTERVAL.multipliedBy(5));
+    }
+
+    private void expireStream(StreamInfo stream, LineageMark start) {
+        assertThat(awaitResult(new ExpireStream(stream.streamId(), start, 0))).isEqualTo(new Success());
+    }
+
+    private Message awaitResult(Message request) {
+        TestConnection connection = connect();
+        connection.sendRequest(request);
+        world.runUntil(() -> connection.findResult() != null, Duration.ofMinutes(1));
+        return connection.findResult();
+    }
+
+    private Message awaitFinalMessage(long offset) {
+        TestConnection reader = connect().subscribe(ROOT, offset, UNLIMITED_CREDIT);
+        world.runUntil(() -> !reader.received.getMessages().isEmpty(), Duration.ofMinutes(1));
+        return reader.received.getMessages().getFirst();
+    }
+
+    private List<Slice> readSlices(long offset) {
+        List<Slice> slices = new ArrayList<>();
+        for (long next = offset;
+                next < getTotals().eventCount();
+                next = slices.getLast().getEndOffset()) {
+            slices.addAll(((TieredSlices) awaitFinalMessage(next)).slices());
+        }
+        return slices;
+    }
+
+    private void putObject(String key) {
+        var _ = bucket.createClient(node).putObject(key, Unpooled.wrappedBuffer(new byte[1]));
+    }
+
+    private List<String> getKeys(String prefix) {
+        return bucket.getKeys().stream().filter(key -> key.startsWith(prefix)).toList();
+    }
+
+    private CatalogManifest readManifest() {
+        String key = getKeys("manifest/").getLast();
+        return CatalogManifest.decodeManifest(key, Unpooled.wrappedBuffer(bucket.findObject(key)));
+    }
+}
