@@ -70,3 +70,15 @@ isolated as the cause. Uploads are still 0.4 per GB above the lower bound, and r
   first request, on a worker thread.
 - **The emulator syncs every object.** A node truncates its journal after an upload, so an unsynced object would lose
   acknowledged events in a power failure of a local cluster.
+
+## Several buckets
+
+The bucket of a chunk is a hash of its key over a fixed list. Writing the bucket into each key would let the list grow, but every writer
+of objects would have to choose one. Trying the other buckets after a 404 would also allow growth, but SQL needs the exact URL without a request.
+A wrong list would give 404 for committed data, so a marker in each bucket makes it fail before any other request.
+
+## Stalled uploads
+
+Windows commit in order, so one request that hung held back the journal for its 30 s timeout, which at 700 MB/s is five default journals.
+A timer cannot tell it from a slow store. An upload is repeated once when later ones of three times its size have completed. This is
+tested in virtual time; its effect on a real service's tail latency was not measured.

@@ -1,0 +1,50 @@
+# Backpressure from a slow object store
+
+## Problem
+
+Appends were refused at fixed levels of free journal space, and nothing delayed them before that. A refused writer sends one small
+probe, and after its acknowledgement up to 4 MiB on each connection. Under a bandwidth cap that alternates between silence and bursts that
+are mostly refused, on the threads that also serve the high-priority stream.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Stop reading the connection | Not built. Streams of all priorities share a connection, and a silent owner looks failed |
+| Hold batches or their results in the server | Not built. Results are cumulative, so it delays the same streams, and it needs memory |
+| Accept the batch, and tell its writer to delay that segment (`BatchPaced`) | Built. It resends nothing, and a client that ignores it is refused once it is 1 s ahead |
+
+## Runs
+
+`bench slow-object-store --rate 50000 --duration 10s --warmup 10s`, with a node killed during the outage; a 732 MiB journal, 16 cores of
+a shared machine, one run each. The dispatch p99 with latency alone was 8, 9 and 20 ms, so only large differences mean anything.
+
+| Version | Segments after the outage | Dispatch p99 in recovery | Recovery |
+| --- | --- | --- | --- |
+| 1. Paced only while space is short, 4 KiB batches | 242, from 24 | 391 ms | 5 s, at up to 391,000 events/s |
+| 2. Paced until caught up, adaptive batches, no splits while paced | 36 | 72 ms in the first seconds, then 9 | Not within 60 s; stopped |
+| 3. As 2, and the rate may outgrow the container's share | 53 | 98 ms | 13 s |
+
+- **Wrong guess: pacing can end when space returns.** Every writer then sent its backlog at once. The scaling policy took that for load.
+- **Wrong guess: a rate from the container's equal share of free space is enough to catch up.** 26 segments on 12 containers put twice the
+  mean on some. Their rate stayed near their offered load, and the blocked writers held back all others.
+- A container that has just failed over knows no earlier rate, so only the ramp of 50% a second limits its catch-up. That, and the
+  restarted node's cold code, are in the 98 ms; they were not separated.
+- **The first outage phase was not an outage.** It lifted the cap and failed only new requests, so the uploads in progress completed.
+- **The rate under a cap is a sawtooth**, 5,500 to 81,000 events/s around a cap of 25,000 in run 3. Parallel uploads share the cap and finish
+  together, and a journal file is free only when every container has tiered past it. Fewer parallel uploads would smooth it, but could
+  not tell a cap from high latency, where they would cause the throttling.
+
+## A full journal
+
+- **Reads.** The ownership check of a bounded read was an empty log entry, which a full journal refuses. A round trip on the append
+  sessions proves the same: a fence closes the session before the replica answers the new owner, and majorities intersect.
+- **Oversized batches.** Each container compared its batch with the space of the whole journal, so several could take it at once. Dividing
+  the space would starve an 8 MiB event on a 128 MiB journal, and a replica that holds an entry back also blocks the checkpoint behind it.
+  The batch now reserves its size through the existing reservation, and is admitted after a round trip has shown all reservations.
+  This costs such a batch one refusal.
+
+## Many streams
+
+With 100,000 streams at 50,000 events/s, the estimate of the reservation visited every run of every window at each commit: 9.4 of the
+container threads' 25.4 CPU seconds in a 12 s profile. It now bounds the slice count from each window's bytes.
