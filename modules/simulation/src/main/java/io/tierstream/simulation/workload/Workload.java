@@ -42,6 +42,9 @@ public final class Workload {
                 actors.add(new GroupActor(stream));
             }
         }
+        if (choices.chooseBoolean(0.25)) {
+            actors.add(new PartitionActor(streams.getFirst()));
+        }
         actors.forEach(actor -> choices.chooseOne(machines).addActor(actor));
     }
 
