@@ -38,6 +38,7 @@ class SimulationTest {
             "journal.recoveryWrites",
             "journal.repairWrites",
             "message.BatchPaced",
+            "message.EndTimeReached",
             "message.Entries",
             "message.Events",
             "message.Fence",

@@ -124,7 +124,7 @@ final class TestConnection {
     }
 
     TestConnection subscribe(long segmentId, long offset, long creditBytes) {
-        send(new Subscribe(segmentId, offset, Long.MIN_VALUE));
+        send(new Subscribe(segmentId, offset, Long.MIN_VALUE, Long.MAX_VALUE));
         send(new GrantCredit(creditBytes));
         return this;
     }

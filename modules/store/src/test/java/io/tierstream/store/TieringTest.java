@@ -2,8 +2,11 @@ package io.tierstream.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
+import io.tierstream.protocol.event.EventBlock;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Failure;
+import io.tierstream.protocol.message.ReadMessage.EndTimeReached;
 import io.tierstream.protocol.message.ReadMessage.FetchSlice;
 import io.tierstream.protocol.message.ReadMessage.GrantCredit;
 import io.tierstream.protocol.message.ReadMessage.SliceData;
@@ -205,6 +208,25 @@ class TieringTest extends StoreFixture {
         service.close();
     }
 
+    @Test
+    void endsASubscriptionFromTheWindowSummaryOnlyIfAllItsEventsAreTooLate() {
+        TestConnection writer = connect().openWriter(SESSION);
+        writer.append(ROOT, "a:1");
+        flushStream();
+        writer.append(ROOT, "a:2");
+        ByteBuf block = connect().subscribe(ROOT, 1, 1 << 20).getBlocks().getFirst();
+        long appendTimeMicros = EventBlock.getAppendTimeMicros(block, 0);
+
+        TestConnection before = connect();
+        before.send(new Subscribe(ROOT, 1, Long.MIN_VALUE, appendTimeMicros));
+        TestConnection after = connect();
+        after.send(new Subscribe(ROOT, 1, Long.MIN_VALUE, appendTimeMicros + 1));
+        after.send(new GrantCredit(1 << 20));
+
+        assertThat(before.received.getMessages()).containsExactly(new EndTimeReached(ROOT, 1));
+        assertThat(after.getEvents()).containsExactly("a:2");
+    }
+
     private HistoryService startHistoryService(long memoryBytes) {
         return new HistoryService(
                 node.createEventLoop(), node.getServiceRegistry(), bucket.createClient(node), memoryBytes);
@@ -212,7 +234,7 @@ class TieringTest extends StoreFixture {
 
     private List<Slice> getSlices(long offset, long minAppendTimeMicros) {
         TestConnection reader = connect();
-        reader.send(new Subscribe(ROOT, offset, minAppendTimeMicros));
+        reader.send(new Subscribe(ROOT, offset, minAppendTimeMicros, Long.MAX_VALUE));
         return reader.received.getMessages(TieredSlices.class).getFirst().slices();
     }
 }

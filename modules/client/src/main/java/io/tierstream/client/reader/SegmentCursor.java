@@ -50,7 +50,8 @@ final class SegmentCursor {
     }
 
     Subscribe createSubscription() {
-        return new Subscribe(segment.segmentId(), offset, seeking ? times.fromMicros() : Long.MIN_VALUE);
+        return new Subscribe(
+                segment.segmentId(), offset, seeking ? times.fromMicros() : Long.MIN_VALUE, times.toMicros());
     }
 
     /** Makes the cursor need no further event. */
@@ -84,6 +85,12 @@ final class SegmentCursor {
         if (lastAppendTimeMicros >= times.toMicros()) {
             endOffset = Math.min(endOffset, offset);
         }
+    }
+
+    /** Stops the cursor at {@code firstLateOffset}, or throws if that would skip events. */
+    void stopAtEndTime(long firstLateOffset) {
+        checkNoGap(firstLateOffset);
+        stop();
     }
 
     /** Checks that the segment's sealed length is the position, and throws otherwise. */

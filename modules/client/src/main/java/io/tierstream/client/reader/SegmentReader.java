@@ -181,6 +181,16 @@ public final class SegmentReader {
         finishSegment(cursor, end.successors());
     }
 
+    void handleEndTime(SegmentCursor cursor, long firstLateOffset) {
+        try {
+            cursor.stopAtEndTime(firstLateOffset);
+        } catch (TierstreamException error) {
+            fail(error);
+            return;
+        }
+        finishSegment(cursor, List.of());
+    }
+
     void fail(TierstreamException error) {
         if (!closed) {
             stopReading();

@@ -9,6 +9,7 @@ import io.tierstream.client.cluster.OwnerConnection;
 import io.tierstream.protocol.event.EventBlock;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.ReadMessage;
+import io.tierstream.protocol.message.ReadMessage.EndTimeReached;
 import io.tierstream.protocol.message.ReadMessage.Events;
 import io.tierstream.protocol.message.ReadMessage.GrantCredit;
 import io.tierstream.protocol.message.ReadMessage.SegmentEnd;
@@ -96,6 +97,11 @@ final class TailChannel implements OwnerConnection.Listener {
             SegmentCursor cursor = cursors.remove(tiered.segmentId());
             if (cursor != null) {
                 reader.readSlices(cursor, tiered.slices());
+            }
+        } else if (message instanceof EndTimeReached reached) {
+            SegmentCursor cursor = cursors.remove(reached.segmentId());
+            if (cursor != null) {
+                reader.handleEndTime(cursor, reached.offset());
             }
         } else if (message instanceof SegmentEnd end) {
             SegmentCursor cursor = cursors.remove(end.segmentId());

@@ -234,7 +234,7 @@ final class FakeContainerConnection implements ConnectionHandler {
             creditBytes -= blocks.readableBytes();
             connection.send(new Events(blocks));
         }
-        subscriptions.put(segmentId, new Subscribe(segmentId, offset, minTimeMicros));
+        subscriptions.put(segmentId, new Subscribe(segmentId, offset, minTimeMicros, subscription.endTimeMicros()));
         if (offset == segment.events.size() && !segment.successors.isEmpty()) {
             subscriptions.remove(segmentId);
             connection.send(new SegmentEnd(segmentId, offset, segment.successors));

@@ -18,9 +18,11 @@ public sealed interface ReadMessage extends Message {
      * Subscribes to a segment, replacing an earlier subscription to it on this connection.
      *
      * @param minAppendTimeMicros the container skips whole blocks and slices that are older. These are the only gaps.
+     * @param endTimeMicros the reader needs no event from this append time on; see {@link EndTimeReached}
      */
     @TypeId(20)
-    record Subscribe(long segmentId, long offset, long minAppendTimeMicros) implements ReadMessage {}
+    record Subscribe(long segmentId, long offset, long minAppendTimeMicros, long endTimeMicros)
+            implements ReadMessage {}
 
     /** Ends a subscription. Messages that were already sent for it may still arrive. */
     @TypeId(21)
@@ -59,6 +61,13 @@ public sealed interface ReadMessage extends Message {
      */
     @TypeId(25)
     record SegmentEnd(long segmentId, long endOffset, List<SegmentInfo> successors) implements ReadMessage {}
+
+    /**
+     * Ends a subscription: every event of the segment from {@code offset} on is at or after its end time. It saves a read of
+     * the journal. A container that cannot tell from its window summaries sends such an event instead.
+     */
+    @TypeId(29)
+    record EndTimeReached(long segmentId, long offset) implements ReadMessage {}
 
     /** Asks the history service of any store node for a slice. The result is {@link SliceData}. */
     @TypeId(26)

@@ -44,6 +44,7 @@ public final class AccessRules {
             ReadMessage.Events.class,
             ReadMessage.TieredSlices.class,
             ReadMessage.SegmentEnd.class,
+            ReadMessage.EndTimeReached.class,
             ReadMessage.SliceData.class,
             SegmentMessage.CreateSegments.class,
             SegmentMessage.SealSegment.class,

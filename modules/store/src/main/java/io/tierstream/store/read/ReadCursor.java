@@ -165,6 +165,9 @@ public final class ReadCursor {
                 context.loop().execute(() -> startLookup(subscription));
             } else if (segment != null) {
                 ReadMessage finalMessage = subscription.findSegmentEnd(segment);
+                if (finalMessage == null) {
+                    finalMessage = subscription.findEndTime(segment, committedIndex);
+                }
                 if (finalMessage != null) {
                     subscriptions.remove(subscription.getSegmentId());
                     connection.send(finalMessage);

@@ -3,6 +3,7 @@ package io.tierstream.store.read;
 import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.event.EventBlock;
 import io.tierstream.protocol.message.ReadMessage;
+import io.tierstream.protocol.message.ReadMessage.EndTimeReached;
 import io.tierstream.protocol.message.ReadMessage.SegmentEnd;
 import io.tierstream.protocol.message.ReadMessage.Subscribe;
 import io.tierstream.store.state.ContainerState;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class Subscription {
     private final long segmentId;
     private final long minAppendTimeMicros;
+    private final long endTimeMicros;
     private long offset;
 
     /** The update count of the index in which the segment was last found to be absent, or -1. */
@@ -23,6 +25,7 @@ final class Subscription {
     Subscription(Subscribe request) {
         this.segmentId = request.segmentId();
         this.minAppendTimeMicros = request.minAppendTimeMicros();
+        this.endTimeMicros = request.endTimeMicros();
         this.offset = request.offset();
     }
 
@@ -89,13 +92,30 @@ final class Subscription {
         return isAtEnd(segment) ? new SegmentEnd(segmentId, segment.getEndOffset(), segment.getSuccessors()) : null;
     }
 
+    /** Returns the message that ends the subscription if its next event's window starts after the end time, or null. */
+    @Nullable
+    ReadMessage findEndTime(Segment segment, long committedIndex) {
+        Run run = findRun(segment);
+        // An uncommitted event proves nothing: the next owner may replace it with an earlier one.
+        return run != null
+                        && run.getWindow().getMinAppendTimeMicros() >= endTimeMicros
+                        && run.findEntryIndex(offset) < committedIndex
+                ? new EndTimeReached(segmentId, offset)
+                : null;
+    }
+
     /** Returns the index of an entry at or before the one with the next event, which is not tiered, or {@link Long#MAX_VALUE} if it does not exist yet. */
     long findEntryIndex(Segment segment) {
+        Run run = findRun(segment);
+        return run == null ? Long.MAX_VALUE : run.findEntryIndex(offset);
+    }
+
+    private @Nullable Run findRun(Segment segment) {
         for (Run run : segment.getRuns()) {
             if (offset < run.getEndOffset()) {
-                return run.findEntryIndex(offset);
+                return run;
             }
         }
-        return Long.MAX_VALUE;
+        return null;
     }
 }
