@@ -33,7 +33,7 @@ defects 1 and 2, since they were in the signal that an operator relies on.
 | 4 | A second cluster on a test machine | Temporary clusters took ports from 24000, inside that machine's ephemeral range | They start at 12000 |
 | 5 | Seed 611, below | In the final reserve a checkpoint waits for all windows, but a truncation request closed only an older one, so a full journal waited for `tiering.window-age` | c7554b8; `TieringTest` |
 
-`Admin.declareNodeLost` still has defect 3, because `TierstreamClient.connect` waits for a view. Use the command.
+`Admin.declareNodeLost` had defect 3 too. `TierstreamClient.connect` now returns without a view if nodes answered until its timeout.
 
 ## Can it fail?
 
@@ -95,6 +95,9 @@ inherits entries of up to 1,000 writers, so handoffs and checkpoints outweigh th
 The first guess was that the journal was simply too small; the 1 GiB run refuted it. The workload has no complete passing run, and the
 cause of the false `down` verdicts was not isolated.
 
+The feedback started with the load reports, which counted a resent backlog as load. In simulated time, an outage of 10 s turned 10
+segments into 153; with batches weighted by their age, it leaves 10 (`BacklogScalingTest`).
+
 ### The last round
 
 None had a violation. The simulator's seeds 0 to 99,999 passed at 314ec3f.
@@ -112,9 +115,8 @@ None had a violation. The simulator's seeds 0 to 99,999 passed at 314ec3f.
 
 ## Slow, but not wrong
 
-- A partition of two voters from the three other nodes stalls appends for its whole length and 4 s more, with 3 and with 5 replicas.
-  The controller moves every container to its own side, where they cannot reach a journal majority. Leaving a container with its owner
-  while its replicas are unreachable too would keep the larger side working.
+- A partition of two voters from the three other nodes stalled appends for its whole length and 4 s more, with 3 and with 5 replicas.
+  The controller moved every container to its own side; see [failure detection](failure-detection.md) for the fix.
 - Five JVMs that start together on 8 cores need 10 to 20 s to serve. The slowest recoveries were on the 5-node clusters.
 - With 100 ms windows, 10 minutes left 36,844 chunks and checkpoints of 3.3 MB for each container.
 - One flipped bit in a stopped voter's Raft log, tried once by hand: the voter dropped the rest of the log and caught up.

@@ -62,8 +62,40 @@ slice, and a young generation of at least 40% of the heap. With a test suite run
 (the longest latency of its 5 s, in a run that was stopped early) to 692 ms. The five runs in `docs/failover.md` followed on the idle
 machine, at 314ec3f, with seeds 2111935173, 1041135254, 1093378725, 1977864602 and 1436272728.
 
-A reader with an end time still scans the journal for the first later event of each segment whose slices hold none. The container
-could end such a subscription from its window summaries.
+## Second round
+
+All runs here had 16 cores, while builds and tests saturated the machine's other 16 and shared its disk. Appends took 100 to 180 ms
+at p99 without any fault, with the container loops only 30% busy. **No run met a target, and the stalls cannot rank the changes.**
+The steps that the nodes log could be compared. One run each of `--faults graceful_stop,kill`, in milliseconds:
+
+| Step | Before | After the first four changes below |
+| --- | --- | --- |
+| Kill to committed view | 341 | 211 |
+| Recovery after the kill, three containers | 69, 105, 111 | 52, 53, 170 |
+| Recovery in a graceful stop, median of 9 | 305 | 134 |
+| Recovery in a return, median of 12 | 260 | 170 |
+| Generator's GC pause, median and longest | 34, 80 | 18, 50 |
+| Stall of the kill | 692 | 672 |
+
+| Change | Why | Gain by itself |
+| --- | --- | --- |
+| Replay during the extent's registration | They were sequential, and need nothing from each other | The shorter of the two, which the logs show as 9 to 154 ms |
+| The failure timeout has its own timer | It was checked every 50 ms | 25 ms on average, by construction |
+| Containers return after the warm-up, which also uses sockets to its own journal | The warm-up took 5.6 to 8.2 s, and containers returned after about 6.5 s | Not isolated. Before, a first recovery took 399 ms during a warm-up, and 71 and 98 ms at its end |
+| History readers in their own JVM | Their buffers survive young collections | The generator's pauses above. The readers' JVM pauses for 78 ms at the median |
+| A subscription ends from a window's least append time | A bounded reader read the journal for one late event of each quiet segment | Not measured |
+
+**The time after the recovery** was broken down with acknowledgements counted every 25 ms, at 60,000 events/s. The first ones came
+within 20 ms of a recovery, and the oldest events were acknowledged 300 to 400 ms later, while an ordinary append took 130 to 180 ms
+at worst. That fits the two or three round trips of a connection, the writer's probe and its resend. No timer or backoff was found.
+
+Considered and not built:
+
+- **A standby that replays before a graceful move.** After its warm-up, a node replayed in 18 to 44 ms at 40,000 events/s, which the
+  registration now mostly hides.
+- **A minimum timeout of 150 ms.** It gains 50 ms, and a node that pauses for 100 ms would lose its containers.
+- **Closing the sockets early**, through a process that shares the address space but not the descriptors. It helps only with
+  SIGKILL, and needs `clone` from Java.
 
 ## Changes
 
@@ -99,11 +131,8 @@ resuming, or 10 ms while one syncs in 400 ms (`ReplicationTest`). This was not m
 
 ## Open
 
-- **A restarted node is the weak point.** For seconds after it takes containers, its compiler threads use up to five cores, and
-  its memory grows by gigabytes, at 0.6 s of page faults for each. Containers return 3 s after it is up, on a busy machine
-  before its warm-up has ended. Next: wait for the warm-up, touch the memory budget at start, and warm the S3 client's read path.
-- The history readers run in the generator's JVM, whose pauses count as stalls. They also cost about 1.7 cores on each node,
-  since 510 segments in a window make slices of about 100 KB.
+- **A node that takes containers compiles for seconds**, on up to 1.5 cores, and its memory grows by gigabytes, at 0.6 s of page
+  faults for each. Next: touch the memory budget at start, and warm the S3 client's read path.
 - A writer sends a new owner 4 KiB, and waits for its commit before it resends the rest. Skipping that probe would save one commit
   latency, but exposes a cold owner to all backlogs at once, and was not measured.
-- A new owner registers its extent before it replays, although the two could overlap.
+- A checkpoint keeps only the first index element of each run, so a tail reader that lags behind it scans the whole window.

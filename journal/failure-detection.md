@@ -24,6 +24,22 @@ falls silent. Two addresses that both stay alive under one id are a duplicate, a
 heartbeats for much longer than the partition's remainder, so a node reconnects after 2 s without an acknowledgement. If
 it closed the old connection first, a leader that was only paused would wake up to a close from every node.
 
+## Overload and partitions
+
+**A fixed upper limit made an overloaded node flap.** Each pause beyond 550 ms moved its containers, and they returned 3 s later.
+The timeout is now multiplied by a decaying count of recent pauses. In simulated time, 20 pauses of 700 ms cause 2 verdicts
+(`MembershipTest`). The first two cannot be told from a failure. Plain CPU saturation did not reproduce the false verdicts: with
+three nodes, the emulator and a generator at 40,000 events/s on two shared cores, neither the old nor the new code had one in 30 s.
+
+**The controller moved containers to where they could not recover.** With two voters cut off from three other nodes, it took every
+container to its own side. Now a container stays while its owner and a majority of its replicas are silent. Two details mattered:
+
+- Silence is two missed heartbeats here, not the verdict, because the nodes behind one partition time out at different moments.
+- One seed of `VoterPartitionTest` still stalled. The old leader, on the minority's side, had proposed that the majority was down,
+  and the simulated consensus let the next leader commit that. A leader that hears no majority of the voters now proposes no such thing.
+
+With five replicas, a container on the voters' side still waits: it has no journal majority, and the other side cannot be given it.
+
 ## Measurements
 
 Three node processes without client load, on a 32-core machine that other jobs kept at a load average of 30 to 60. The time

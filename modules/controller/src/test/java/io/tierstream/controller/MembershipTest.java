@@ -67,6 +67,23 @@ class MembershipTest {
     }
 
     @Test
+    void nodeThatPausesRepeatedlyIsSuspectedOnlyTwice() {
+        cluster.world.runFor(Duration.ofSeconds(60));
+        TestNode node = cluster.getFollower();
+        int suspicionCount = 0;
+
+        for (int pauseCount = 0; pauseCount < 20; pauseCount++) {
+            node.process.pause();
+            cluster.world.runFor(Duration.ofMillis(700));
+            suspicionCount += cluster.getState(node) == NodeState.DOWN ? 1 : 0;
+            node.process.resume();
+            cluster.world.runFor(Duration.ofSeconds(1));
+        }
+
+        assertThat(suspicionCount).isEqualTo(2);
+    }
+
+    @Test
     void nodeThatHasJustStartedGetsLongerTimeout() {
         TestNode victim = cluster.getFollower();
         victim.process.pause();

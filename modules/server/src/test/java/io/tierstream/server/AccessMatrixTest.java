@@ -211,7 +211,7 @@ class AccessMatrixTest {
                         reader,
                         secured.cluster.getPort(1),
                         getService(Service.Kind.CONTAINER),
-                        new Subscribe(samples.getSegmentId(), 0, Long.MIN_VALUE))
+                        new Subscribe(samples.getSegmentId(), 0, Long.MIN_VALUE, Long.MAX_VALUE))
                 .join();
         Slice slice = tiered.slices().getFirst();
 
@@ -239,7 +239,7 @@ class AccessMatrixTest {
                         stranger,
                         secured.cluster.getPort(1),
                         Service.ofContainer(container.containerId()),
-                        new Subscribe(nextSegmentId, 0, 0),
+                        new Subscribe(nextSegmentId, 0, 0, Long.MAX_VALUE),
                         new GrantCredit(1 << 20)))
                 .toList();
         SegmentInfo segment = admin.createStream("private.later", StreamConfig.DEFAULT, List.of())

@@ -3,6 +3,7 @@ package io.tierstream.bench.scenario;
 import io.tierstream.bench.BenchCluster;
 import io.tierstream.bench.BenchOptions;
 import io.tierstream.bench.Report;
+import io.tierstream.client.Credentials;
 import io.tierstream.protocol.codec.RecordCodec;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -33,13 +34,13 @@ final class HistoryProcess implements AutoCloseable {
 
     private final BenchOptions options;
     private final LoadRun run;
-    private final String endpoints;
+    private final BenchCluster cluster;
     private final Process process;
 
     HistoryProcess(BenchOptions options, BenchCluster cluster, LoadRun run) throws IOException {
         this.options = options;
         this.run = run;
-        this.endpoints = cluster.getEndpoints();
+        this.cluster = cluster;
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
@@ -66,8 +67,13 @@ final class HistoryProcess implements AutoCloseable {
         Thread.sleep(CLOCK_MARGIN);
         long endTimeMillis = System.currentTimeMillis();
         Thread.sleep(TIERED_MARGIN);
+        Credentials credentials = cluster.getClientOptions().credentials();
         var plan = new HistoryScans.Plan(
-                endpoints,
+                cluster.getEndpoints(),
+                credentials == null
+                        ? null
+                        : new HistoryScans.EncodedCredentials(
+                                credentials.caFile().toString(), credentials.token()),
                 run.getStreamName(),
                 options.payloadFormat(),
                 options.seed(),

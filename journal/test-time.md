@@ -1,0 +1,18 @@
+# The time of `bin/test`
+
+## Problem
+
+One `mvn verify` took 11 to 12 minutes on 32 cores, of which 6 were the multi-process tests, one class after another.
+
+## Choice
+
+`mvn -T` alone gains little, because a module's tests must end before its dependents compile, and the multi-process tests are in
+the last module. So a build without lint comes first (14 s), and four Maven runs then use its classes concurrently: the lint in a
+directory of its own, the unit tests, the simulator, and the multi-process tests with one JVM for every four cores. Below 8 cores
+they run in sequence.
+
+The first such run took 253 s on a machine with a load average of up to 118: 159 s for the multi-process tests, and 238 s for the
+unit tests, which then still included the simulator.
+
+Concurrent clusters cannot choose ports by probing, since a killed node's port looks free. A UDP socket with the same number
+reserves each one until its JVM exits, and needs no clean-up.
