@@ -15,6 +15,7 @@ import io.tierstream.protocol.model.Routing;
 import io.tierstream.protocol.model.StreamConfig;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -53,7 +54,7 @@ class KafkaIT {
 
     @Test
     void keepsEveryFieldAndOffsetAcrossCodecsAMoveAndTiering() throws Exception {
-        CLUSTER.getCommands().runCommand("stream create fields --routing partitioned --partitions 1");
+        CLUSTER.getCommands().runCommand("stream create fields --routing partitioned --partitions 3");
         List<ProducerRecord<String, String>> sent = new ArrayList<>();
         for (String codec : List.of("none", "gzip", "snappy", "lz4", "zstd")) {
             try (var producer = kafka.createProducer(Map.of("compression.type", codec))) {
@@ -237,7 +238,7 @@ class KafkaIT {
 
     @Test
     void keepsOffsetsAfterATruncationAndForgetsThemAfterADeletion() throws Exception {
-        createTopic("expiring", 1);
+        createTopic("expiring", 3);
         var partition = new TopicPartition("expiring", 0);
         var streams = CLUSTER.getClient().getAdmin();
         try (var producer = kafka.createProducer(Map.of());
@@ -245,7 +246,7 @@ class KafkaIT {
                         Map.of("group.id", "late", "auto.offset.reset", "none", "enable.auto.commit", false));
                 Admin admin = kafka.createAdmin()) {
             for (int index = 0; index < 6; index++) {
-                producer.send(new ProducerRecord<>("expiring", "old")).get();
+                producer.send(new ProducerRecord<>("expiring", 0, "key", "old")).get();
                 if (index == 1) {
                     streams.movePartitions("expiring", List.of(0));
                 }
@@ -268,8 +269,8 @@ class KafkaIT {
 
             admin.deleteTopics(List.of("expiring")).all().get();
             assertThat(admin.listTopics().names().get()).doesNotContain("expiring");
-            createTopic("expiring", 1);
-            assertThat(producer.send(new ProducerRecord<>("expiring", "new"))
+            createTopic("expiring", 2);
+            assertThat(producer.send(new ProducerRecord<>("expiring", 0, "key", "new"))
                             .get()
                             .offset())
                     .isZero();
@@ -280,6 +281,29 @@ class KafkaIT {
             assertThat(kafka.readTopic("expiring", 1))
                     .extracting(ConsumerRecord::value)
                     .containsExactly("new");
+        }
+    }
+
+    @Test
+    void waitsWhileTheBucketIsUnreachable() throws Exception {
+        createTopic("cold", 1);
+        var partition = new TopicPartition("cold", 0);
+        try (var producer = kafka.createProducer(Map.of());
+                var consumer = kafka.createConsumer(Map.of("auto.offset.reset", "none"))) {
+            producer.send(new ProducerRecord<>("cold", "tiered")).get();
+            CLUSTER.getClient().getAdmin().flushStream("cold");
+            consumer.assign(List.of(partition));
+            consumer.seek(partition, 0);
+            CLUSTER.getCluster().getObjectStore().kill();
+            try {
+                producer.send(new ProducerRecord<>("cold", "recent")).get();
+                assertThat(consumer.poll(Duration.ofSeconds(3))).isEmpty();
+            } finally {
+                CLUSTER.getCluster().start();
+            }
+            assertThat(pollRecords(consumer, 2))
+                    .extracting(ConsumerRecord::value)
+                    .containsExactly("tiered", "recent");
         }
     }
 

@@ -131,7 +131,7 @@ record OffsetQueries(Backend backend) {
         return fetchStart(end, fromMicros)
                 .thenCompose(start -> new TimestampSearch(
                                 backend, start.stream(), Math.max(fromMicros, start.startTimeMicros()), minTimestamp)
-                        .findRecord(start.segments().get(partition), end.link));
+                        .findRecord(start.segments().get(partition), end.link, end.layout));
     }
 
     private CompletableFuture<Location> locateSealedOffset(Location end, TopicPartition partition, long offset) {

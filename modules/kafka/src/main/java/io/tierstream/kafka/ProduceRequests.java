@@ -139,7 +139,7 @@ record ProduceRequests(Backend backend) {
             return writer.appendUnsequenced(batch.eventCount(), batch.records());
         }
         var session =
-                new WriterSession(batch.producerId() + PartitionMessage.WRITER_ID_SUFFIX, batch.producerEpoch(), false);
+                new WriterSession(PartitionMessage.WRITER_ID_PREFIX + batch.producerId(), batch.producerEpoch(), false);
         return writer.append(session, batch.firstSequence(), batch.records()).exceptionallyCompose(error -> {
             Errors sequenceError = KafkaErrors.hasCode(error, ErrorCode.OUT_OF_ORDER)
                     ? Errors.OUT_OF_ORDER_SEQUENCE_NUMBER

@@ -8,6 +8,7 @@ import io.tierstream.client.reader.EventBatch;
 import io.tierstream.client.reader.EventFilter;
 import io.tierstream.client.reader.SegmentReader;
 import io.tierstream.client.reader.StreamCut;
+import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Routing;
 import io.tierstream.protocol.model.SegmentInfo;
@@ -47,10 +48,10 @@ final class TimestampSearch implements SegmentReader.Listener {
                 this);
     }
 
-    /** Searches the chain from {@code first} to the tail of {@code last}. */
-    CompletableFuture<Optional<Match>> findRecord(SegmentInfo first, Link last) {
+    /** Searches the chain from {@code first} to the tail of {@code last}, which is not older than {@code layout}. */
+    CompletableFuture<Optional<Match>> findRecord(SegmentInfo first, Link last, Layout layout) {
         reader.limitTo(new StreamCut(
-                SegmentMap.of(List.of(last.segment())),
+                SegmentMap.of(layout.segments()).overlaySegments(List.of(last.segment())),
                 last.segment().range(),
                 Map.of(last.segment().segmentId(), last.tail())));
         startSegment(first);

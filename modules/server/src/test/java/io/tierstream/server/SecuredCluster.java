@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** An {@link InProcessCluster} of running voters with TLS and tokens. */
 final class SecuredCluster implements AutoCloseable {
@@ -21,9 +22,11 @@ final class SecuredCluster implements AutoCloseable {
     final ClusterAuthority authority;
     final Token adminToken;
 
+    private final List<String> settings;
     private final ResourceStack clients = new ResourceStack();
 
-    SecuredCluster(Path directory, int voterCount) throws IOException {
+    SecuredCluster(Path directory, int voterCount, String... settings) throws IOException {
+        this.settings = List.of(settings);
         authority = new ClusterAuthority(directory.resolve("security"));
         authority.generateFiles(List.of(HOST));
         adminToken = Token.parse(Files.readString(authority.getAdminTokenFile()));
@@ -32,7 +35,10 @@ final class SecuredCluster implements AutoCloseable {
     }
 
     void startNode(int nodeId) {
-        cluster.startNode(nodeId, "security.directory=" + authority.getNodeDirectory(HOST));
+        cluster.startNode(
+                nodeId,
+                Stream.concat(settings.stream(), Stream.of("security.directory=" + authority.getNodeDirectory(HOST)))
+                        .toArray(String[]::new));
     }
 
     TierstreamClient connectAdmin() {

@@ -51,7 +51,7 @@ public final class PartitionClient {
                 cluster.getLoop(), (streamId, containerId, segments) -> StreamCut.fetchTails(cluster, segments));
         RandomGenerator random = cluster.getLoop().getRandom();
         this.ownWriterId =
-                "%016x%016x%s".formatted(random.nextLong(), random.nextLong(), PartitionMessage.WRITER_ID_SUFFIX);
+                "%s%016x%016x".formatted(PartitionMessage.WRITER_ID_PREFIX, random.nextLong(), random.nextLong());
     }
 
     public PartitionWriter createWriter(Layout layout, int partition) {

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * session have no gaps, and the result names the offset. The request may be repeated, through any node.
  */
 public sealed interface PartitionMessage extends Message {
-    /** Ends the id of every writer that uses these messages. */
-    String WRITER_ID_SUFFIX = "@kafka";
+    /** Starts the id of every writer that uses these messages. */
+    String WRITER_ID_PREFIX = "kafka:";
 
     /** Appends batches in order. The result is {@link PartitionResults}, once all that it reports is committed. */
     @TypeId(190)

@@ -142,7 +142,7 @@ final class PartitionActor implements Actor {
         batch.streamValues()
                 .forEach(value -> records.writeBytes(
                         EventRecord.encode(null, value.getBytes(UTF_8), EventRecord.NO_EVENT_TIME, List.of())));
-        var session = new WriterSession(batch.producer + PartitionMessage.WRITER_ID_SUFFIX, 0, false);
+        var session = new WriterSession(PartitionMessage.WRITER_ID_PREFIX + batch.producer, 0, false);
         client.handleOutcome(
                 context.choices
                         .chooseOne(writers)

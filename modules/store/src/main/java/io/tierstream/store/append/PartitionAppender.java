@@ -131,15 +131,15 @@ public final class PartitionAppender {
     /** Checks an untrusted batch, and returns its event count. */
     private static int validateBatch(PartitionBatch batch, ByteBuf records) {
         String writerId = batch.session().writerId();
-        if (!writerId.endsWith(PartitionMessage.WRITER_ID_SUFFIX)
+        if (!writerId.startsWith(PartitionMessage.WRITER_ID_PREFIX)
                 || writerId.length() > Limits.MAX_STORED_WRITER_ID_LENGTH
                 || batch.session().callerSequences()
                 || batch.firstSequence() < 0) {
             throw new TierstreamException(
                     ErrorCode.INVALID_ARGUMENT,
-                    "a partition batch needs a writerId with suffix '%s' of at most %d characters, callerSequences=false and firstSequence=%d >= 0"
+                    "a partition batch needs a writerId with prefix '%s' of at most %d characters, callerSequences=false and firstSequence=%d >= 0"
                             .formatted(
-                                    PartitionMessage.WRITER_ID_SUFFIX,
+                                    PartitionMessage.WRITER_ID_PREFIX,
                                     Limits.MAX_STORED_WRITER_ID_LENGTH,
                                     batch.firstSequence()));
         }

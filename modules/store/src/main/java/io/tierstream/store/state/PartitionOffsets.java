@@ -50,7 +50,7 @@ final class PartitionOffsets {
     }
 
     void addBlock(WriterSession session, ByteBuf buffer, int blockIndex) {
-        if (session.writerId().endsWith(PartitionMessage.WRITER_ID_SUFFIX)) {
+        if (session.writerId().startsWith(PartitionMessage.WRITER_ID_PREFIX)) {
             int eventCount = EventBlock.getEventCount(buffer, blockIndex);
             addRun(new SequenceRun(
                     session,

@@ -1,0 +1,187 @@
+package io.tierstream.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import io.tierstream.protocol.model.StreamConfig;
+import io.tierstream.protocol.netty.LoopbackPorts;
+import io.tierstream.protocol.security.Permission;
+import io.tierstream.protocol.security.Right;
+import io.tierstream.protocol.security.Token;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.GroupListing;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.SaslAuthenticationException;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.requests.RequestUtils;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The refusal matrix of the Kafka port: every request without a token, and every topic operation beyond a token's rights. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class KafkaAccessTest {
+    private static final String TOPIC = "private.topic";
+    private static final String KEYED_STREAM = "private.keyed";
+    private static final TopicPartition PARTITION = new TopicPartition(TOPIC, 0);
+    private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
+    private SecuredCluster secured;
+    private int port;
+
+    @BeforeAll
+    void startCluster(@TempDir Path directory) throws Exception {
+        port = LoopbackPorts.reserveRange(1);
+        secured = new SecuredCluster(directory, 1, "kafka.port=" + port);
+        var admin = secured.connectAdmin().getAdmin();
+        admin.createStream(TOPIC, StreamConfig.DEFAULT.withPartitions(1), List.of());
+        admin.createStream(KEYED_STREAM, StreamConfig.DEFAULT, List.of());
+        produce(secured.adminToken, TOPIC);
+        admin.flushStream(TOPIC);
+    }
+
+    @AfterAll
+    void stopCluster() {
+        secured.close();
+    }
+
+    @Test
+    void closesAConnectionThatSendsAnyRequestBeforeItsToken() throws Exception {
+        for (ApiKeys api : ApiKeys.values()) {
+            if (api.hasValidVersion()
+                    && !Set.of(ApiKeys.SASL_HANDSHAKE, ApiKeys.SASL_AUTHENTICATE)
+                            .contains(api)) {
+                var header = new RequestHeader(
+                        api, (short) Math.max(api.oldestVersion(), Math.min(api.latestVersion(), 1)), "test", 1);
+                ByteBuffer request = RequestUtils.serialize(
+                        header.data(), header.headerVersion(), api.messageType.newRequest(), header.apiVersion());
+                try (Socket socket = connectTls()) {
+                    socket.setSoTimeout((int) TIMEOUT.toMillis());
+                    socket.getOutputStream()
+                            .write(ByteBuffer.allocate(Integer.BYTES + request.remaining())
+                                    .putInt(request.remaining())
+                                    .put(request)
+                                    .array());
+                    assertThat(socket.getInputStream().read() >= 0).as(api.name).isEqualTo(api == ApiKeys.API_VERSIONS);
+                }
+            }
+        }
+    }
+
+    @Test
+    void refusesAWrongOrRevokedToken() {
+        Token revoked = createToken("revoked", Right.ADMIN, "");
+        secured.connectAdmin().getAdmin().revokeToken(revoked.tokenId());
+        createToken("later", Right.READ, ""); // Returns once the node has a later table.
+        for (Token token : List.of(revoked, new Token(secured.adminToken.tokenId(), Token.generateSecret()))) {
+            assertThatThrownBy(() -> produce(token, TOPIC)).hasCauseInstanceOf(SaslAuthenticationException.class);
+        }
+    }
+
+    @Test
+    void allowsEachOperationOnlyWithItsRight() throws Exception {
+        Token reader = createToken("reader", Right.READ, "private.");
+        Token writer = createToken("writer", Right.APPEND, "private.");
+        Token stranger = createToken("stranger", Right.ADMIN, "public.");
+        for (String topic : List.of(TOPIC, KEYED_STREAM)) {
+            produce(writer, topic);
+            assertThatThrownBy(() -> produce(reader, topic)).hasStackTraceContaining("AuthorizationException");
+            assertThatThrownBy(() -> produce(stranger, topic)).hasStackTraceContaining("AuthorizationException");
+        }
+        consume(reader);
+        for (Token token : List.of(writer, stranger)) {
+            assertThatThrownBy(() -> consume(token)).isInstanceOf(TopicAuthorizationException.class);
+        }
+        for (Token token : List.of(reader, writer, stranger)) {
+            try (Admin admin = Admin.create(getSettings(token))) {
+                assertThatThrownBy(admin.createTopics(List.of(new NewTopic("private.new", 1, (short) 1)))
+                                .all()::get)
+                        .hasCauseInstanceOf(TopicAuthorizationException.class);
+                assertThatThrownBy(admin.deleteTopics(List.of(TOPIC)).all()::get)
+                        .hasCauseInstanceOf(TopicAuthorizationException.class);
+                assertThat(admin.listTopics().names().get()).hasSize(token.equals(stranger) ? 0 : 2);
+                assertThat(admin.listGroups().all().get())
+                        .extracting(GroupListing::groupId)
+                        .isEqualTo(token.equals(reader) ? List.of("group") : List.of());
+                assertThat(admin.listConsumerGroupOffsets("group")
+                                .partitionsToOffsetAndMetadata()
+                                .get())
+                        .hasSize(token.equals(reader) ? 1 : 0);
+                if (!token.equals(reader)) {
+                    assertThatThrownBy(admin.listOffsets(Map.of(PARTITION, OffsetSpec.latest()))
+                                    .all()::get)
+                            .hasCauseInstanceOf(TopicAuthorizationException.class);
+                }
+            }
+        }
+    }
+
+    private Token createToken(String principal, Right right, String prefix) {
+        return secured.createToken(principal, new Permission(right, prefix));
+    }
+
+    private void produce(Token token, String topic) throws Exception {
+        try (var producer = new KafkaProducer<>(getSettings(token), new StringSerializer(), new StringSerializer())) {
+            producer.send(new ProducerRecord<>(topic, "key", "value")).get();
+        }
+    }
+
+    private void consume(Token token) {
+        Map<String, Object> settings = getSettings(token);
+        settings.putAll(Map.of("group.id", "group", "enable.auto.commit", false));
+        try (var consumer = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
+            consumer.assign(List.of(PARTITION));
+            consumer.seek(PARTITION, 0);
+            assertThat(consumer.poll(TIMEOUT)).isNotEmpty();
+            consumer.commitSync();
+        }
+    }
+
+    private Map<String, Object> getSettings(Token token) {
+        return new HashMap<>(Map.of(
+                "bootstrap.servers",
+                SecuredCluster.HOST + ":" + port,
+                "security.protocol",
+                "SASL_SSL",
+                "ssl.truststore.type",
+                "PEM",
+                "ssl.truststore.location",
+                secured.authority.getCaFile().toString(),
+                "sasl.mechanism",
+                "PLAIN",
+                "sasl.jaas.config",
+                "org.apache.kafka.common.security.plain.PlainLoginModule required username=\"token\" password=\"%s\";"
+                        .formatted(token.formatWithSecret())));
+    }
+
+    private Socket connectTls() throws IOException {
+        var context = (JdkSslContext) SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .trustManager(secured.authority.getCaFile().toFile())
+                .build();
+        return context.context().getSocketFactory().createSocket(SecuredCluster.HOST, port);
+    }
+}
