@@ -43,7 +43,14 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     private static final int PRECONDITION_FAILED = 412;
     private static final int RANGE_NOT_SATISFIABLE = 416;
 
+    /** Large writes cost less CPU. Under a tight bandwidth cap they would reach the idle timeout on every attempt. */
+    private static final int FAST_PART_BYTES = 1 << 20;
+
+    private static final int SLOW_PART_BYTES = 64 << 10;
+
     private final String bucket;
+    private final long fastUploadNanos;
+    private volatile int partBytes = FAST_PART_BYTES;
     private final ByteBufAllocator allocator;
     private final ExecutorService workers;
     private final S3Transport transport;
@@ -58,6 +65,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     S3ObjectStore(S3Settings settings, ByteBufAllocator allocator) {
         int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
         this.bucket = settings.bucket();
+        this.fastUploadNanos = settings.idleTimeout().toNanos() / 4;
         this.allocator = allocator;
         workers = Executors.newFixedThreadPool(threadCount, new DefaultThreadFactory("object-store-worker", true));
         transport = new S3Transport(settings, allocator, threadCount, this::runCompletion);
@@ -82,7 +90,8 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     }
 
     private CompletableFuture<Void> uploadObject(String key, ByteBuf content, @Nullable String ifNoneMatch) {
-        var body = new UploadBody(content);
+        var body = new UploadBody(content, partBytes);
+        long startNanos = System.nanoTime();
         return submitRequest(
                 "PUT",
                 key,
@@ -94,6 +103,11 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
                                 body)
                         .thenAccept(_ -> {}),
                 succeeded -> {
+                    if (System.nanoTime() - startNanos > fastUploadNanos) {
+                        partBytes = SLOW_PART_BYTES;
+                    } else if (succeeded && content.readableBytes() >= FAST_PART_BYTES) {
+                        partBytes = FAST_PART_BYTES;
+                    }
                     if (succeeded) {
                         content.release();
                     } else {

@@ -19,18 +19,16 @@ import software.amazon.awssdk.core.async.SdkPublisher;
  * {@link #stopPublishing} has been called and the pending writes have ended.
  */
 final class UploadBody implements AsyncRequestBody {
-    /** The idle timeout applies to each write, so a write must be small. */
-    private static final int MAX_PART_BYTES = 256 * 1024;
-
     private final List<ByteBuffer> parts = new ArrayList<>();
     private final long sizeBytes;
     private volatile boolean stopped;
 
-    UploadBody(ByteBuf content) {
+    /** Each write has at most {@code maxPartBytes}, and must complete within the idle timeout. */
+    UploadBody(ByteBuf content, int maxPartBytes) {
         sizeBytes = content.readableBytes();
         for (ByteBuffer component : content.nioBuffers()) {
-            for (int index = component.position(); index < component.limit(); index += MAX_PART_BYTES) {
-                parts.add(component.slice(index, Math.min(MAX_PART_BYTES, component.limit() - index)));
+            for (int index = component.position(); index < component.limit(); index += maxPartBytes) {
+                parts.add(component.slice(index, Math.min(maxPartBytes, component.limit() - index)));
             }
         }
     }

@@ -252,7 +252,7 @@ class S3ObjectStoreTest {
     void delaysAnActionUntilAStalledWriteHasEnded() throws Exception {
         var settings = createSettings(scriptedServer.getLocalPort(), LONG_TIMEOUT, LONG_TIMEOUT);
         try (var transport = new S3Transport(settings, allocator, 1, Runnable::run)) {
-            var body = new UploadBody(Unpooled.wrappedBuffer(createBytes(32 << 20)));
+            var body = new UploadBody(Unpooled.wrappedBuffer(createBytes(32 << 20)), 256 << 10);
             transport.getClient().putObject(request -> request.bucket(BUCKET).key("key"), body);
             CountDownLatch actionRan;
             try (Socket socket = scriptedServer.accept()) {
