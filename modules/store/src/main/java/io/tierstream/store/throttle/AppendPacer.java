@@ -27,7 +27,7 @@ final class AppendPacer {
     private static final double MIN_CATCH_UP_BYTES_PER_SECOND = 4e6;
 
     /** The catch-up limit grows, since the load itself may have grown. */
-    private static final double CATCH_UP_GROWTH_PER_SECOND = 0.1;
+    private static final double CATCH_UP_GROWTH_PER_SECOND = 0.03;
 
     private static final double RAMP_GROWTH_PER_SECOND = 0.5;
 
@@ -36,6 +36,7 @@ final class AppendPacer {
     private long intervalStartNanos;
     private long intervalBytes;
     private double catchUpBytesPerSecond = Double.POSITIVE_INFINITY;
+    private double catchUpGrowth = 1;
     private double bytesPerSecond;
     private long lastLimitedNanos;
 
@@ -53,8 +54,9 @@ final class AppendPacer {
         nowNanos = newNanos;
         if (spaceShort) {
             lastLimitedNanos = nowNanos;
+            catchUpGrowth = 1;
         } else if (pacing) {
-            catchUpBytesPerSecond *= 1 + CATCH_UP_GROWTH_PER_SECOND * (double) elapsedNanos / 1e9;
+            catchUpGrowth *= 1 + CATCH_UP_GROWTH_PER_SECOND * (double) elapsedNanos / 1e9;
         }
         if (!pacing || nowNanos - coveredNanos > BURST_NANOS) {
             coveredNanos = nowNanos - BURST_NANOS;
@@ -71,7 +73,7 @@ final class AppendPacer {
         double spaceRate = (double) Math.max(admissibleBytes, 1) / HORIZON_SECONDS;
         // With enough space, a busy container may need more than its equal share of it.
         double grownRate = spaceShort ? 0 : bytesPerSecond * (1 + RAMP_GROWTH_PER_SECOND * (double) elapsedNanos / 1e9);
-        bytesPerSecond = pacing ? Math.min(catchUpBytesPerSecond, Math.max(spaceRate, grownRate)) : 0;
+        bytesPerSecond = pacing ? Math.min(catchUpBytesPerSecond * catchUpGrowth, Math.max(spaceRate, grownRate)) : 0;
     }
 
     boolean isPacing(long atNanos) {
