@@ -4,7 +4,7 @@
 
 One stored copy must serve replay and SQL. Writing it shares a budget of about 6 µs per 1 KB event with all other server work, and the client
 decodes it without Hadoop. Size targets: at most 1.03x the values when they are incompressible, and on JSON telemetry at most 0.6x of zstd in append
-order. **The first is met. The second is met only on some telemetry, and not on the benchmark's.**
+order. **The first is met for 1 KB events. The second needs about 13 events per key in a slice; see the row match finder below.**
 
 ## Decisions
 
@@ -63,8 +63,52 @@ compresses small batches. Bytes per event, all at level 1:
 | Position | 500 | 18.8 | 13.3 | 17.5 | 41.8 | 26.2 |
 | Position | 4,000 | 21.6 | 15.6 | 36.1 | 44.5 | 47.0 |
 
-The benchmark's telemetry gives 0.90, 0.72 and 0.76 of its values in one frame, with 80, 500 and 4,000 keys. The size test now requires 0.6 with 500
-keys, and with 80 keys only guards the measured result (1.05).
+The benchmark's telemetry gives 0.90, 0.72 and 0.76 of its values in one frame, with 80, 500 and 4,000 keys. These
+figures, and the speeds above, predate the row match finder.
+
+## The row match finder
+
+With 40,000 keys the benchmark's telemetry stayed at 0.65 to 0.76 of append order. The first guess was too few events per key. It explains
+little: ten times as many moved the values from 0.66 to 0.62. Larger pages and middle levels did not help either. Values only, in pages of
+248 KiB, against 178.5 bytes an event in append order; one run each on a loaded machine, thread CPU time:
+
+| Parser | 12 events per key | 120 events per key | CPU, s/GB |
+| --- | --- | --- | --- |
+| zstd level 1 | 118.0 | 111.0 | 2.5 |
+| Level 1, pages of 1 MiB | 118.5 | 112.1 | 2.6 |
+| Level 3 | 140.2 | 130.8 | 3.8 |
+| Level 6 | 123.0 | 114.3 | 15 |
+| Level 9 | 110.3 | 103.2 | 24 |
+| Level 16 | 93.7 | 86.2 | 380 |
+| Best of 60 combinations of strategy, minimum match and window (lazy2, 5 bytes, 128 KiB) | 103.8 | 97.1 | 11 |
+| Prototype that resumes the previous offset, 4-byte matches | 102.4 | 98.1 | 2.5 |
+| The same with 3-byte matches | 96.6 | 88.9 | 2.8-3.9 |
+
+Level 3 being worse than level 1 pointed at the parse. The cheapest encoding of a report is "the previous report, with these digits changed": every
+match at one repeated offset. A greedy parser instead takes a slightly longer match in an older report, and pays for two new offsets.
+`RowMatchFinder` looks up to 16 bytes ahead for the previous offset before it asks its hash table. It plugs into zstd as a sequence producer, so the
+library still does the entropy coding and the frames are standard. The callback needs the foreign function API, hence a module on Java 25 that
+the client does not inherit.
+
+It is within 3% of level 16, so compaction has no slower level: 380 core-seconds per GB would buy 3 bytes an event. It is not better on all data,
+so one page in 32 is compressed both ways and decides for the next 31.
+
+Whole chunks of ten 6 MiB slices, Zipf 0.8, before and after; medians of 9 writes, both versions running at once on a loaded machine:
+
+| Values | Events per key | Stored / append order | Write, ns/event |
+| --- | --- | --- | --- |
+| Telemetry, 1,054 bytes | 4 | 0.757 to 0.697 | 2,706 to 2,921 |
+| | 15 | 0.680 to 0.587 | 2,180 to 3,057 |
+| | 100 | 0.654 to 0.536 | 2,055 to 2,820 |
+| Positions, 164 bytes | 15 | 0.580 to 0.431 | 639 to 689 |
+| | 100 | 0.489 to 0.340 | 561 to 515 |
+| Log lines, 181 bytes | 15 | 1.014 to 1.015 | 870 to 691 |
+
+On three nodes at 100,000 events/s with windows of 64 MiB, `bench replay` gave 0.619 over the stream's first 40 s, which include its splits. What remains is the
+first event of each key in a slice, which costs about twice the others: larger windows and compaction reduce their share.
+
+In the profile of incompressible 1 KB events, nearly half of the write time was the zeroing of new output buffers, which the allocator had unmapped
+between chunks. The encoder itself copies each value once.
 
 ## What did not help
 
@@ -79,4 +123,4 @@ keys, and with 80 keys only guards the measured result (1.05).
 ## Known limits
 
 - Sampling reads 16 ranges of 256 bytes, so it can miss redundancy that consists only of long repeats of random data. Such a page is stored uncompressed.
-- Reaching 0.6x with few keys probably needs a transform that knows JSON fields, and `value` would then no longer be the event's bytes.
+- Events that do not resemble the previous one of their key, such as log lines, gain nothing from clustering.

@@ -1,6 +1,8 @@
 package io.tierstream.chunk;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.tierstream.chunk.PageReader.Page;
 import io.tierstream.protocol.event.EventRecord;
 import io.tierstream.protocol.model.Bytes;
@@ -66,13 +68,35 @@ final class ColumnReader {
         return keys;
     }
 
-    /** The result refers to the slice's bytes wherever a page is not compressed. */
+    /** Copies each value to an array of its own while its page is in the CPU cache. */
+    byte[] @Nullable [] readValues() throws IOException {
+        byte[] @Nullable [] values = new byte[rowCount][];
+        for (int rowIndex = 0; rowIndex < rowCount; ) {
+            Page page = pages.readDataPage(Column.VALUE, rowCount - rowIndex);
+            long[] lengths = page.readIntegers();
+            ByteBuf body = page.body();
+            int valueIndex = 0;
+            for (byte level : page.definitionLevels()) {
+                if (level == Column.VALUE.getMaxDefinitionLevel()) {
+                    byte[] value =
+                            new byte[SliceChecks.checkRange("length", lengths[valueIndex++], 0, body.readableBytes())];
+                    body.readBytes(value);
+                    values[rowIndex] = value;
+                }
+                rowIndex++;
+            }
+            checkConsumed(page);
+        }
+        return values;
+    }
+
+    /** The result refers to copies of the pages. */
     BinaryColumn readBinaries(Column column) throws IOException {
         var entries = new BinaryColumn(column, rowCount);
         for (int rowIndex = 0; rowIndex < rowCount; ) {
             Page page = pages.readDataPage(column, rowCount - rowIndex);
             long[] lengths = page.readIntegers();
-            ByteBuf body = page.body();
+            ByteBuf body = Unpooled.wrappedBuffer(ByteBufUtil.getBytes(page.body()));
             int byteIndex = body.readerIndex();
             int valueIndex = 0;
             for (int entryIndex = 0; entryIndex < page.definitionLevels().length; entryIndex++) {
@@ -87,7 +111,7 @@ final class ColumnReader {
                     entries.addNull(repetitionLevel, definitionLevel);
                 }
             }
-            body.readerIndex(byteIndex);
+            page.body().skipBytes(byteIndex);
             checkConsumed(page);
             rowIndex += page.rowCount();
         }

@@ -7,9 +7,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The events of one slice, or of some of its pages. Accessors take an index in {@code [0, getEventCount())}, in offset order. It borrows the
- * buffer that it was decoded from, and owns nothing that needs a release; what the accessors return outlives that buffer.
- * Immutable.
+ * The events of one slice, or of some of its pages. Accessors take an index in {@code [0, getEventCount())}, in offset order. It does not refer to the
+ * buffer that it was decoded from.
  */
 public final class DecodedSlice {
     /** The index of each event's row. */
@@ -23,7 +22,7 @@ public final class DecodedSlice {
     private final int[] headerStartIndexes;
 
     /** Starts at the row {@code firstValueRowIndex}. */
-    private final BinaryColumn values;
+    private final byte[] @Nullable [] values;
 
     private final int firstValueRowIndex;
     private final HeaderColumns headers;
@@ -35,7 +34,7 @@ public final class DecodedSlice {
             long[] appendTimes,
             long[] eventTimes,
             HeaderColumns headers,
-            BinaryColumn values,
+            byte[] @Nullable [] values,
             int firstValueRowIndex) {
         this.offsets = offsets;
         this.firstValueRowIndex = firstValueRowIndex;
@@ -79,13 +78,9 @@ public final class DecodedSlice {
         return keys[rowIndexes[eventIndex]];
     }
 
-    /** Returns the length of the value, which is 0 when it is null. */
-    public int getValueLength(int eventIndex) {
-        return values.getLength(rowIndexes[eventIndex] - firstValueRowIndex);
-    }
-
-    public byte @Nullable [] copyValue(int eventIndex) {
-        return values.copyEntry(rowIndexes[eventIndex] - firstValueRowIndex);
+    /** Returns the value without a copy. No other event shares the array. */
+    public byte @Nullable [] getValue(int eventIndex) {
+        return values[rowIndexes[eventIndex] - firstValueRowIndex];
     }
 
     public List<Header> copyHeaders(int eventIndex) {

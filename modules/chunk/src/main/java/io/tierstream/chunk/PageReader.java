@@ -3,9 +3,9 @@ package io.tierstream.chunk;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufInputStream;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tierstream.protocol.model.Limits;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.io.IOException;
 import org.apache.parquet.format.DataPageHeaderV2;
 import org.apache.parquet.format.Encoding;
@@ -27,7 +27,7 @@ final class PageReader implements AutoCloseable {
      * A data page.
      *
      * @param valueCount the number of entries that are not null
-     * @param body the encoded values: a view of the input, or a garbage-collected buffer if the page was compressed
+     * @param body the encoded values: a view of the input, or a heap buffer if the page was compressed
      */
     record Page(byte[] repetitionLevels, byte[] definitionLevels, int rowCount, int valueCount, ByteBuf body) {
         /** Reads one delta-encoded integer for each value. */
@@ -38,6 +38,8 @@ final class PageReader implements AutoCloseable {
 
     private final ByteBuf input;
     private @Nullable ZstdDecompressCtx context;
+    private byte[] compressedBody = {};
+    private byte[] body = {};
 
     // What the rest of the slice may expand to.
     private int remainingBodyBytes = Limits.MAX_FRAME_BYTES;
@@ -55,7 +57,7 @@ final class PageReader implements AutoCloseable {
         return header;
     }
 
-    /** Reads the next page of {@code column}, which has {@code remainingRowCount} rows left. */
+    /** Reads the next page of {@code column}, which has {@code remainingRowCount} rows left. Its body is valid until the next call. */
     Page readDataPage(Column column, int remainingRowCount) throws IOException {
         PageHeader header = readHeader();
         DataPageHeaderV2 dataHeader = header.getData_page_header_v2();
@@ -84,9 +86,9 @@ final class PageReader implements AutoCloseable {
                 0,
                 remainingBodyBytes);
         remainingBodyBytes -= bodyLength;
-        ByteBuf body = dataHeader.isIs_compressed() ? decompressBody(stored, bodyLength) : stored;
-        SliceChecks.checkEqual("page body length", body.readableBytes(), bodyLength);
-        return new Page(repetitionLevels, definitionLevels, rowCount, valueCount, body);
+        ByteBuf pageBody = dataHeader.isIs_compressed() ? decompressBody(stored, bodyLength) : stored;
+        SliceChecks.checkEqual("page body length", pageBody.readableBytes(), bodyLength);
+        return new Page(repetitionLevels, definitionLevels, rowCount, valueCount, pageBody);
     }
 
     @Override
@@ -109,7 +111,11 @@ final class PageReader implements AutoCloseable {
         if (context == null) {
             context = new ZstdDecompressCtx();
         }
-        byte[] body = new byte[bodyLength];
-        return Unpooled.wrappedBuffer(body, 0, context.decompress(body, ByteBufUtil.getBytes(stored)));
+        int storedLength = stored.readableBytes();
+        compressedBody = ByteArrays.grow(compressedBody, storedLength, 0);
+        body = ByteArrays.grow(body, bodyLength, 0);
+        stored.readBytes(compressedBody, 0, storedLength);
+        return Unpooled.wrappedBuffer(
+                body, 0, context.decompressByteArray(body, 0, bodyLength, compressedBody, 0, storedLength));
     }
 }

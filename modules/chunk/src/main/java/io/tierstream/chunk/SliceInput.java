@@ -85,7 +85,7 @@ public final class SliceInput {
             Bytes key = decoded.getKey(index);
             byte[] record = EventRecord.encode(
                     key == null ? null : key.getArray(),
-                    decoded.copyValue(index),
+                    decoded.getValue(index),
                     decoded.getEventTimeMicros(index),
                     decoded.copyHeaders(index));
             records.add(record);

@@ -37,8 +37,7 @@ public final class SliceReader {
     }
 
     /**
-     * Verifies and decodes a slice. The result borrows {@code bytes}: the caller keeps that buffer alive and unmodified
-     * while it uses the result, and then releases it.
+     * Verifies and decodes a slice.
      *
      * @throws TierstreamException with {@link ErrorCode#DATA_CORRUPT} when the bytes fail their checksum, are malformed,
      *     have an unknown format version or do not hold the events that {@code slice} states
@@ -111,9 +110,9 @@ public final class SliceReader {
                 "header value count",
                 headers.values().getEntryCount(),
                 headers.names().getEntryCount());
-        BinaryColumn values = valueColumn.readBinaries(Column.VALUE);
-        int endRowIndex = startRowIndex + values.getEntryCount();
-        if (values.getEntryCount() < rowIndexes.length) {
+        byte[] @Nullable [] values = valueColumn.readValues();
+        int endRowIndex = startRowIndex + values.length;
+        if (values.length < rowIndexes.length) {
             rowIndexes = Arrays.stream(rowIndexes)
                     .filter(row -> row >= startRowIndex && row < endRowIndex)
                     .toArray();

@@ -96,7 +96,7 @@ class ChunkRoundTripTest {
         DecodedSlice decoded = SliceReader.decodeSlice(chunk.slices().get(0), composite);
 
         assertThat(StoredEvent.copyEvents(decoded)).isEqualTo(fixture.events());
-        assertThat(decoded.getValueLength(99)).isEqualTo(500);
+        assertThat(decoded.getValue(99)).hasSize(500);
         assertThat(composite.readerIndex()).isEqualTo(9);
         assertThat(composite.refCnt()).isOne();
     }

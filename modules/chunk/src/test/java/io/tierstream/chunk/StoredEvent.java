@@ -18,7 +18,7 @@ record StoredEvent(
                     slice.getOffset(index),
                     slice.getAppendTimeMicros(index),
                     slice.getKey(index),
-                    wrapNullable(slice.copyValue(index)),
+                    wrapNullable(slice.getValue(index)),
                     slice.getEventTimeMicros(index),
                     slice.copyHeaders(index).stream()
                             .map(header -> new StoredHeader(header.name(), wrapNullable(header.value())))

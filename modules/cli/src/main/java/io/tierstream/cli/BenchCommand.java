@@ -17,6 +17,7 @@ import picocli.CommandLine.Command;
             BenchFailoverCommand.class,
             BenchSlowObjectStoreCommand.class,
             BenchManyStreamsCommand.class,
+            BenchReplayCommand.class,
             BenchChaosCommand.class,
         },
         footer = {

@@ -152,7 +152,7 @@ public final class NodeAssembly {
             store = createStore(objectStore);
             history = new LoopConfined<>(
                     createLoop("history"),
-                    loop -> new HistoryService(loop, resources.registry(), objectStore, spec.historyMemoryBytes()));
+                    loop -> new HistoryService(loop, resources.registry(), objectStore, spec.history()));
         }
     }
 

@@ -6,6 +6,7 @@ import io.tierstream.protocol.model.NodeInfo;
 import io.tierstream.protocol.model.NodeInfo.Role;
 import io.tierstream.server.config.NodeConfig;
 import io.tierstream.server.config.Settings;
+import io.tierstream.store.HistoryConfig;
 import io.tierstream.store.StoreConfig;
 import io.tierstream.store.catalog.CatalogConfig;
 import java.util.List;
@@ -23,7 +24,7 @@ public record NodeSpec(
         ControllerConfig controller,
         JournalConfig journal,
         StoreConfig store,
-        long historyMemoryBytes) {
+        HistoryConfig history) {
     /**
      * Derives the components' configurations from a node's settings. Half of the memory budget goes to the containers and
      * an eighth to history reads. The rest is left for the journal, connections and the allocator's overhead.
@@ -71,6 +72,9 @@ public record NodeSpec(
                                 config.getValue(Settings.DELETION_DELAY).toNanos(),
                                 config.getValue(Settings.COMPACTION_AGE).toNanos(),
                                 config.getValue(Settings.COMPACTION_RATE))),
-                memoryBytes / 8);
+                new HistoryConfig(
+                        memoryBytes / 16,
+                        config.getValue(Settings.HISTORY_CACHE) ? memoryBytes / 16 : 0,
+                        config.getValue(Settings.HISTORY_BANDWIDTH)));
     }
 }

@@ -14,6 +14,7 @@ import io.tierstream.protocol.model.NodeInfo.Role;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.rpc.ControllerClient;
 import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.store.HistoryConfig;
 import io.tierstream.store.StoreConfig;
 import io.tierstream.testkit.SimulatedConsensus;
 import io.tierstream.testkit.SimulatedDisk;
@@ -75,7 +76,7 @@ class NodeAssemblyTest {
                 ControllerConfig.createDefault(List.of(new ControllerConfig.Voter(1, ADDRESS))),
                 JournalConfig.createSmall(1, 1 << 20),
                 StoreConfig.createDefault(1 << 20),
-                1 << 20);
+                HistoryConfig.createDefault(1 << 20));
         var resources = new NodeResources(
                 name -> {
                     loopNames.add(name);

@@ -22,12 +22,15 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Serves tiered slices from object storage, verified and still compressed. It has its own loop and memory budget, and
- * needs no container, so history scans neither delay appends nor depend on an owner.
+ * Serves tiered slices from object storage, verified and still compressed. It has its own loop, memory and bandwidth,
+ * and needs no container, so history scans neither delay appends nor depend on an owner.
  */
 public final class HistoryService implements ConnectionHandler {
     private static final int MAX_QUEUED_FETCHES = 16_384;
-    private static final long MEMORY_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+    private static final long BUDGET_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+    /** How much unused bandwidth accumulates. */
+    private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     /** One connection's unsent and fetching bytes stay below this part of the budget, plus one slice. */
     private static final int CONNECTION_SHARE_DIVISOR = 4;
@@ -35,15 +38,18 @@ public final class HistoryService implements ConnectionHandler {
     private final EventLoop loop;
     private final SliceCache cache;
 
-    /** The limit on slices that are being fetched or sent. The cache has the other half of the budget. */
     private final long maxTransferBytes;
-
+    private final long bytesPerSecond;
     private final ServiceRegistry.Registration registration;
 
     /** In the order in which they are served: a client moves to the end when one of its fetches starts. */
     private final Map<Connection, Client> clients = new LinkedHashMap<>();
 
     private long fetchingBytes;
+
+    /** No fetch starts before this time. */
+    private long budgetSpentUntilNanos;
+
     private boolean pollScheduled;
 
     private record Fetch(long requestId, Slice slice) {}
@@ -58,10 +64,12 @@ public final class HistoryService implements ConnectionHandler {
         }
     }
 
-    public HistoryService(EventLoop loop, ServiceRegistry registry, ObjectStore objectStore, long memoryBytes) {
+    public HistoryService(EventLoop loop, ServiceRegistry registry, ObjectStore objectStore, HistoryConfig config) {
         this.loop = loop;
-        this.cache = new SliceCache(loop, objectStore, memoryBytes / 2);
-        this.maxTransferBytes = memoryBytes / 2;
+        this.cache = new SliceCache(loop, objectStore, config.cacheBytes());
+        this.maxTransferBytes = config.transferBytes();
+        this.bytesPerSecond = config.bytesPerSecond();
+        this.budgetSpentUntilNanos = loop.getNanos() - BURST_NANOS;
         this.registration = registry.register(Service.HISTORY, loop, connection -> {
             clients.put(connection, new Client(connection));
             return this;
@@ -105,7 +113,7 @@ public final class HistoryService implements ConnectionHandler {
         });
     }
 
-    /** Starts one fetch for each client in turn, while memory lasts. */
+    /** Starts one fetch for each client in turn, while memory and bandwidth last. */
     private void startFetches() {
         long usedBytes = fetchingBytes
                 + clients.keySet().stream()
@@ -118,6 +126,7 @@ public final class HistoryService implements ConnectionHandler {
         while (!waitingClients.isEmpty()) {
             Client client = waitingClients.removeFirst();
             if (usedBytes >= maxTransferBytes
+                    || budgetSpentUntilNanos - loop.getNanos() > 0
                     || client.fetchingBytes + client.connection.getQueuedBytes()
                             >= maxTransferBytes / CONNECTION_SHARE_DIVISOR) {
                 blocked = true;
@@ -134,7 +143,7 @@ public final class HistoryService implements ConnectionHandler {
         }
         if (blocked && !pollScheduled) {
             pollScheduled = true;
-            loop.schedule(MEMORY_POLL_NANOS, () -> {
+            loop.schedule(BUDGET_POLL_NANOS, () -> {
                 pollScheduled = false;
                 startFetches();
             });
@@ -143,6 +152,10 @@ public final class HistoryService implements ConnectionHandler {
 
     private void startFetch(Client client, Fetch fetch) {
         Slice slice = fetch.slice;
+        long nowNanos = loop.getNanos();
+        budgetSpentUntilNanos = nowNanos
+                + Math.max(budgetSpentUntilNanos - nowNanos, -BURST_NANOS)
+                + TimeUnit.SECONDS.toNanos(slice.byteLength()) / bytesPerSecond;
         fetchingBytes += slice.byteLength();
         client.fetchingBytes += slice.byteLength();
         cache.readSlice(slice, result -> {

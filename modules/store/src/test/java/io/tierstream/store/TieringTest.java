@@ -21,6 +21,7 @@ import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.Slice;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.StreamInfo;
+import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.Service;
 import io.tierstream.testkit.Latency;
 import java.time.Duration;
@@ -209,6 +210,25 @@ class TieringTest extends StoreFixture {
     }
 
     @Test
+    void historyServiceKeepsToItsBandwidth() {
+        appendEvents(connect().openWriter(SESSION), 0, 1000);
+        flushStream();
+        Slice slice = getSlices(0, Long.MIN_VALUE).getFirst();
+        HistoryService service = startHistoryService(new HistoryConfig(1 << 20, 1 << 20, 10L * slice.byteLength()));
+        TestConnection history = connect(Service.HISTORY);
+        EventLoop clock = node.createEventLoop();
+        long startNanos = clock.getNanos();
+
+        for (int index = 0; index < 22; index++) {
+            history.sendRequest(new FetchSlice(slice));
+            world.runUntil(() -> history.findResult() instanceof SliceData, Duration.ofSeconds(1));
+        }
+
+        assertThat(clock.getNanos() - startNanos).isBetween(2_000_000_000L, 2_200_000_000L);
+        service.close();
+    }
+
+    @Test
     void endsASubscriptionFromTheWindowSummaryOnlyIfAllItsEventsAreTooLate() {
         TestConnection writer = connect().openWriter(SESSION);
         writer.append(ROOT, "a:1");
@@ -228,8 +248,11 @@ class TieringTest extends StoreFixture {
     }
 
     private HistoryService startHistoryService(long memoryBytes) {
-        return new HistoryService(
-                node.createEventLoop(), node.getServiceRegistry(), bucket.createClient(node), memoryBytes);
+        return startHistoryService(HistoryConfig.createDefault(memoryBytes));
+    }
+
+    private HistoryService startHistoryService(HistoryConfig config) {
+        return new HistoryService(node.createEventLoop(), node.getServiceRegistry(), bucket.createClient(node), config);
     }
 
     private List<Slice> getSlices(long offset, long minAppendTimeMicros) {

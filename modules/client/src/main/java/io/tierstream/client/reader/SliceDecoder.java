@@ -20,10 +20,11 @@ record SliceDecoder(EventFilter filter, long segmentId, long startOffset, long e
         for (int index = 0; index < decoded.getEventCount(); index++) {
             Bytes sharedKey = decoded.getKey(index);
             byte[] key = sharedKey == null ? null : sharedKey.getArray();
+            byte[] value = decoded.getValue(index);
             long offset = decoded.getOffset(index);
             long appendTimeMicros = decoded.getAppendTimeMicros(index);
             long eventBytes = (long) EventBatch.EVENT_OVERHEAD_BYTES
-                    + decoded.getValueLength(index)
+                    + (value == null ? 0 : value.length)
                     + (key == null ? 0 : key.length);
             if (offset >= startOffset
                     && offset < endOffset
@@ -32,7 +33,7 @@ record SliceDecoder(EventFilter filter, long segmentId, long startOffset, long e
                 List<Header> headers = decoded.copyHeaders(index);
                 events.add(new Event(
                         key == null ? null : key.clone(),
-                        decoded.copyValue(index),
+                        value,
                         headers,
                         decoded.getEventTimeMicros(index),
                         appendTimeMicros,

@@ -5,123 +5,160 @@ import io.tierstream.chunk.PageIndex;
 import io.tierstream.chunk.SliceReader;
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.cluster.Failures;
-import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.ReadMessage.SliceData;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.Slice;
-import java.util.ArrayList;
-import java.util.Collections;
+import io.tierstream.protocol.model.TierstreamException;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.function.Function;
+import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Fetches a slice, or only the pages of it that may hold some keys, and decodes it on a worker. Confined to its event loop,
- * but its futures complete on any thread.
- */
+/** Fetches a slice, or only the pages of it that may hold some keys. Confined to its event loop. */
 final class SliceFetcher {
     /** A smaller slice is fetched whole, since two more requests would cost more than its bytes. */
     private static final int MIN_PARTIAL_SLICE_BYTES = 128 << 10;
 
-    private final Executor loop;
-    private final Executor workers;
     private final HistoryClient history;
 
-    /** The responses of each fetch that still waits for another one. */
-    private final Set<Responses> incompleteResponses = new LinkedHashSet<>();
+    /** The fetches that own buffers: from their start until {@link Fetch#detachDecoding} or {@link #close}. */
+    private final Set<Fetch> openFetches = new LinkedHashSet<>();
 
-    private static final class Responses {
-        final List<@Nullable Message> messages;
-
-        Responses(int count) {
-            messages = new ArrayList<>(Collections.nCopies(count, null));
-        }
-
-        void release() {
-            for (Message message : messages) {
-                if (message != null) {
-                    message.release();
-                }
-            }
-        }
-
-        /** Returns the bytes of every response, or throws the first failure. */
-        List<ByteBuf> getBytes() {
-            List<ByteBuf> buffers = new ArrayList<>();
-            for (Message message : messages) {
-                if (!(message instanceof SliceData data)) {
-                    throw Failures.convertResult(Objects.requireNonNull(message), SliceData.class);
-                }
-                buffers.add(data.bytes());
-            }
-            return buffers;
-        }
-    }
-
-    SliceFetcher(ClusterClient cluster, Executor workers) {
-        this.loop = cluster.getLoop();
-        this.workers = workers;
+    SliceFetcher(ClusterClient cluster) {
         this.history = new HistoryClient(cluster);
     }
 
-    /** {@code keys} holds the selected keys, or is null if the selection is all or nearly all of the slice. */
-    CompletableFuture<SliceDecoder.Result> fetchEvents(Slice slice, @Nullable KeyRange keys, SliceDecoder decoder) {
+    /**
+     * Starts a fetch. Unless the fetcher is closed first, {@code listener} runs in a later task when it has succeeded or failed.
+     *
+     * @param keys the selected keys, or null if they are all keys of the slice
+     */
+    Fetch startFetch(Slice slice, @Nullable KeyRange keys, Runnable listener) {
+        var fetch = new Fetch(slice, listener);
+        openFetches.add(fetch);
         Slice indexRange = PageIndex.locateIndex(slice);
         if (keys == null || indexRange == null || slice.byteLength() < MIN_PARTIAL_SLICE_BYTES) {
-            return fetchRanges(
-                    List.of(slice), bytes -> decoder.selectEvents(SliceReader.decodeSlice(slice, bytes.get(0))));
+            fetch.fetchRanges(List.of(slice), fetch::markComplete);
+        } else {
+            fetch.fetchRanges(List.of(indexRange), () -> fetch.fetchPages(indexRange, keys));
         }
-        return fetchRanges(List.of(indexRange), bytes -> SliceReader.decodePageIndex(indexRange, bytes.get(0)))
-                .thenComposeAsync(index -> fetchPages(index.selectPages(slice, keys), decoder), loop);
+        return fetch;
     }
 
     void close() {
         history.close();
-        incompleteResponses.forEach(Responses::release);
-        incompleteResponses.clear();
+        List.copyOf(openFetches).forEach(Fetch::discard);
     }
 
-    private CompletableFuture<SliceDecoder.Result> fetchPages(
-            PageIndex.@Nullable Selection pages, SliceDecoder decoder) {
-        return pages == null
-                ? CompletableFuture.completedFuture(SliceDecoder.Result.EMPTY)
-                : fetchRanges(
-                        List.of(pages.leadingColumns(), pages.valuePages()),
-                        bytes -> decoder.selectEvents(SliceReader.decodeSelection(pages, bytes.get(0), bytes.get(1))));
-    }
+    /** The stored bytes of one slice, on their way or waiting to be decoded. */
+    final class Fetch {
+        private final Slice slice;
+        private final Runnable listener;
+        private final Map<Integer, ByteBuf> buffersByRange = new TreeMap<>();
+        private PageIndex.@Nullable Selection selection;
+        private @Nullable TierstreamException failure;
+        private boolean complete;
 
-    /** Fetches {@code ranges} in parallel, and lends their bytes to {@code parser} on a worker. */
-    private <T> CompletableFuture<T> fetchRanges(List<Slice> ranges, Function<List<ByteBuf>, T> parser) {
-        var responses = new Responses(ranges.size());
-        var received = new CompletableFuture<Responses>();
-        incompleteResponses.add(responses);
-        for (int index = 0; index < ranges.size(); index++) {
-            int rangeIndex = index;
-            history.fetchSlice(ranges.get(index), message -> {
-                if (!incompleteResponses.contains(responses)) {
-                    message.release(); // The fetcher has been closed.
-                    return;
-                }
-                responses.messages.set(rangeIndex, message);
-                if (!responses.messages.contains(null)) {
-                    incompleteResponses.remove(responses);
-                    received.complete(responses);
-                }
-            });
+        private Fetch(Slice slice, Runnable listener) {
+            this.slice = slice;
+            this.listener = listener;
         }
-        return received.thenApplyAsync(
-                complete -> {
-                    try {
-                        return parser.apply(complete.getBytes());
-                    } finally {
-                        complete.release();
+
+        boolean isComplete() {
+            return complete;
+        }
+
+        /** Returns the fraction of the slice's events that a complete fetch holds. */
+        double getFetchedFraction() {
+            if (buffersByRange.isEmpty()) {
+                return 0;
+            }
+            return selection == null
+                    ? 1
+                    : (double) (selection.endRowIndex() - selection.startRowIndex()) / slice.eventCount();
+        }
+
+        /** Moves the bytes of a complete fetch to a task, which must run once, on any thread. It throws if the fetch failed. */
+        Supplier<SliceDecoder.Result> detachDecoding(SliceDecoder decoder) {
+            openFetches.remove(this);
+            return () -> {
+                try {
+                    return decodeBuffers(decoder);
+                } finally {
+                    releaseBuffers();
+                }
+            };
+        }
+
+        private void discard() {
+            openFetches.remove(this);
+            releaseBuffers();
+        }
+
+        private SliceDecoder.Result decodeBuffers(SliceDecoder decoder) {
+            if (failure != null) {
+                throw failure;
+            }
+            if (buffersByRange.isEmpty()) {
+                return SliceDecoder.Result.EMPTY;
+            }
+            return decoder.selectEvents(
+                    selection == null
+                            ? SliceReader.decodeSlice(slice, getBuffer(0))
+                            : SliceReader.decodeSelection(selection, getBuffer(0), getBuffer(1)));
+        }
+
+        private void fetchPages(Slice indexRange, KeyRange keys) {
+            try {
+                selection =
+                        SliceReader.decodePageIndex(indexRange, getBuffer(0)).selectPages(slice, keys);
+            } catch (TierstreamException exception) {
+                failure = exception;
+            }
+            releaseBuffers();
+            if (selection == null) {
+                markComplete();
+            } else {
+                fetchRanges(List.of(selection.leadingColumns(), selection.valuePages()), this::markComplete);
+            }
+        }
+
+        /** Fetches {@code ranges} in parallel. The first failure completes the fetch instead of running {@code next}. */
+        private void fetchRanges(List<Slice> ranges, Runnable next) {
+            for (int index = 0; index < ranges.size(); index++) {
+                int rangeIndex = index;
+                history.fetchSlice(ranges.get(index), message -> {
+                    if (complete || !openFetches.contains(this)) {
+                        message.release();
+                    } else if (message instanceof SliceData data) {
+                        buffersByRange.put(rangeIndex, data.bytes());
+                        if (buffersByRange.size() == ranges.size()) {
+                            next.run();
+                        }
+                    } else {
+                        failure = Failures.convertResult(message, SliceData.class);
+                        markComplete();
                     }
-                },
-                workers);
+                });
+            }
+        }
+
+        private void markComplete() {
+            complete = true;
+            listener.run();
+        }
+
+        private ByteBuf getBuffer(int rangeIndex) {
+            return Objects.requireNonNull(buffersByRange.get(rangeIndex));
+        }
+
+        private void releaseBuffers() {
+            buffersByRange.values().forEach(ByteBuf::release);
+            buffersByRange.clear();
+        }
     }
 }

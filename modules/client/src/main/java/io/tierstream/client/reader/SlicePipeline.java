@@ -4,16 +4,22 @@ import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.cluster.Futures;
 import io.tierstream.protocol.message.ReadMessage.TieredSlices;
 import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.Slice;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.runtime.EventLoop;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -22,8 +28,9 @@ import org.jspecify.annotations.Nullable;
  * Reads one reader's tiered slices ahead of its consumer: fetches them, oldest append time first, decodes them in parallel
  * on worker threads, and delivers each segment's in order. Confined to its event loop.
  *
- * <p>A slice holds a share of the memory budget from its request until the consumer releases it. A segment's slices are
- * requested in order, so whatever holds the budget can be delivered without more of it.
+ * <p>A slice holds its stored size of the memory budget from its request, and its decoded size from the start of decoding
+ * until the consumer releases it. So read-ahead that hides the object store's latency stays compressed. A segment's slices
+ * are requested and decoded in order, and one may always be decoded, so the budget cannot deadlock.
  */
 final class SlicePipeline {
     private static final int MAX_FETCH_COUNT = 32;
@@ -31,6 +38,7 @@ final class SlicePipeline {
     private static final long MISSING_SLICE_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private final EventLoop loop;
+    private final Executor workers;
     private final SegmentReader reader;
     private final EventFilter filter;
     private final long budgetBytes;
@@ -38,9 +46,16 @@ final class SlicePipeline {
     private final Queue<Run> runsByTime = new PriorityQueue<>(
             Comparator.comparingLong((Run run) -> run.unrequested.element().firstAppendTimeMicros())
                     .thenComparingLong(run -> run.cursor.getSegmentId()));
+    /** In request order. */
+    private final List<Undecoded> undecodedReads = new ArrayList<>();
+
     private long reservedBytes;
-    private int fetchCount;
+    /** The part of {@code reservedBytes} that {@code undecodedReads} hold. */
+    private long undecodedBytes;
+
     private boolean closed;
+
+    private record Undecoded(Run run, Read read, SliceFetcher.Fetch fetch, SliceDecoder decoder) {}
 
     /** The consecutive slices of one {@link TieredSlices} message. */
     private static final class Run {
@@ -79,10 +94,11 @@ final class SlicePipeline {
 
     SlicePipeline(ClusterClient cluster, Executor workers, SegmentReader reader, EventFilter filter, long budgetBytes) {
         this.loop = cluster.getLoop();
+        this.workers = workers;
         this.reader = reader;
         this.filter = filter;
         this.budgetBytes = budgetBytes;
-        this.fetcher = new SliceFetcher(cluster, workers);
+        this.fetcher = new SliceFetcher(cluster);
     }
 
     /** Delivers {@code slices} as far as the cursor needs them, and then calls {@link SegmentReader#continueSegment}. */
@@ -98,18 +114,32 @@ final class SlicePipeline {
     void close() {
         closed = true;
         runsByTime.clear();
+        undecodedReads.clear();
         fetcher.close();
     }
 
+    private void advanceReads() {
+        requestSlices();
+        startDecoding();
+        requestSlices();
+    }
+
+    /** A third of the budget is left for decoded events. */
+    private boolean hasRoomToFetch(Slice slice) {
+        return reservedBytes + slice.byteLength() <= budgetBytes
+                && undecodedBytes + slice.byteLength() <= budgetBytes - budgetBytes / 3;
+    }
+
     private void requestSlices() {
-        for (Run run = runsByTime.peek(); run != null && fetchCount < MAX_FETCH_COUNT; run = runsByTime.peek()) {
+        for (Run run = runsByTime.peek();
+                run != null && undecodedReads.size() < MAX_FETCH_COUNT;
+                run = runsByTime.peek()) {
             Slice slice = run.unrequested.element();
             boolean needed = !run.abandoned
                     && run.cursor.getSegment().range().overlaps(filter.getRoutingRange())
                     && slice.firstOffset() < run.cursor.getEndOffset()
                     && slice.firstAppendTimeMicros() < filter.getTimes().toMicros();
-            long estimatedBytes = estimateBytes(slice);
-            if (needed && reservedBytes > 0 && reservedBytes + estimatedBytes > budgetBytes) {
+            if (needed && reservedBytes > 0 && !hasRoomToFetch(slice)) {
                 return;
             }
             runsByTime.remove();
@@ -119,7 +149,6 @@ final class SlicePipeline {
             }
             run.reads.add(read);
             if (needed) {
-                resizeReservation(read, estimatedBytes);
                 fetchSlice(run, read);
             } else {
                 read.result = SliceDecoder.Result.EMPTY; // It still moves the cursor to its end.
@@ -139,28 +168,50 @@ final class SlicePipeline {
     }
 
     private void fetchSlice(Run run, Read read) {
-        fetchCount++;
         var decoder =
                 new SliceDecoder(filter, run.cursor.getSegmentId(), run.requestedOffset, run.cursor.getEndOffset());
         run.requestedOffset = Math.max(run.requestedOffset, read.slice.getEndOffset());
-        Futures.handleOutcome(
-                loop,
-                fetcher.fetchEvents(read.slice, filter.findPartialKeyRange(run.cursor.getSegment()), decoder),
-                result -> {
-                    read.result = result;
-                    resizeReservation(read, result.byteCount());
-                    completeFetch(run);
-                },
-                error -> {
-                    read.failure = error;
-                    completeFetch(run);
-                });
+        resizeReservation(read, read.slice.byteLength());
+        undecodedBytes += read.slice.byteLength();
+        KeyRange keys = filter.findPartialKeyRange(run.cursor.getSegment());
+        undecodedReads.add(new Undecoded(run, read, fetcher.startFetch(read.slice, keys, this::advanceReads), decoder));
     }
 
-    private void completeFetch(Run run) {
-        fetchCount--;
+    /** Decodes the fetched slices, oldest request first, whose run has no earlier slice still on its way. */
+    private void startDecoding() {
+        Set<Run> waitingRuns = new HashSet<>();
+        for (Iterator<Undecoded> iterator = undecodedReads.iterator(); iterator.hasNext(); ) {
+            Undecoded next = iterator.next();
+            if (!next.fetch().isComplete() || waitingRuns.contains(next.run())) {
+                waitingRuns.add(next.run());
+                continue;
+            }
+            Read read = next.read();
+            long decodedBytes = (long) (estimateBytes(read.slice) * next.fetch().getFetchedFraction());
+            if (reservedBytes > undecodedBytes && reservedBytes - read.reservedBytes + decodedBytes > budgetBytes) {
+                return;
+            }
+            iterator.remove();
+            undecodedBytes -= read.reservedBytes;
+            resizeReservation(read, decodedBytes);
+            Futures.handleOutcome(
+                    loop,
+                    CompletableFuture.supplyAsync(next.fetch().detachDecoding(next.decoder()), workers),
+                    result -> {
+                        read.result = result;
+                        resizeReservation(read, result.byteCount());
+                        completeRead(next.run());
+                    },
+                    error -> {
+                        read.failure = error;
+                        completeRead(next.run());
+                    });
+        }
+    }
+
+    private void completeRead(Run run) {
         deliverReads(run);
-        requestSlices();
+        advanceReads();
     }
 
     private void deliverReads(Run run) {
@@ -192,7 +243,7 @@ final class SlicePipeline {
         }
         reader.deliverEvents(Objects.requireNonNull(read.result).events(), read.reservedBytes, () -> {
             resizeReservation(read, 0);
-            requestSlices();
+            advanceReads();
         });
     }
 

@@ -91,6 +91,18 @@ public final class Settings {
             "4GiB",
             "The memory for event data: the tail cache, appends in progress, tiering and history reads.");
 
+    public static final Setting<Long> HISTORY_BANDWIDTH = define(
+            "history.bytes-per-second",
+            SettingType.ofSize("1MiB", "1TiB"),
+            "512MiB",
+            "The limit on the stored bytes that a node serves to history readers. Keep it below the network's spare capacity.");
+
+    public static final Setting<Boolean> HISTORY_CACHE = define(
+            "history.cache",
+            SettingType.BOOLEAN,
+            "true",
+            "Whether a node keeps recently read slices, in a sixteenth of its memory budget.");
+
     public static final Setting<Duration> FAILURE_TIMEOUT = define(
             "controller.failure-timeout",
             SettingType.ofDuration("200ms", "10m"),

@@ -11,6 +11,7 @@ import io.tierstream.protocol.netty.NettyServer;
 import io.tierstream.server.NodeAssembly;
 import io.tierstream.server.NodeResources;
 import io.tierstream.server.NodeSpec;
+import io.tierstream.store.HistoryConfig;
 import io.tierstream.store.StoreConfig;
 import java.io.IOException;
 import java.util.List;
@@ -75,7 +76,7 @@ public final class ScratchCluster {
                 ControllerConfig.createDefault(List.of(new ControllerConfig.Voter(NODE_ID, address))),
                 JournalConfig.createDefault(1, JournalConfig.MIN_CAPACITY_BYTES),
                 StoreConfig.createDefault(MEMORY_BYTES),
-                MEMORY_BYTES);
+                HistoryConfig.createDefault(MEMORY_BYTES));
     }
 
     private final class AssemblyListener implements NodeAssembly.Listener {

@@ -8,6 +8,7 @@ import io.tierstream.server.NodeAssembly;
 import io.tierstream.server.NodeResources;
 import io.tierstream.server.NodeSpec;
 import io.tierstream.simulation.swarm.Choices;
+import io.tierstream.store.HistoryConfig;
 import io.tierstream.testkit.SimulatedConsensus;
 import io.tierstream.testkit.SimulatedDisk;
 import io.tierstream.testkit.SimulatedObjectStore;
@@ -88,7 +89,7 @@ public final class SimulatedNode {
                 config.controller(),
                 config.journal(),
                 config.chooseProcessStoreConfig(new Choices(world.getRandom())),
-                config.historyMemoryBytes());
+                HistoryConfig.createDefault(config.historyMemoryBytes()));
         var resources = new NodeResources(
                 _ -> process.createEventLoop(),
                 process.getServiceRegistry(),

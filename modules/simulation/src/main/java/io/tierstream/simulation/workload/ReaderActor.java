@@ -62,6 +62,7 @@ final class ReaderActor implements Actor {
             stream.coverage.addToCounter("reader.slow", Long.signum(releaseDelayNanos));
             reader =
                     new RecordingReader(stream, client, name + "#" + readerCount++, chooseOptions(), releaseDelayNanos);
+            reader.resumeFromCuts(readerCount % 2 * 5);
         }
         client.loop().schedule(choices.chooseNanos(30, pollsTail ? 150 : 600), () -> replaceReaderPeriodically(client));
     }
@@ -73,6 +74,7 @@ final class ReaderActor implements Actor {
                     .withFromTime(Instant.EPOCH.plus(stream.appendTimesMicros.getLast(), ChronoUnit.MICROS));
         }
         ReaderOptions options = ReaderOptions.DEFAULT.withBufferBytes(choices.chooseMagnitude(4 << 10, 1 << 20));
+        options = readerCount % 3 == 2 ? options.withSpeed(100) : options;
         Instant firstTime = chooseTime();
         Instant secondTime = chooseTime();
         if (chooseOption("fromTail", 0.2)) {

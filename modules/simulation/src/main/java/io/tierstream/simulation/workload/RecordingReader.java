@@ -1,5 +1,6 @@
 package io.tierstream.simulation.workload;
 
+import io.tierstream.client.GroupStart;
 import io.tierstream.client.ReaderOptions;
 import io.tierstream.client.reader.EventBatch;
 import io.tierstream.client.reader.StreamReader;
@@ -15,6 +16,8 @@ final class RecordingReader implements StreamReader.Listener {
     private final long releaseDelayNanos;
     private final ReadOperation operation;
     private @Nullable StreamReader reader;
+    private int unreleasedBatchCount;
+    private int remainingResumeCount;
     private boolean ended;
     private boolean closed;
 
@@ -35,6 +38,11 @@ final class RecordingReader implements StreamReader.Listener {
                     stream.checkError("opening " + operation, error, created);
                     closed = true;
                 });
+    }
+
+    /** Makes a follower close itself {@code count} times between batches, and continue from its cut in a new reader. */
+    void resumeFromCuts(int count) {
+        remainingResumeCount = options.follow() && options.toTime() == null ? count : 0;
     }
 
     /** Returns whether the reader has returned all events that its options select. */
@@ -66,7 +74,16 @@ final class RecordingReader implements StreamReader.Listener {
         batch.events().forEach(operation::recordEvent);
         stream.coverage.addToCounter("reader.events", batch.events().size());
         stream.appendTimesMicros.add(batch.events().getLast().appendTimeMicros());
-        client.loop().schedule(releaseDelayNanos, batch.releaseAction());
+        unreleasedBatchCount++;
+        client.loop().schedule(releaseDelayNanos, () -> {
+            batch.releaseAction().run();
+            if (--unreleasedBatchCount == 0 && remainingResumeCount > 0 && reader != null && !closed) {
+                remainingResumeCount--;
+                stream.coverage.incrementCounter("reader.resumed");
+                reader.close();
+                resumeAt(reader.getCut());
+            }
+        });
     }
 
     @Override
@@ -88,6 +105,23 @@ final class RecordingReader implements StreamReader.Listener {
     @Override
     public String toString() {
         return "%s, opened=%b, eventCount=%d".formatted(operation, reader != null, operation.getEventCount());
+    }
+
+    private void resumeAt(GroupStart.Cut cut) {
+        reader = null;
+        client.handleOutcome(
+                StreamReader.open(
+                        client.cluster(), client.process().getWorkers(), stream.name, options.withFromCut(cut), this),
+                resumed -> {
+                    reader = resumed;
+                    if (closed) {
+                        resumed.close();
+                    }
+                },
+                error -> {
+                    stream.checkError("resuming " + operation, error, true);
+                    closed = true;
+                });
     }
 
     private void handleOpened(StreamReader openedReader) {

@@ -1,0 +1,40 @@
+# Replay
+
+## Problem
+
+A replay of one region should deliver 1 GB/s to one process, fetch at most 1.2 times the region's stored bytes, and leave appends alone.
+It must also be paced, resumable and available to groups.
+
+## Decisions
+
+| Decision | Reason | Alternative |
+| --- | --- | --- |
+| A page index at the end of a slice, with running checksums | A region's first and last segments, and all segments before the stream has split, hold other keys too. The checksum of any run of pages follows from two running ones, so the writer makes no further pass and the history service verifies a part like a slice | Key bounds in the chunk index: they nearly equal the segment's range, so they exclude nothing. Parquet's own page index needs the footer, which in a shared chunk is larger than the slice |
+| Slices below 128 KiB are fetched whole | The index costs two more requests and a second round trip | |
+| Read-ahead stays compressed | Reserving the decoded size at the request left 6 slices of 16 MiB in flight, though they were 1.6 MB each | A larger default buffer |
+| A slice states its uncompressed size, and is cut at 131,072 events | A slice of tiny events decoded to about 230 MB, and the reader had to guess sizes | Decoding lazily on the polling thread, which serializes that work |
+| Values are copied out of each page while it is in the CPU cache | Keeping whole decompressed pages allocated every byte twice | |
+| Pacing holds events inside the reader's buffer, in a queue for each segment | One implementation serves readers and groups, and the cut stays exact | The earlier heap of events in the command line: a second buffer of 128 MiB, and no groups |
+| A cut carries the reader's start time | A segment from which nothing was polled is still at offset 0, so resuming would return events from before the time | Resolving the time to offsets first, which fetches a slice of every segment |
+| A group applies its end time to polled events | A cursor passes the time by up to a slice, and committing that position would skip events | |
+
+## Measurements
+
+All on a machine with a load average of 40 to 50 on 32 cores, where append p99 was already 27 to 40 ms before any replay. They are one run each, at 100,000
+events/s, with the reader still in the generator's process and before the changes to read-ahead and to the copying of values.
+
+| Payload | Region | Replay | Fetched / stored | Seek, mean and maximum | Append p99 |
+| --- | --- | --- | --- | --- | --- |
+| Telemetry | 385 MB | 334 MB/s | 1.04 | 438 and 1,506 ms | 154 ms, with a generator lag of 133 ms |
+| Random | 196 MB | 235 MB/s | 1.06 | 434 and 1,635 ms | 98 ms |
+
+The generator's lag suggested that the reader's buffers lengthen its garbage collections, so the reader now has a process of its own. Passes of
+0.8 and 1.2 s also include a fixed cost: opening, and one round of fetches for each generation of the lineage, since a successor is read only after its
+parents.
+
+With that process and compressed read-ahead, at 150,000 events/s and a load average above 70: regions of 874 MB at 706 MB/s (passes of 508 to 902),
+1.03 fetched per stored byte, and seeks of 1,304 ms in the new process and then 212 to 382 ms. Append p99 was 408 ms, of which the generator's own lag was 379 ms,
+against 20 to 57 ms before the replay. The cores were saturated, so this run does not show whether a replay delays appends on an idle machine.
+
+`read` printed 2.3 GB of telemetry in 8.9 to 11.0 s, JVM start included. Its profile showed garbage collection and first writes to new heap
+pages ahead of zstd, so it now runs with the parallel collector, a bounded young generation and huge pages.
