@@ -211,7 +211,9 @@ public final class Controller {
                 && state.getCluster().isGranted(containerId, ownerEpoch)) {
             return state.getCluster().getExtents(containerId, ownerEpoch);
         }
+        // A stale start sends a new reader to expired events, so only the loss of the quorum justifies one.
         if (request instanceof GetLayout(String name, boolean initial)
+                && (!initial || isQuorumLost())
                 && (leader != null
                         || (leaderNodeId == ConsensusLog.NO_LEADER
                                 && log.getAwaitedCondition().isEmpty()))) {
@@ -227,9 +229,13 @@ public final class Controller {
         return null;
     }
 
-    private Message answerWithoutLeadership(Message request) {
-        boolean quorumLost = leaderNodeId == ConsensusLog.NO_LEADER
+    private boolean isQuorumLost() {
+        return leaderNodeId == ConsensusLog.NO_LEADER
                 && detector.getClockNanos() - leaderChangeNanos >= QUORUM_LOSS_NANOS;
+    }
+
+    private Message answerWithoutLeadership(Message request) {
+        boolean quorumLost = isQuorumLost();
         if (quorumLost && request instanceof GetClusterStatus && !isStandby()) {
             String awaited = String.join("; ", detector.getAwaitedConditions());
             if (awaited.isEmpty()) {
