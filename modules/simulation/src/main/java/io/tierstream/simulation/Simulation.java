@@ -17,6 +17,7 @@ import io.tierstream.simulation.history.BucketChecker;
 import io.tierstream.simulation.history.Violation;
 import io.tierstream.simulation.swarm.Choices;
 import io.tierstream.simulation.swarm.Coverage;
+import io.tierstream.simulation.workload.ExpiryVerifier;
 import io.tierstream.simulation.workload.TailProbe;
 import io.tierstream.simulation.workload.Verifier;
 import io.tierstream.simulation.workload.Workload;
@@ -158,6 +159,10 @@ final class Simulation {
         workload.checkHistories();
         verifier.checkAccounting(workload, cluster.getObjectStore());
         waitUntilClusterIsReady();
+        if (choices.chooseBoolean(0.4)) {
+            new ExpiryVerifier(world, cluster, verifier, bucketChecker).expireStreams(workload);
+            waitUntilClusterIsReady();
+        }
         bucketChecker.waitForCollection();
     }
 

@@ -40,7 +40,10 @@ public final class BucketChecker {
     private final SimulatedWorld world;
     private final SimulatedObjectStore bucket;
     private final Coverage coverage;
-    private final Map<String, Set<String>> referencedKeysByManifest = new HashMap<>();
+    private final Map<String, Contents> contentsByManifest = new HashMap<>();
+
+    /** {@code objectKeys} are those of a manifest and of the objects that it counts. */
+    private record Contents(Set<String> objectKeys, List<SliceEntry> slices) {}
 
     public BucketChecker(SimulatedWorld world, SimulatedObjectStore bucket, Coverage coverage) {
         this.world = world;
@@ -56,7 +59,7 @@ public final class BucketChecker {
         unreferencedKeys.removeIf(key -> !CONTAINER_KEY.matcher(key).matches());
         while (true) {
             unreferencedKeys.retainAll(new TreeSet<>(bucket.getKeys()));
-            findNewestManifestKeys().forEach(key -> unreferencedKeys.removeAll(getReferencedKeys(key)));
+            findNewestManifestKeys().forEach(key -> unreferencedKeys.removeAll(getContents(key).objectKeys));
             if (unreferencedKeys.isEmpty()) {
                 return;
             }
@@ -67,10 +70,20 @@ public final class BucketChecker {
         }
     }
 
+    /** Describes a slice of a stream that ends before {@code timeMicros}, or returns an empty string. */
+    public String describeSlicesBefore(long streamId, long timeMicros) {
+        return findNewestManifestKeys().stream()
+                .flatMap(key -> getContents(key).slices.stream())
+                .filter(entry -> entry.streamId() == streamId && entry.slice().lastAppendTimeMicros() < timeMicros)
+                .map(SliceEntry::toString)
+                .findFirst()
+                .orElse("");
+    }
+
     private void checkDeletion(String objectKey) {
         coverage.incrementCounter("bucket.deleted." + objectKey.substring(0, objectKey.indexOf('/')));
         for (String manifestKey : findNewestManifestKeys()) {
-            if (getReferencedKeys(manifestKey).contains(objectKey)) {
+            if (getContents(manifestKey).objectKeys.contains(objectKey)) {
                 throw new Violation(Kind.MISSING_OBJECT, "%s needs the deleted %s".formatted(manifestKey, objectKey));
             }
         }
@@ -84,12 +97,11 @@ public final class BucketChecker {
         return List.copyOf(newestKeys.values());
     }
 
-    private Set<String> getReferencedKeys(String manifestKey) {
-        return referencedKeysByManifest.computeIfAbsent(manifestKey, this::checkManifest);
+    private Contents getContents(String manifestKey) {
+        return contentsByManifest.computeIfAbsent(manifestKey, this::checkManifest);
     }
 
-    /** Returns the keys of the manifest and of the objects that it counts. */
-    private Set<String> checkManifest(String manifestKey) {
+    private Contents checkManifest(String manifestKey) {
         var manifest = CatalogManifest.decodeManifest(
                 manifestKey, Unpooled.wrappedBuffer(getObject(manifestKey, manifestKey)));
         CatalogSnapshot catalog = manifest.checkpoint().catalog();
@@ -116,7 +128,7 @@ public final class BucketChecker {
         slices.forEach(slice -> keys.add(slice.slice().objectKey()));
         keys.add(manifestKey);
         keys.forEach(key -> getObject(manifestKey, key));
-        return keys;
+        return new Contents(keys, slices);
     }
 
     private static void checkTotals(String manifestKey, CatalogManifest manifest, List<SliceEntry> slices) {

@@ -47,6 +47,10 @@ public final class ReadOperation {
         ended = true;
     }
 
+    public List<Event> getEvents() {
+        return List.copyOf(events);
+    }
+
     public int getEventCount() {
         return events.size();
     }

@@ -6,6 +6,7 @@ import io.tierstream.client.GroupDescription;
 import io.tierstream.client.GroupOptions;
 import io.tierstream.client.ReaderOptions;
 import io.tierstream.client.StreamDescription;
+import io.tierstream.client.admin.AdminOperations;
 import io.tierstream.client.group.GroupOperations;
 import io.tierstream.protocol.message.ControllerMessage.ClusterStatus;
 import io.tierstream.protocol.model.Address;
@@ -106,7 +107,11 @@ public final class Verifier {
                 .toList();
     }
 
-    private void readStream(TestStream stream) {
+    AdminOperations getAdmin() {
+        return client.admin();
+    }
+
+    void readStream(TestStream stream) {
         RecordingReader[] reader = {openReader(stream)};
         waitForProgress(world, "a full read", () -> {
             if (reader[0].isClosed() && !reader[0].isEnded()) {
@@ -141,7 +146,7 @@ public final class Verifier {
     }
 
     /** Repeats {@code operation} after each retryable error. */
-    private <T> T runOperation(String name, Supplier<CompletableFuture<T>> operation) {
+    <T> T runOperation(String name, Supplier<CompletableFuture<T>> operation) {
         var result = new CompletableFuture<T>();
         startAttempt(name, operation, result);
         waitForProgress(world, name, () -> result.isDone() ? "" : "no result");
