@@ -1,0 +1,41 @@
+# The chunk index in the bucket, and deletion
+
+## Problem
+
+Every slice and every sealed segment was in memory and in each checkpoint, at about 110 encoded bytes a slice. At 2,000 slices a
+second that is 19 GB a day. Nothing was ever deleted from the bucket.
+
+## Options
+
+These were compared on paper; only the chosen ones were built.
+
+| Question | Rejected | Chosen |
+| --- | --- | --- |
+| Shape | A tree for each segment: a root for each segment stays in memory, and an idle stream writes a page for one entry. A log-structured merge tree: a seek reads every run. | One copy-on-write tree for each container. Neighbouring idle streams share a leaf, and an update is one object. |
+| Search by time | A second tree | Time ranges in page references. The same ranges find expired slices, and a window number finds those to compact. |
+| Liveness of objects | A table in memory, which grows with history. Mark and sweep, which reads the whole index. | Reference counts as entries of the same tree. |
+| Page checksum | In the parent's reference | In the page, plus a comparison of its keys and summary with the reference. |
+
+An update changes the counts of packs, and storing those would change pages again. They are therefore kept in the log and applied
+by the next update. The price is that a container that goes idle keeps the packs that its last update superseded.
+
+A segment that has left memory must be told from one that does not exist yet, without the object store. The container keeps the
+greatest archived id. An unknown id at or below it is refused as sealed, which is harmless for a segment whose creation is only
+late, because the writer asks the controller and tries again. Scaling steps for such an id read the index.
+
+## Wrong guesses
+
+- The design said that an orphan has an older epoch. An upload that timed out can arrive after its retry was committed, compacted
+  and deleted, all in one epoch. Collection covers the current epoch too.
+- Compacting any 16 MiB of a stream's small slices looked sufficient. A shared chunk would then hold live and replaced slices of
+  one stream, and SQL over the file list would read events twice. Compaction takes whole windows.
+- The access check of a secured connection found a segment's stream in memory. For an archived segment it refused a token that was
+  limited to one stream, and let any reader see the segment's tail. The segment is now present while its answer is sent.
+- The simulator's truncation phase failed in 2 of 60 seeds: a paused former controller leader told a new reader the stream's old
+  start, and the reader got `DATA_EXPIRED`. A stale layout had been safe only while nothing was deleted. The start of a stream is
+  now read behind a barrier, unless the quorum is lost.
+
+## Not done
+
+A checkpoint still contains every stream of its container. Only its encoding is incremental. Its share of the log is bounded by
+writing one after eight times its size; a journal that must be truncated needs the idle streams written again in any case.
