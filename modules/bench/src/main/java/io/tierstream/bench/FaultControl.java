@@ -65,6 +65,11 @@ public interface FaultControl {
     /** Returns the status if a voter answers within {@code timeout}. It includes the id of the controller's leader. */
     Optional<ClusterStatus> fetchStatus(Duration timeout);
 
+    Path getDataDirectory(int nodeId);
+
+    /** Returns the directory in which each object is the file with its key as the relative path. */
+    Path getBucketDirectory();
+
     /** Copies the logs of all processes to a new directory that outlives the cluster, and returns it. */
     Path saveLogs() throws IOException;
 

@@ -19,6 +19,7 @@ import picocli.CommandLine.Command;
             BenchManyStreamsCommand.class,
             BenchReplayCommand.class,
             BenchChaosCommand.class,
+            BenchSoakCommand.class,
         },
         footer = {
             "%nExamples:",

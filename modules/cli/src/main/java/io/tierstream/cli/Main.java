@@ -45,6 +45,7 @@ public final class Main {
             StreamCommand.class,
             AppendCommand.class,
             ReadCommand.class,
+            RestoreCommand.class,
             GroupCommand.class,
             TokenCommand.class,
             SecurityCommand.class,

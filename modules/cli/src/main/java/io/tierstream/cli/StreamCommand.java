@@ -10,6 +10,7 @@ import io.tierstream.protocol.model.Routing;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.StreamInfo;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -202,21 +203,35 @@ final class StreamCommand {
             footer = {"%nExample:", "  tierstream stream files fleet --key-prefix us-west/ --from 2027-01-01 --to 1d"})
     void listFiles(
             @Parameters(paramLabel = "NAME", description = NAME_HELP) String name,
-            @Option(names = "--from", paramLabel = "TIME", description = "Inclusive: " + TimeParser.FORMS + ".")
-                    @Nullable
-                    Instant fromTime,
-            @Option(names = "--to", paramLabel = "TIME", description = "Exclusive.") @Nullable Instant toTime,
-            @Option(
-                            names = "--key-prefix",
-                            paramLabel = "PREFIX",
-                            defaultValue = "",
-                            description = "Only chunks that can hold keys with this prefix.")
-                    Bytes keyPrefix,
+            @Mixin ChunkSelectionOptions selection,
             @Mixin ConnectionOptions connection) {
-        Converters.checkTimeOrder(fromTime, toTime);
+        Converters.checkTimeOrder(selection.fromTime, selection.toTime);
         connection
-                .callAdmin(admin -> admin.listChunkUrls(name, keyPrefix, fromTime, toTime))
+                .callAdmin(
+                        admin -> admin.listChunkUrls(name, selection.keyPrefix, selection.fromTime, selection.toTime))
                 .forEach(System.out::println);
+    }
+
+    @Command(
+            name = "sql",
+            description = "Print a DuckDB view of exactly the stream's tiered, unexpired events.",
+            footer = {"%nExample:", "  tierstream stream sql fleet --key-prefix us-west/ --from 7d > view.sql"})
+    void printSqlView(
+            @Parameters(paramLabel = "NAME", description = NAME_HELP) String name,
+            @Mixin ChunkSelectionOptions selection,
+            @Option(
+                            names = "--object-store-dir",
+                            paramLabel = "DIR",
+                            description = "Read the files of the emulator's data directory instead of s3:// URLs.")
+                    @Nullable
+                    Path directory,
+            @Mixin ConnectionOptions connection) {
+        Converters.checkTimeOrder(selection.fromTime, selection.toTime);
+        String urlPrefix =
+                directory == null ? "s3://" : directory.toAbsolutePath().normalize() + "/";
+        String statement = connection.callAdmin(admin ->
+                admin.createSqlView(name, selection.keyPrefix, selection.fromTime, selection.toTime, urlPrefix));
+        System.out.println(statement);
     }
 
     private static List<Bytes> getKeys(@Nullable List<Bytes> optionValues) {

@@ -68,6 +68,21 @@ public interface Admin {
      */
     List<String> listChunkUrls(String name, Bytes keyPrefix, @Nullable Instant fromTime, @Nullable Instant toTime);
 
+    /**
+     * Returns a statement that creates a DuckDB view, named like the stream, of exactly its tiered, unexpired events that
+     * match the bounds of {@link #listChunkUrls}. It names the present chunks, so it must be created again after they change.
+     *
+     * @param urlPrefix replaces {@code s3://} in the URLs
+     */
+    String createSqlView(
+            String name, Bytes keyPrefix, @Nullable Instant fromTime, @Nullable Instant toTime, String urlPrefix);
+
+    /**
+     * Takes over the bucket from the cluster that the nodes' setting {@code restore.cluster-id} names, and restores its
+     * streams. This cluster must have none. After a failure, call it again.
+     */
+    RestoreResult restoreCluster();
+
     /** Returns the reader groups of a stream in name order. */
     List<GroupSummary> listGroups(String streamName);
 

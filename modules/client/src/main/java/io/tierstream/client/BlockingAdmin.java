@@ -90,6 +90,17 @@ final class BlockingAdmin implements Admin {
     }
 
     @Override
+    public String createSqlView(
+            String name, Bytes keyPrefix, @Nullable Instant fromTime, @Nullable Instant toTime, String urlPrefix) {
+        return loop.runOperation(() -> operations.createSqlView(name, keyPrefix, fromTime, toTime, urlPrefix));
+    }
+
+    @Override
+    public RestoreResult restoreCluster() {
+        return loop.runOperation(operations::restoreCluster);
+    }
+
+    @Override
     public List<GroupSummary> listGroups(String streamName) {
         return loop.runOperation(() -> groups.listGroups(streamName));
     }

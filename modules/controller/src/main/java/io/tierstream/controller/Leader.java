@@ -34,6 +34,8 @@ import io.tierstream.protocol.message.ControllerMessage.Streams;
 import io.tierstream.protocol.message.ControllerMessage.UpdateExtents;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Failure;
+import io.tierstream.protocol.message.RestoreMessage.AddRestoredStream;
+import io.tierstream.protocol.message.RestoreMessage.BeginRestore;
 import io.tierstream.protocol.message.RetentionMessage.DeleteStream;
 import io.tierstream.protocol.message.RetentionMessage.TruncateStream;
 import io.tierstream.protocol.message.SecurityMessage.CreateToken;
@@ -139,6 +141,8 @@ final class Leader {
             case RevokeToken(long tokenId) -> proposer.submitCommand(new Command.RemoveToken(tokenId), reply);
             case ListTokens _ ->
                 answerAfterBarrier(reply, () -> new Tokens(state.getTokens().listTokens()));
+            case BeginRestore begin -> proposer.submitCommand(new Command.EnterGeneration(begin), reply);
+            case AddRestoredStream add -> proposer.submitCommand(new Command.RestoreStream(add), reply);
             case AllocateSessionEpoch _ -> proposer.submitCommand(new Command.IncrementSessionEpoch(), reply);
             case UpdateExtents(int containerId, long ownerEpoch, Extents extents) ->
                 proposer.submitCommand(new Command.ReplaceExtents(containerId, ownerEpoch, extents), reply);

@@ -18,6 +18,7 @@ import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.ObjectStore;
 import io.tierstream.store.HistoryService;
 import io.tierstream.store.SegmentStore;
+import io.tierstream.store.restore.OwnedObjectStore;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -41,6 +42,7 @@ public final class NodeAssembly {
     private @Nullable NodeAgent agent;
     private @Nullable Controller controller;
     private @Nullable SegmentStore store;
+    private @Nullable OwnedObjectStore bucket;
     private @Nullable LoopConfined<JournalReplica> replica;
     private @Nullable LoopConfined<HistoryService> history;
     private @Nullable HandoverMonitor handover;
@@ -60,7 +62,7 @@ public final class NodeAssembly {
         /** The journal replica is out of service until the next start. The node continues in its other roles. */
         void onJournalFailed(String cause);
 
-        /** The controller has refused the node, which must stop. */
+        /** The controller has refused the node, or its bucket belongs to another cluster. It must stop. */
         void onRefused(TierstreamException cause);
     }
 
@@ -113,6 +115,9 @@ public final class NodeAssembly {
             if (controller != null) {
                 controller.close();
             }
+            if (bucket != null) {
+                bucket.stop();
+            }
             if (store != null) {
                 store.close();
             }
@@ -148,7 +153,12 @@ public final class NodeAssembly {
                             loop, spec.self(), spec.journal(), disk, resources.registry(), this::dropJournalRole));
         }
         if (hasRole(Role.STORE)) {
-            ObjectStore objectStore = requireNonNull(resources.objectStore(), "the store role needs an object store");
+            var objectStore = new OwnedObjectStore(
+                    requireNonNull(resources.objectStore(), "the store role needs an object store"),
+                    controlLoop,
+                    spec.restoredClusterId(),
+                    listener::onRefused);
+            bucket = objectStore;
             store = createStore(objectStore);
             history = new LoopConfined<>(
                     createLoop("history"),
@@ -213,11 +223,16 @@ public final class NodeAssembly {
                 store.onViewChanged(view);
             }
             listener.onViewChanged(view);
+            if (bucket != null) {
+                bucket.onViewChanged(view);
+            }
         }
 
         @Override
         public List<ContainerStatus> getContainerStatuses() {
-            return store == null ? List.of() : store.getContainerStatuses();
+            return store == null || requireNonNull(bucket).isFirstCheckPending()
+                    ? List.of()
+                    : store.getContainerStatuses();
         }
 
         @Override

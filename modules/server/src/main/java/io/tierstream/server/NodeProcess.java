@@ -309,7 +309,10 @@ public final class NodeProcess implements AutoCloseable {
         private static final long serialVersionUID = 1;
 
         NodeRefusedException(TierstreamException cause) {
-            super("the controller refused this node: " + cause.getMessage(), cause);
+            super(
+                    (cause.getCode() == ErrorCode.FOREIGN_BUCKET ? "" : "the controller refused this node: ")
+                            + cause.getMessage(),
+                    cause);
         }
     }
 

@@ -17,10 +17,12 @@ import java.util.TreeMap;
  * What a {@link NodeAssembly} builds: the identity of one process start, and the configuration of each component.
  *
  * @param clusterId the cluster that the node's data belongs to, or empty when it has joined none
+ * @param restoredClusterId another cluster that may own the bucket, or empty
  */
 public record NodeSpec(
         NodeInfo self,
         String clusterId,
+        String restoredClusterId,
         ControllerConfig controller,
         JournalConfig journal,
         StoreConfig store,
@@ -56,6 +58,7 @@ public record NodeSpec(
         return new NodeSpec(
                 self,
                 clusterId,
+                config.getValue(Settings.RESTORE_CLUSTER_ID).orElse(""),
                 ControllerConfig.createDefault(voters)
                         .withFailureTimeout(config.getValue(Settings.FAILURE_TIMEOUT))
                         .withScaling(new ControllerConfig.Scaling(

@@ -73,6 +73,7 @@ class NodeAssemblyTest {
         var spec = new NodeSpec(
                 new NodeInfo(1, 1, ADDRESS, "zone", List.of(Role.values()), 2),
                 "",
+                "",
                 ControllerConfig.createDefault(List.of(new ControllerConfig.Voter(1, ADDRESS))),
                 JournalConfig.createSmall(1, 1 << 20),
                 StoreConfig.createDefault(1 << 20),

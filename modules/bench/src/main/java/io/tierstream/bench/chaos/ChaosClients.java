@@ -193,7 +193,8 @@ final class ChaosClients implements AutoCloseable {
         readerClient.close();
     }
 
-    private static List<Flow> createFlows(BenchOptions options, KeySpace keySpace) {
+    /** Returns uneven load whose hot region moves. */
+    static List<Flow> createFlows(BenchOptions options, KeySpace keySpace) {
         List<Flow> flows = new ArrayList<>();
         flows.add(new Flow(keySpace::getWeight, _ -> options.rate() * (1 - HOT_REGION_SHARE)));
         for (int region = 0; region < KeySpace.REGION_COUNT; region++) {

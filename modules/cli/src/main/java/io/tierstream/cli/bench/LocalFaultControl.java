@@ -149,6 +149,19 @@ final class LocalFaultControl implements FaultControl, AutoCloseable {
     }
 
     @Override
+    public Path getDataDirectory(int nodeId) {
+        return cluster.getNodeDataDirectory(nodeId);
+    }
+
+    @Override
+    public Path getBucketDirectory() {
+        return cluster.getObjectStoreDirectory()
+                .resolve(cluster.getNodeConfig(1)
+                        .getValue(Settings.OBJECT_STORE_BUCKET)
+                        .orElseThrow());
+    }
+
+    @Override
     public Path saveLogs() throws IOException {
         Path directory = cluster.getDirectory();
         Path copy = directory.resolveSibling(directory.getFileName() + "-logs");

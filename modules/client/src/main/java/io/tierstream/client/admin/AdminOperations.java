@@ -1,10 +1,12 @@
 package io.tierstream.client.admin;
 
 import io.tierstream.client.Admin;
+import io.tierstream.client.RestoreResult;
 import io.tierstream.client.StreamDescription;
 import io.tierstream.client.StreamUpdate;
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.cluster.Futures;
+import io.tierstream.client.cluster.StreamStarts;
 import io.tierstream.client.cluster.TimeBounds;
 import io.tierstream.protocol.message.ControllerMessage.ChangeVoters;
 import io.tierstream.protocol.message.ControllerMessage.ClusterStatus;
@@ -21,6 +23,8 @@ import io.tierstream.protocol.message.ControllerMessage.SetNodeDraining;
 import io.tierstream.protocol.message.ControllerMessage.Streams;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Success;
+import io.tierstream.protocol.message.RestoreMessage.GetDiscardedSegments;
+import io.tierstream.protocol.message.RestoreMessage.SegmentIds;
 import io.tierstream.protocol.message.RetentionMessage.DeleteStream;
 import io.tierstream.protocol.message.RetentionMessage.TruncateStream;
 import io.tierstream.protocol.message.SegmentMessage.AwaitTiered;
@@ -170,6 +174,33 @@ public final class AdminOperations {
                         .sorted()
                         .distinct()
                         .toList());
+    }
+
+    public CompletableFuture<String> createSqlView(
+            String name, Bytes keyPrefix, @Nullable Instant fromTime, @Nullable Instant toTime, String urlPrefix) {
+        return getLayout(name)
+                .thenCompose(layout -> listChunkUrls(name, keyPrefix, fromTime, toTime)
+                        .thenCompose(urls -> cluster.callContainer(
+                                        layout.homeContainerId(),
+                                        new GetDiscardedSegments(layout.stream().streamId()),
+                                        SegmentIds.class)
+                                .thenCombine(
+                                        // The start as of the end of the listing, since a truncation may have dropped
+                                        // chunks meanwhile.
+                                        cluster.fetchLayout(name, true),
+                                        (discarded, start) -> new SqlView(
+                                                        StreamStarts.checkSameStream(layout.stream(), start),
+                                                        urls.stream()
+                                                                .map(url -> urlPrefix + url.substring("s3://".length()))
+                                                                .toList(),
+                                                        discarded.segmentIds(),
+                                                        KeyRange.ofPrefix(keyPrefix),
+                                                        TimeBounds.of(fromTime, toTime))
+                                                .formatStatement())));
+    }
+
+    public CompletableFuture<RestoreResult> restoreCluster() {
+        return listStreams().thenCompose(streams -> new RestoreOperation(cluster, streams).restoreCluster());
     }
 
     public CompletableFuture<ClusterStatus> getClusterStatus() {

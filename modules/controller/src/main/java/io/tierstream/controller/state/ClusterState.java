@@ -13,9 +13,11 @@ import io.tierstream.protocol.model.ClusterView.Ownership;
 import io.tierstream.protocol.model.ContainerStatus;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Extent;
+import io.tierstream.protocol.model.Generations;
 import io.tierstream.protocol.model.NodeInfo.Role;
 import io.tierstream.protocol.model.TierstreamException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -156,7 +158,8 @@ public final class ClusterState {
                 throw Validation.createError("nodeId=%d is not a member".formatted(nodeId));
             }
             if (containerId == containers.size()) {
-                containers.add(new Ownership(containerId, 0, ClusterView.NO_NODE, 0));
+                containers.add(
+                        new Ownership(containerId, Generations.getFirstId(getGeneration()), ClusterView.NO_NODE, 0));
             }
             long epoch = containers.get(containerId).epoch() + 1;
             containers.set(
@@ -184,6 +187,27 @@ public final class ClusterState {
             drainingIds.remove(nodeId);
         }
         replaceView(view.clusterId(), view.members(), view.containers(), view.voterIds());
+    }
+
+    long getGeneration() {
+        return view.containers().isEmpty()
+                ? 0
+                : Generations.getGeneration(view.containers().getFirst().epoch());
+    }
+
+    /** Grants every container the first epoch of {@code generation}, and adds containers up to {@code containerCount}. */
+    void enterGeneration(long generation, int containerCount) {
+        List<Ownership> containers = new ArrayList<>();
+        for (int containerId = 0;
+                containerId < Math.max(containerCount, view.containers().size());
+                containerId++) {
+            Ownership owner =
+                    view.containers().get(containerId % view.containers().size());
+            containers.add(new Ownership(
+                    containerId, Generations.getFirstId(generation), owner.nodeId(), owner.incarnation()));
+        }
+        extentsByContainer.addAll(Collections.nCopies(containers.size() - extentsByContainer.size(), NO_EXTENTS));
+        replaceView(view.clusterId(), view.members(), List.copyOf(containers), view.voterIds());
     }
 
     void removeMember(int nodeId) {

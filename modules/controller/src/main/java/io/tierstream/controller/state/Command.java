@@ -2,6 +2,8 @@ package io.tierstream.controller.state;
 
 import io.tierstream.protocol.codec.TypeId;
 import io.tierstream.protocol.message.ControllerMessage.Extents;
+import io.tierstream.protocol.message.RestoreMessage.AddRestoredStream;
+import io.tierstream.protocol.message.RestoreMessage.BeginRestore;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ClusterView.Member;
 import io.tierstream.protocol.model.LineageMark;
@@ -112,4 +114,10 @@ public sealed interface Command {
 
     @TypeId(51)
     record RemoveToken(long tokenId) implements Command {}
+
+    @TypeId(32)
+    record EnterGeneration(BeginRestore request) implements Command {}
+
+    @TypeId(33)
+    record RestoreStream(AddRestoredStream request) implements Command {}
 }

@@ -4,9 +4,12 @@ import io.tierstream.protocol.message.ControllerMessage.SessionEpoch;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.Message.Success;
+import io.tierstream.protocol.message.RestoreMessage.AddRestoredStream;
+import io.tierstream.protocol.message.RestoreMessage.BeginRestore;
 import io.tierstream.protocol.message.SecurityMessage.Tokens;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.ClusterView;
+import io.tierstream.protocol.model.Generations;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.security.TokenTable;
 import java.util.List;
@@ -80,6 +83,9 @@ public final class MetadataState {
                 case Command.StartEpoch start -> streams.startEpoch(start, containerCount);
                 case Command.FinishPhase finish -> streams.finishPhase(finish.operationId(), finish.phase());
                 case Command.AdvanceStart advance -> streams.advanceStart(advance);
+                case Command.EnterGeneration(BeginRestore request) -> enterGeneration(request);
+                case Command.RestoreStream(AddRestoredStream request) ->
+                    streams.addRestoredStream(request, containerCount);
                 case Command.RemoveStream remove -> streams.removeStream(remove);
                 case Command.ChangeStreamConfig change -> {
                     return streams.changeConfig(change);
@@ -111,5 +117,17 @@ public final class MetadataState {
         streams = new StreamCatalog(snapshot.streams, observer);
         sessionEpoch = snapshot.sessionEpoch;
         tokens = snapshot.tokens;
+    }
+
+    private void enterGeneration(BeginRestore request) {
+        Validation.checkRange("generation", request.generation(), 1, Generations.getGeneration(Long.MAX_VALUE) - 1);
+        Validation.checkRange("containerCount", request.containerCount(), 0, 1 << 20);
+        if (request.generation() > cluster.getGeneration()) {
+            if (getView().containers().isEmpty()) {
+                throw Validation.createConflict("the cluster has no containers yet");
+            }
+            streams.enterGeneration(request.generation());
+            cluster.enterGeneration(request.generation(), request.containerCount());
+        }
     }
 }

@@ -9,8 +9,10 @@ import io.tierstream.controller.state.Command.UserRequest;
 import io.tierstream.controller.state.Operation.Phase;
 import io.tierstream.controller.state.StreamState.ScaleRecord;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
+import io.tierstream.protocol.message.RestoreMessage.AddRestoredStream;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.Generations;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.LineageMark;
 import io.tierstream.protocol.model.Priority;
@@ -238,6 +240,63 @@ public final class StreamCatalog {
             stream.addScaleRecord(new ScaleRecord(request.requestToken(), firstOperationId, nextOperationId));
         }
         started.forEach(observer::onOperationStarted);
+    }
+
+    void enterGeneration(long generation) {
+        if (!streamsById.isEmpty()) {
+            throw Validation.createError("a restore needs a cluster without streams, but it has " + streamsById.size());
+        }
+        nextStreamId = Generations.getFirstId(generation);
+        nextSegmentId = nextStreamId;
+    }
+
+    /** The new segments keep positions that the lost cluster has handed out from ever naming other events. */
+    void addRestoredStream(AddRestoredStream request, int containerCount) {
+        StreamInfo info = request.stream();
+        if (streamsById.containsKey(info.streamId())) {
+            return;
+        }
+        Validation.checkStreamName(info.name());
+        Validation.checkRange(
+                "streamId", info.streamId(), 1, Generations.getFirstId(Generations.getGeneration(nextStreamId)) - 1);
+        if (streamsByName.containsKey(info.name())) {
+            throw new TierstreamException(
+                    ErrorCode.STREAM_EXISTS,
+                    "stream name='%s' was created during the restore; delete it, and restore again"
+                            .formatted(info.name()));
+        }
+        List<NewSegment> successors = request.frontier().stream()
+                .map(segment -> new NewSegment(segment.range().start(), segment.containerId()))
+                .toList();
+        checkSuccessors(successors, KeyRange.ALL, containerCount);
+        List<Segment> segments = request.frontier().stream()
+                .map(segment -> new Segment(
+                        segment,
+                        info.streamId(),
+                        0,
+                        info.config().isPartitioned() || segment.range().start().getLength() == 0))
+                .toList();
+        restoreStream(new StreamState.Snapshot(
+                info,
+                0,
+                request.epoch() + 1,
+                request.homeContainerId(),
+                request.start(),
+                false,
+                segments,
+                request.containerIds(),
+                List.of()));
+        StreamState stream = getStream(info.streamId());
+        List<Operation> started = new ArrayList<>();
+        for (int index = 0; index < successors.size(); index++) {
+            started.add(replaceSegments(
+                    stream, new Replacement(List.of(segments.get(index).getId()), List.of(successors.get(index)))));
+        }
+        started.forEach(observer::onOperationStarted);
+        startConfigDelivery(stream);
+        if (request.start().timeMicros() != Long.MIN_VALUE) {
+            startOperation(stream, Phase.EXPIRE, List.of(), request.start());
+        }
     }
 
     void advanceStart(Command.AdvanceStart command) {

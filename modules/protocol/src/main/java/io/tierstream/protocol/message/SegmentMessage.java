@@ -153,7 +153,7 @@ public sealed interface SegmentMessage extends Message {
     @TypeId(85)
     record FlushStarted(long endIndex) implements SegmentMessage {}
 
-    /** Waits until no event below {@code endIndex} is untiered. The result is {@code Success}. */
+    /** Waits until no event below {@code endIndex} is untiered, and a manifest says so. The result is {@code Success}. */
     @TypeId(86)
     record AwaitTiered(long endIndex) implements SegmentMessage {}
 

@@ -11,6 +11,7 @@ import io.tierstream.protocol.message.JournalMessage;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.PartitionMessage;
 import io.tierstream.protocol.message.ReadMessage;
+import io.tierstream.protocol.message.RestoreMessage;
 import io.tierstream.protocol.message.RetentionMessage;
 import io.tierstream.protocol.message.SecurityMessage;
 import io.tierstream.protocol.message.SegmentMessage;
@@ -64,6 +65,9 @@ public final class AccessRules {
             RetentionMessage.GetRetentionReport.class,
             RetentionMessage.RetentionReport.class,
             RetentionMessage.ExpireStream.class,
+            RestoreMessage.BucketClaimed.class,
+            RestoreMessage.ManifestStreams.class,
+            RestoreMessage.SegmentIds.class,
             RetentionMessage.SaveLineageMark.class,
             RetentionMessage.FoundLineageMark.class,
             RetentionMessage.DeleteLineageMarks.class,
@@ -143,6 +147,9 @@ public final class AccessRules {
                 SegmentMessage.GetStreamTotals.class,
                 (message, access) -> access.checkStreamId(READ, message.streamId()));
         allow(
+                RestoreMessage.GetDiscardedSegments.class,
+                (message, access) -> access.checkStreamId(READ, message.streamId()));
+        allow(
                 RetentionMessage.FindLineageMark.class,
                 (message, access) -> access.checkKnownStreamId(READ, message.streamId()));
         allow(SegmentMessage.ListChunks.class, (message, access) -> access.checkStreamId(READ, message.streamId()));
@@ -191,6 +198,15 @@ public final class AccessRules {
                 ControllerMessage.SetNodeDraining.class,
                 ControllerMessage.RemoveNode.class,
                 ControllerMessage.ChangeVoters.class,
+                RestoreMessage.ClaimBucket.class,
+                RestoreMessage.BeginRestore.class,
+                RestoreMessage.ListManifestStreams.class,
+                RestoreMessage.ListSegmentIds.class,
+                RestoreMessage.FindSegmentTails.class,
+                RestoreMessage.DiscardSegments.class,
+                RestoreMessage.AddRestoredStream.class,
+                RestoreMessage.FinishRestore.class,
+                RestoreMessage.DiscardLineageMarks.class,
                 SecurityMessage.CreateToken.class,
                 SecurityMessage.ListTokens.class,
                 SecurityMessage.RevokeToken.class)) {

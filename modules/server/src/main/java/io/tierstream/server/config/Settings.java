@@ -233,6 +233,11 @@ public final class Settings {
             SettingType.BUCKET_URLS,
             "Further empty buckets, at any endpoints, that share the chunks. The same on every node, and fixed at the first start.");
 
+    public static final Setting<Optional<String>> RESTORE_CLUSTER_ID = defineOptional(
+            "restore.cluster-id",
+            SettingType.TEXT,
+            "Lets the node run, without changing the bucket, while this other cluster owns it. For `tierstream restore`.");
+
     public static final Setting<Optional<String>> OBJECT_STORE_ACCESS_KEY_ID = defineOptional(
             "object-store.access-key-id", SettingType.TEXT, "The static credential's id. Required on a store node.");
 

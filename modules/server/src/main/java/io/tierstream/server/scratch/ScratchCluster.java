@@ -73,6 +73,7 @@ public final class ScratchCluster {
         return new NodeSpec(
                 new NodeInfo(NODE_ID, ++incarnation, address, "scratch", List.of(Role.values()), 1),
                 "",
+                "",
                 ControllerConfig.createDefault(List.of(new ControllerConfig.Voter(NODE_ID, address))),
                 JournalConfig.createDefault(1, JournalConfig.MIN_CAPACITY_BYTES),
                 StoreConfig.createDefault(MEMORY_BYTES),

@@ -86,6 +86,7 @@ public final class SimulatedNode {
         var spec = new NodeSpec(
                 self,
                 savedClusterId,
+                "",
                 config.controller(),
                 config.journal(),
                 config.chooseProcessStoreConfig(new Choices(world.getRandom())),

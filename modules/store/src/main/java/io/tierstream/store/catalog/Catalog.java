@@ -21,11 +21,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,6 +46,7 @@ public final class Catalog {
     private final CatalogContext context;
     private final IndexUpdater updater;
     private final ChunkLister lister;
+    private final GarbageCollector garbageCollector;
     private boolean closed;
 
     public Catalog(ContainerContext container, ObjectStore objectStore, Executor workers, ObjectKeys keys) {
@@ -58,7 +61,7 @@ public final class Catalog {
         updater = new IndexUpdater(context);
         var compactor = new Compactor(context, updater);
         var dropper = new SliceDropper(context, updater);
-        var garbageCollector = new GarbageCollector(context);
+        garbageCollector = new GarbageCollector(context);
         var orphanCollector = new OrphanCollector(context, updater, garbageCollector);
         lister = new ChunkLister(context, compactor, this::loadSegment, objectStore::getUrl);
         long intervalNanos = context.getConfig().intervalNanos();
@@ -130,6 +133,27 @@ public final class Catalog {
                         ? CompletableFuture.completedFuture(recent)
                         : context.index().findSlices(range, filter, maxCount))
                 .thenApply(entries -> entries.stream().map(SliceEntry::slice).toList());
+    }
+
+    /** Returns the ids of a stream's segments from {@code fromSegmentId} on, in memory or in the index. */
+    public CompletableFuture<List<Long>> listSegmentIds(long streamId, long fromSegmentId) {
+        Set<Long> segmentIds = new TreeSet<>();
+        Stream.ofNullable(context.getState().findStream(streamId))
+                .flatMap(stream -> stream.getUnfinishedSegments().stream())
+                .map(Segment::getId)
+                .filter(id -> id >= fromSegmentId)
+                .forEach(segmentIds::add);
+        var range = new IndexRange(
+                IndexKey.ofSegmentLink(streamId, fromSegmentId), IndexKey.ofSegmentLink(streamId, Long.MAX_VALUE));
+        return context.index().findEntries(range, _ -> true, Integer.MAX_VALUE).thenApply(links -> {
+            links.forEach(link -> segmentIds.add(link.getKey().segmentId()));
+            return List.copyOf(segmentIds);
+        });
+    }
+
+    /** Stores a manifest of the present or a later state. */
+    public CompletableFuture<Void> writeManifest() {
+        return garbageCollector.requestManifest();
     }
 
     public CompletableFuture<ChunkUrls> listChunks(ListChunks request) {

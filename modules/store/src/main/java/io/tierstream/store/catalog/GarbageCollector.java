@@ -27,13 +27,27 @@ final class GarbageCollector {
     private final Map<String, Long> releaseNanosByKey = new HashMap<>();
 
     private @Nullable String manifestKey;
+    private CompletableFuture<Void> lastWrite = CompletableFuture.completedFuture(null);
+    private boolean writeQueued;
 
     GarbageCollector(CatalogContext context) {
         this.context = context;
     }
 
     CompletableFuture<Void> collectGarbage() {
-        return writeManifest().thenCompose(_ -> Tasks.repeatWhileTrue(this::deleteBatch));
+        return requestManifest().thenCompose(_ -> Tasks.repeatWhileTrue(this::deleteBatch));
+    }
+
+    /** Manifests are written one at a time, and the requests that arrive during one share the next. */
+    CompletableFuture<Void> requestManifest() {
+        if (!writeQueued) {
+            writeQueued = true;
+            lastWrite = lastWrite.exceptionally(_ -> null).thenCompose(_ -> {
+                writeQueued = false;
+                return writeManifest();
+            });
+        }
+        return lastWrite;
     }
 
     /** Deletes the manifests that precede the newest one, among them those of earlier owners and late uploads. */

@@ -11,11 +11,13 @@ import io.tierstream.protocol.runtime.Service;
 import io.tierstream.protocol.runtime.ServiceRegistry;
 import io.tierstream.store.StoreConfig;
 import io.tierstream.store.catalog.ObjectKeys;
+import io.tierstream.store.index.BucketClient;
 import io.tierstream.store.log.ContainerBudget;
 import io.tierstream.store.log.ContainerContext;
 import io.tierstream.store.log.EntryCache;
 import io.tierstream.store.log.LogRecovery;
 import io.tierstream.store.log.LogWriter;
+import io.tierstream.store.restore.ManifestLoader;
 import io.tierstream.store.state.ContainerState;
 import io.tierstream.store.tiering.TieringTarget;
 import java.util.LinkedHashSet;
@@ -50,6 +52,7 @@ public final class Container implements ContainerLog.Listener {
     private final long startNanos;
     private final ContainerLog log;
     private final ContainerBudget budget;
+    private final ManifestLoader manifestLoader;
     private final ServiceRegistry.Registration registration;
     private @Nullable ContainerServices services;
     private @Nullable LogRecovery replay;
@@ -76,6 +79,8 @@ public final class Container implements ContainerLog.Listener {
         this.objectKeys = new ObjectKeys(containerId, ownership.epoch());
         this.target = new TieringTarget(environment.objectStore(), environment.workers(), objectKeys.getChunkPrefix());
         this.log = environment.logFactory().openLog(loop, containerId, ownership.epoch(), view, this);
+        this.manifestLoader = new ManifestLoader(
+                loop, new BucketClient(loop, environment.objectStore(), environment.workers()), ownership, state);
         this.budget = new ContainerBudget(config, log);
         this.registration =
                 environment.registry().register(Service.ofContainer(containerId), loop, this::acceptConnection);
@@ -133,6 +138,7 @@ public final class Container implements ContainerLog.Listener {
         }
         closed = true;
         registration.cancel();
+        manifestLoader.close();
         List.copyOf(connections).forEach(ClientConnection::close);
         if (services != null) {
             services.close();
@@ -148,14 +154,25 @@ public final class Container implements ContainerLog.Listener {
     /** The replay overlaps the registration of the log's first extent. */
     private void startServingIfReady() {
         if (logRecovered && replayResult != null) {
-            startServing(replayResult);
+            onReplayed(replayResult);
         }
     }
 
-    private void startServing(LogRecovery.Result recovery) {
+    private void onReplayed(LogRecovery.Result recovery) {
+        if (manifestLoader.isLoadNeeded()) {
+            manifestLoader.loadManifest(() -> startServing(recovery, true));
+        } else {
+            startServing(recovery, false);
+        }
+    }
+
+    private void startServing(LogRecovery.Result recovery, boolean restored) {
         var writer = new LogWriter(loop, log, state, cache, config.entryBytes(), recovery);
+        if (restored) {
+            writer.appendCheckpoint();
+        }
         var recoveredServices = new ContainerServices(
-                new ContainerContext(loop, config, budget, log, state, cache, writer), target, objectKeys);
+                new ContainerContext(loop, config, budget, log, state, cache, writer), target, objectKeys, clusterId);
         services = recoveredServices;
         replay = null;
         LOGGER.info(

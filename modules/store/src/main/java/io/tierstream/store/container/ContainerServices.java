@@ -7,6 +7,7 @@ import io.tierstream.protocol.message.Message.Request;
 import io.tierstream.protocol.message.Message.Response;
 import io.tierstream.protocol.message.Message.Success;
 import io.tierstream.protocol.message.PartitionMessage.AppendToPartitions;
+import io.tierstream.protocol.message.RestoreMessage;
 import io.tierstream.protocol.message.RetentionMessage.ExpireStream;
 import io.tierstream.protocol.message.RetentionMessage.GetRetentionReport;
 import io.tierstream.protocol.message.SegmentMessage;
@@ -41,6 +42,7 @@ import io.tierstream.store.index.Tasks;
 import io.tierstream.store.log.ContainerContext;
 import io.tierstream.store.log.LogTruncator;
 import io.tierstream.store.read.ReadService;
+import io.tierstream.store.restore.RestoreService;
 import io.tierstream.store.retention.RetentionService;
 import io.tierstream.store.state.Segment;
 import io.tierstream.store.state.StoredStream;
@@ -75,8 +77,9 @@ final class ContainerServices {
     private final StreamQueries queries;
     private final GroupService groupService;
     private final RetentionService retention;
+    private final RestoreService restore;
 
-    ContainerServices(ContainerContext context, TieringTarget target, ObjectKeys keys) {
+    ContainerServices(ContainerContext context, TieringTarget target, ObjectKeys keys, String clusterId) {
         this.context = context;
         this.catalog = new Catalog(context, target.objectStore(), target.workers(), keys);
         this.loadMeter = new LoadMeter(context.loop());
@@ -88,7 +91,8 @@ final class ContainerServices {
         this.lifecycle = new SegmentLifecycle(context, appendService, readService);
         this.queries = new StreamQueries(context.state());
         this.groupService = new GroupService(context);
-        this.retention = new RetentionService(context, appendService, readService, groupService, target.objectStore());
+        this.retention = new RetentionService(context, appendService, groupService, readService, target.objectStore());
+        this.restore = new RestoreService(context, catalog, retention, target, clusterId);
     }
 
     @Nullable
@@ -146,6 +150,8 @@ final class ContainerServices {
         Consumer<TierstreamException> errorSender = error -> sender.accept(Failure.of(error));
         if (request.body() instanceof ListChunks listing) {
             Tasks.handleOutcome(context.loop(), catalog.listChunks(listing), sender::accept, errorSender);
+        } else if (request.body() instanceof RestoreMessage step) {
+            Tasks.handleOutcome(context.loop(), restore.executeRequest(step), sender, errorSender);
         } else {
             catalog.runWithSegments(
                     getSegmentIds(request.body()), () -> dispatchRequest(connection, request), errorSender);
@@ -203,7 +209,14 @@ final class ContainerServices {
                             loadMeter.createReport(context.budget().hasSpaceForSplits() && !appendService.isPacing()));
                 }
                 case AwaitTiered(long endIndex) ->
-                    tierer.runWhenTiered(connection, endIndex, () -> checkedSender.accept(new Success()));
+                    tierer.runWhenTiered(
+                            connection,
+                            endIndex,
+                            () -> Tasks.handleOutcome(
+                                    context.loop(),
+                                    catalog.writeManifest(),
+                                    _ -> sender.accept(new Success()),
+                                    error -> sender.accept(Failure.of(error))));
                 case Message body -> checkedSender.accept(executeRequest(body));
             }
         } catch (TierstreamException exception) {
@@ -218,6 +231,7 @@ final class ContainerServices {
 
     void close() {
         catalog.close();
+        restore.close();
         readService.close();
         tierer.close();
         groupService.close();

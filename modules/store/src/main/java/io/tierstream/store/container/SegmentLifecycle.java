@@ -3,6 +3,7 @@ package io.tierstream.store.container;
 import io.tierstream.protocol.message.SegmentMessage;
 import io.tierstream.protocol.message.SegmentMessage.CreateSegments;
 import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.Generations;
 import io.tierstream.protocol.model.Handoff;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.LineageMark;
@@ -60,8 +61,8 @@ final class SegmentLifecycle {
             return; // A delayed repeat, which must not revive what has expired since.
         }
         long streamId = request.stream().streamId();
-        if (request.active() && context.state().findStream(streamId) == null) {
-            var start = new LineageMark(Long.MIN_VALUE, request.segments());
+        if (context.state().findStream(streamId) == null) {
+            var start = new LineageMark(Long.MIN_VALUE, request.active() ? request.segments() : List.of());
             context.writer()
                     .appendRecord(new StoreRecord.RetentionChanged(new RetentionRecord.StartChanged(streamId, start)));
         }
@@ -123,6 +124,10 @@ final class SegmentLifecycle {
             }
             context.writer().appendRecord(new SegmentSealed(segmentId, successors));
             readService.onSegmentSealed(segmentId);
+        } else if (isRestoredLater(successors, segment.getSuccessors())) {
+            context.writer()
+                    .appendRecord(new StoreRecord.RetentionChanged(new RetentionRecord.SuccessorsReplaced(
+                            segment.getStream().streamId(), segmentId, successors)));
         }
         return getHandoffPage(segmentId, "");
     }
@@ -171,6 +176,14 @@ final class SegmentLifecycle {
     static TierstreamException createNotReadyException(long segmentId) {
         return new TierstreamException(
                 ErrorCode.SEGMENT_NOT_READY, "segmentId=%d is not active yet".formatted(segmentId));
+    }
+
+    /** A restore continues a sealed segment whose successors are missing from the bucket. */
+    private static boolean isRestoredLater(List<SegmentInfo> successors, List<SegmentInfo> previous) {
+        return !successors.isEmpty()
+                && !previous.isEmpty()
+                && Generations.getGeneration(successors.getFirst().segmentId())
+                        > Generations.getGeneration(previous.getFirst().segmentId());
     }
 
     private static List<WriterEntry> clipEntries(List<WriterEntry> entries, KeyRange range) {

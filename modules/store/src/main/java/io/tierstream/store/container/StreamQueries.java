@@ -30,12 +30,7 @@ final class StreamQueries {
             if (segment == null || segment.getStatus() == Segment.Status.PENDING) {
                 throw SegmentLifecycle.createNotReadyException(segmentId);
             }
-            tails.add(new SegmentTail(
-                    segmentId,
-                    segment.getEndOffset(),
-                    segment.getLastAppendTimeMicros(),
-                    segment.getSuccessors(),
-                    segment.getBaseOffset()));
+            tails.add(segment.getTail());
         }
         return new SegmentTails(tails);
     }

@@ -65,6 +65,10 @@ public final class GroupCatalog {
         snapshot.groups().forEach(this::addGroup);
     }
 
+    public boolean hasGroups(long streamId) {
+        return groupsByStream.containsKey(streamId);
+    }
+
     long getGeneration() {
         return generation;
     }

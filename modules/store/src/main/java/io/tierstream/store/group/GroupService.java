@@ -119,7 +119,7 @@ public final class GroupService {
 
     private void attachMember(Connection connection, AttachMember request) {
         try {
-            if (context.state().findStream(request.group().streamId()) == null) {
+            if (context.state().findLiveStream(request.group().streamId()) == null) {
                 throw createDeletedException(request.group().streamId());
             }
             GroupCoordinator coordinator = getCoordinator(request.group());
@@ -161,7 +161,7 @@ public final class GroupService {
     private void startGroup(GroupKey key, GroupStarted record) {
         GroupValidation.checkGroupName(key.name());
         GroupValidation.checkPositions(record.positions());
-        if (context.state().findStream(key.streamId()) == null) {
+        if (context.state().findLiveStream(key.streamId()) == null) {
             throw new TierstreamException(
                     ErrorCode.SEGMENT_NOT_READY, "streamId=%d is not in this container yet".formatted(key.streamId()));
         }

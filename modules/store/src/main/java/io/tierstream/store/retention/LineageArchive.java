@@ -6,21 +6,30 @@ import io.netty.buffer.Unpooled;
 import io.tierstream.protocol.codec.RecordCodec;
 import io.tierstream.protocol.message.RetentionMessage.DeleteLineageMarks;
 import io.tierstream.protocol.message.RetentionMessage.FoundLineageMark;
+import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.LineageMark;
+import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.runtime.ObjectStore;
+import io.tierstream.store.index.Tasks;
 import java.util.List;
 import java.util.Locale;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.zip.CRC32C;
 
 /**
  * The lineage marks in the bucket, one object each. Keys sort from the latest mark to the earliest, so the mark for a time
  * is the first key of one listing, however long the history is. Thread-safe; futures complete on any thread.
  */
-record LineageArchive(ObjectStore objectStore) {
-    private static final String PREFIX = "lineage/";
+public record LineageArchive(ObjectStore objectStore) {
+    public static final String PREFIX = "lineage/";
+
+    private static final int MARKS_PER_CHECK = 16;
 
     private static final int FORMAT_VERSION = 1;
     private static final int HEADER_BYTES = 1 + Integer.BYTES;
@@ -66,6 +75,30 @@ record LineageArchive(ObjectStore objectStore) {
                             .toList();
                     return deleteKeys(selected).thenCompose(_ -> deleteMarks(request, keys.getLast()));
                 });
+    }
+
+    /** Deletes the latest marks, for as long as some name a descendant of {@code frontier}. With an empty one, all do. */
+    public CompletableFuture<Void> deleteMarksAfter(long streamId, List<SegmentInfo> frontier) {
+        if (frontier.isEmpty()) {
+            return deleteMarks(new DeleteLineageMarks(streamId, 0, Long.MAX_VALUE), "");
+        }
+        NavigableMap<Bytes, Long> idsByStart = new TreeMap<>();
+        frontier.forEach(segment -> idsByStart.put(segment.range().start(), segment.segmentId()));
+        Predicate<SegmentInfo> isDescendant = segment -> segment.segmentId()
+                > idsByStart.floorEntry(segment.range().start()).getValue();
+        return objectStore
+                .listKeys(getStreamPrefix(streamId), "")
+                .thenCompose(page -> Tasks.mapInParallel(
+                        page.stream().limit(MARKS_PER_CHECK).toList(),
+                        key -> objectStore
+                                .getObject(key)
+                                .thenApply(content -> Optional.of(key)
+                                        .filter(_ -> decodeMark(key, content).segments().stream()
+                                                .anyMatch(isDescendant)))))
+                .thenApply(results -> results.stream().flatMap(Optional::stream).toList())
+                .thenCompose(keys -> keys.isEmpty()
+                        ? CompletableFuture.completedFuture(null)
+                        : deleteKeys(keys).thenCompose(_ -> deleteMarksAfter(streamId, frontier)));
     }
 
     /** Returns a key that sorts before the marks at or before {@code timeMicros}, and after all later ones. */

@@ -2,19 +2,28 @@ package io.tierstream.store.retention;
 
 import io.tierstream.protocol.codec.TypeId;
 import io.tierstream.protocol.model.LineageMark;
-import org.jspecify.annotations.Nullable;
+import io.tierstream.protocol.model.SegmentInfo;
+import java.util.List;
 
 /** A change to a container's {@link RetentionState}. */
 public sealed interface RetentionRecord {
     /**
-     * Sets the start of a stream, or with null forgets the stream.
+     * Sets the start of a stream.
      *
      * @param start before the first truncation, only this container's part of the first segments
      */
     @TypeId(1)
-    record StartChanged(long streamId, @Nullable LineageMark start) implements RetentionRecord {}
+    record StartChanged(long streamId, LineageMark start) implements RetentionRecord {}
 
     /** Every segment with a smaller id has been created. */
     @TypeId(2)
     record SegmentsCreatedBelow(long segmentId) implements RetentionRecord {}
+
+    /** Replaces the successors of a finished segment, whose own were lost in a restore. */
+    @TypeId(3)
+    record SuccessorsReplaced(long streamId, long segmentId, List<SegmentInfo> successors) implements RetentionRecord {}
+
+    /** Notes the segments that a restore has left out, of which shared chunks may still hold rows. */
+    @TypeId(4)
+    record SegmentsDiscarded(long streamId, List<Long> segmentIds) implements RetentionRecord {}
 }

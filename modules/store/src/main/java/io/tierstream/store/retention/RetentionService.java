@@ -39,21 +39,21 @@ public final class RetentionService {
 
     private final ContainerContext context;
     private final AppendService appendService;
-    private final ReadService readService;
     private final GroupService groupService;
+    private final ReadService readService;
     private final LineageArchive archive;
     private final RetentionState retention;
 
     public RetentionService(
             ContainerContext context,
             AppendService appendService,
-            ReadService readService,
             GroupService groupService,
+            ReadService readService,
             ObjectStore objectStore) {
         this.context = context;
         this.appendService = appendService;
-        this.readService = readService;
         this.groupService = groupService;
+        this.readService = readService;
         this.archive = new LineageArchive(objectStore);
         this.retention = context.state().getRetention();
     }
@@ -69,7 +69,7 @@ public final class RetentionService {
         switch (request) {
             case FindLineageMark(long streamId, long timeMicros) -> findMark(streamId, timeMicros, sender);
             case SaveLineageMark(long streamId, LineageMark mark)
-            when context.state().findStream(streamId) != null
+            when context.state().findLiveStream(streamId) != null
                     && mark.getSegmentIdLimit() > retention.getStart(streamId).getSegmentIdLimit() ->
                 sendOutcome(archive.saveMark(streamId, mark), sender);
             case DeleteLineageMarks delete ->
@@ -84,7 +84,7 @@ public final class RetentionService {
         }
         List<StreamUsage> usages = new ArrayList<>();
         for (long streamId : request.streamIds()) {
-            StoredStream stream = context.state().findStream(streamId);
+            StoredStream stream = context.state().findLiveStream(streamId);
             List<StoredInterval> intervals = stream == null ? List.of() : retention.getIntervals(streamId);
             if (stream != null && !intervals.isEmpty()) {
                 usages.add(new StreamUsage(
@@ -104,29 +104,35 @@ public final class RetentionService {
         }
         long streamId = request.streamId();
         LineageMark start = request.start();
-        StoredStream stream = context.state().findStream(streamId);
-        if (stream == null || stream.isDropped()) {
-            return;
-        }
         if (start == null) {
-            groupService.deleteGroups(streamId);
-            appendRecord(new RetentionRecord.StartChanged(streamId, null));
-            stream.getUnfinishedSegments().forEach(segment -> readService.onSegmentSealed(segment.getId()));
-            context.writer().appendRecord(new StoreRecord.StreamDropped(streamId));
-        } else if (start.timeMicros() > retention.getStart(streamId).timeMicros()) {
-            dropExpiredData(streamId, start);
-            appendRecord(new RetentionRecord.StartChanged(streamId, start));
+            dropStream(streamId);
+        } else if (context.state().findLiveStream(streamId) != null
+                && start.timeMicros() > retention.getStart(streamId).timeMicros()) {
+            truncateStream(streamId, start);
         }
     }
 
-    private void dropExpiredData(long streamId, LineageMark start) {
+    /** Removes a stream with its groups, if it is here. */
+    public void dropStream(long streamId) {
+        StoredStream stream = context.state().findLiveStream(streamId);
+        if (stream != null) {
+            groupService.deleteGroups(streamId);
+            stream.getUnfinishedSegments().forEach(segment -> readService.onSegmentSealed(segment.getId()));
+            context.writer().appendRecord(new StoreRecord.StreamDropped(streamId));
+        }
+    }
+
+    /** The start changes last, so that a repeat after a failover finishes what was only partly logged. */
+    private void truncateStream(long streamId, LineageMark start) {
         context.writer().appendRecord(new StoreRecord.StreamTruncated(streamId, start.timeMicros()));
         if (start.getSegmentIdLimit() > retention.getStart(streamId).getSegmentIdLimit()) {
             List<Long> keptIds =
                     start.segments().stream().map(SegmentInfo::segmentId).toList();
-            var removal = new StoreRecord.SegmentRemoval(0, start.getSegmentIdLimit(), keptIds);
-            context.writer().appendRecord(new StoreRecord.SegmentsRemoved(streamId, removal));
+            context.writer()
+                    .appendRecord(new StoreRecord.SegmentsRemoved(
+                            streamId, new StoreRecord.SegmentRemoval(0, start.getSegmentIdLimit(), keptIds)));
         }
+        appendRecord(new RetentionRecord.StartChanged(streamId, start));
     }
 
     private void appendRecord(RetentionRecord record) {
@@ -136,7 +142,7 @@ public final class RetentionService {
     /** Skips the listing of the marks after the stream's start, which a truncation retains. */
     private String getDeletionStartKey(DeleteLineageMarks request) {
         boolean truncation =
-                request.toLimit() != Long.MAX_VALUE && context.state().findStream(request.streamId()) != null;
+                request.toLimit() != Long.MAX_VALUE && context.state().findLiveStream(request.streamId()) != null;
         long startMicros = truncation ? retention.getStart(request.streamId()).timeMicros() : 0;
         return startMicros > 0 ? LineageArchive.getTimePrefix(request.streamId(), startMicros) : "";
     }

@@ -3,24 +3,41 @@ package io.tierstream.store.retention;
 import io.tierstream.protocol.message.RetentionMessage.StoredInterval;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.LineageMark;
+import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.Slice;
 import io.tierstream.protocol.model.TierstreamException;
-import java.util.ArrayList;
+import io.tierstream.store.retention.RetentionRecord.SuccessorsReplaced;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Where each stream of a container starts and how large it is, as a part of the container's state. */
+/** Where each stream of a container starts, how large it is, and what restores have changed. A part of its state. */
 public final class RetentionState {
     private final Map<Long, RetainedStream> streams = new TreeMap<>();
     private long createdBelowSegmentId;
+    private RestorePoint restorePoint = new RestorePoint(0, null, 0);
 
-    private record RetainedStream(LineageMark start, SizeHistogram sizes) {}
+    /**
+     * The last manifest that the container was restored from.
+     *
+     * @param completeBeforeMicros that of the manifest, or null if the container had none
+     * @param createdBelowSegmentId a segment with a smaller id that the manifest lacks had been removed
+     */
+    public record RestorePoint(long generation, @Nullable Long completeBeforeMicros, long createdBelowSegmentId) {}
 
     /** This state's part of a checkpoint. */
-    public record Snapshot(long createdBelowSegmentId, List<StreamSnapshot> streams) {}
+    public record Snapshot(long createdBelowSegmentId, RestorePoint restorePoint, List<RetainedStream> streams) {}
 
-    public record StreamSnapshot(long streamId, LineageMark start, List<StoredInterval> intervals) {}
+    /** Immutable, so that a checkpoint copies only references. */
+    public record RetainedStream(
+            long streamId,
+            LineageMark start,
+            SizeHistogram sizes,
+            List<SuccessorsReplaced> replacements,
+            List<Long> discardedSegmentIds) {}
 
     /** Returns whether a segment that the container cannot find has been removed, and will never be created. */
     public boolean isRemoved(long segmentId) {
@@ -35,58 +52,117 @@ public final class RetentionState {
                         .formatted(segmentId));
     }
 
+    public RestorePoint getRestorePoint() {
+        return restorePoint;
+    }
+
+    /** Must be followed by a checkpoint. */
+    public void setRestorePoint(long generation, @Nullable Long completeBeforeMicros) {
+        restorePoint = new RestorePoint(generation, completeBeforeMicros, createdBelowSegmentId);
+    }
+
+    public LineageMark getStart(long streamId) {
+        return getStream(streamId).start;
+    }
+
+    public List<Long> getDiscardedSegmentIds(long streamId) {
+        return getStream(streamId).discardedSegmentIds;
+    }
+
+    /** Returns the successors that a restore has given to a segment, if any. */
+    public Optional<List<SegmentInfo>> findReplacedSuccessors(long streamId, long segmentId) {
+        return getStream(streamId).replacements.reversed().stream()
+                .filter(replaced -> replaced.segmentId() == segmentId)
+                .map(SuccessorsReplaced::successors)
+                .findFirst();
+    }
+
     public void applyRecord(RetentionRecord record) {
         switch (record) {
             case RetentionRecord.SegmentsCreatedBelow(long segmentId) -> createdBelowSegmentId = segmentId;
             case RetentionRecord.StartChanged(long streamId, LineageMark start) -> {
-                if (start == null) {
-                    streams.remove(streamId);
-                } else {
-                    SizeHistogram sizes = getStream(streamId).sizes;
-                    sizes.removeBefore(start.timeMicros());
-                    streams.put(streamId, new RetainedStream(start, sizes));
-                }
+                RetainedStream stream = getStream(streamId);
+                putStream(new RetainedStream(
+                        streamId,
+                        start,
+                        stream.sizes.removeBefore(start.timeMicros()),
+                        stream.replacements,
+                        stream.discardedSegmentIds));
+            }
+            case SuccessorsReplaced replaced -> {
+                RetainedStream stream = getStream(replaced.streamId());
+                putStream(new RetainedStream(
+                        stream.streamId,
+                        stream.start,
+                        stream.sizes,
+                        Stream.concat(stream.replacements.stream(), Stream.of(replaced))
+                                .toList(),
+                        stream.discardedSegmentIds));
+            }
+            case RetentionRecord.SegmentsDiscarded(long streamId, List<Long> segmentIds) -> {
+                RetainedStream stream = getStream(streamId);
+                putStream(new RetainedStream(
+                        streamId,
+                        stream.start,
+                        stream.sizes,
+                        stream.replacements,
+                        Stream.concat(stream.discardedSegmentIds.stream(), segmentIds.stream())
+                                .distinct()
+                                .toList()));
             }
         }
     }
 
-    /** Counts the slices that one window has added to a stream. */
+    public void removeStream(long streamId) {
+        streams.remove(streamId);
+    }
+
+    /** Counts the slices that one window has added to a stream, unless that has been removed. */
     public void addSlices(long streamId, List<Slice> slices) {
-        RetainedStream stream = getStream(streamId);
-        slices.stream()
-                .filter(slice -> slice.lastAppendTimeMicros() >= stream.start.timeMicros())
-                .map(slice -> new StoredInterval(
-                        slice.firstAppendTimeMicros(), slice.lastAppendTimeMicros(), slice.byteLength()))
-                .reduce(StoredInterval::mergeWith)
-                .ifPresent(stream.sizes::addInterval);
+        streams.computeIfPresent(
+                streamId,
+                (_, stream) -> slices.stream()
+                        .filter(slice -> slice.lastAppendTimeMicros() >= stream.start.timeMicros())
+                        .map(slice -> new StoredInterval(
+                                slice.firstAppendTimeMicros(), slice.lastAppendTimeMicros(), slice.byteLength()))
+                        .reduce(StoredInterval::mergeWith)
+                        .map(interval -> new RetainedStream(
+                                streamId,
+                                stream.start,
+                                stream.sizes.addInterval(interval),
+                                stream.replacements,
+                                stream.discardedSegmentIds))
+                        .orElse(stream));
     }
 
     public Snapshot createSnapshot() {
-        List<StreamSnapshot> snapshots = new ArrayList<>(streams.size());
-        streams.forEach((streamId, stream) ->
-                snapshots.add(new StreamSnapshot(streamId, stream.start, stream.sizes.getIntervals())));
-        return new Snapshot(createdBelowSegmentId, snapshots);
+        return new Snapshot(createdBelowSegmentId, restorePoint, List.copyOf(streams.values()));
     }
 
     /** Restores a checkpoint into an empty state. */
     public void restoreSnapshot(Snapshot snapshot) {
         createdBelowSegmentId = snapshot.createdBelowSegmentId;
-        snapshot.streams.forEach(stream ->
-                streams.put(stream.streamId, new RetainedStream(stream.start, new SizeHistogram(stream.intervals))));
-    }
-
-    /** The caller has checked that the container holds the stream, as for {@link #getIntervals}. */
-    LineageMark getStart(long streamId) {
-        return getStream(streamId).start;
+        restorePoint = snapshot.restorePoint;
+        snapshot.streams.forEach(this::putStream);
     }
 
     List<StoredInterval> getIntervals(long streamId) {
-        return getStream(streamId).sizes.getIntervals();
+        return getStream(streamId).sizes.intervals();
+    }
+
+    private void putStream(RetainedStream stream) {
+        streams.put(stream.streamId, stream);
     }
 
     private RetainedStream getStream(long streamId) {
-        return streams.computeIfAbsent(
-                streamId,
-                _ -> new RetainedStream(new LineageMark(Long.MIN_VALUE, List.of()), new SizeHistogram(List.of())));
+        RetainedStream stream = streams.get(streamId);
+        return stream != null
+                ? stream
+                : new RetainedStream(
+                        streamId,
+                        new LineageMark(Long.MIN_VALUE, List.of()),
+                        new SizeHistogram(List.of()),
+                        List.of(),
+                        List.of());
     }
 }

@@ -15,6 +15,7 @@ import io.tierstream.store.index.IndexEntry;
 import io.tierstream.store.index.IndexEntry.SegmentEntry;
 import io.tierstream.store.index.IndexEntry.SegmentLink;
 import io.tierstream.store.index.IndexEntry.SliceEntry;
+import io.tierstream.store.retention.RetentionRecord;
 import io.tierstream.store.retention.RetentionState;
 import io.tierstream.store.state.StoreRecord.AppendTimeAdvanced;
 import io.tierstream.store.state.StoreRecord.Checkpoint;
@@ -74,6 +75,12 @@ public final class ContainerState {
     private int activeSegmentCount;
     private long minAppendTimeMicros;
 
+    /** Returns a stream that is here and has not been dropped, or null. */
+    public @Nullable StoredStream findLiveStream(long streamId) {
+        StoredStream stream = streams.get(streamId);
+        return stream == null || stream.isDropped() ? null : stream;
+    }
+
     public RetentionState getRetention() {
         return retention;
     }
@@ -112,14 +119,18 @@ public final class ContainerState {
     /** Returns the segment of an index entry, or null if its stream has been dropped. */
     public @Nullable Segment decodeSegment(SegmentEntry entry) {
         StoredStream stream = streams.get(entry.streamId());
-        return stream == null
-                ? null
-                : new Segment(
-                        stream,
-                        RecordCodec.decode(
-                                SegmentSnapshot.class, entry.snapshot().getArray()),
-                        List.of(),
-                        0);
+        if (stream == null) {
+            return null;
+        }
+        var segment = new Segment(
+                stream,
+                RecordCodec.decode(SegmentSnapshot.class, entry.snapshot().getArray()),
+                List.of(),
+                0);
+        retention
+                .findReplacedSuccessors(entry.streamId(), entry.segmentId())
+                .ifPresent(successors -> segment.seal(successors, -1));
+        return segment;
     }
 
     /**
@@ -249,6 +260,7 @@ public final class ContainerState {
                 removeSegments(getStream(streamId), removal, entryIndex);
             case StreamDropped(long streamId) -> {
                 getStream(streamId).markDropped();
+                retention.removeStream(streamId);
                 removeSegments(
                         getStream(streamId), new SegmentRemoval(Long.MIN_VALUE, Long.MAX_VALUE, List.of()), entryIndex);
             }
@@ -256,7 +268,13 @@ public final class ContainerState {
             case ObjectsDeleted(List<String> objectKeys) -> catalog.removeGarbageKeys(objectKeys);
             case GroupChanged changed -> groups.applyRecord(changed.group(), changed.change());
             case StoreRecord.TableChanged changed -> tables.applyUpdate(changed.update(), nowNanos);
-            case StoreRecord.RetentionChanged changed -> retention.applyRecord(changed.change());
+            case StoreRecord.RetentionChanged changed -> {
+                retention.applyRecord(changed.change());
+                if (changed.change() instanceof RetentionRecord.SuccessorsReplaced replaced
+                        && segments.containsKey(replaced.segmentId())) {
+                    getSegment(replaced.segmentId()).seal(replaced.successors(), entryIndex);
+                }
+            }
             case Checkpoint checkpoint -> restoreCheckpoint(checkpoint, nowNanos);
         }
     }

@@ -2,6 +2,7 @@ package io.tierstream.store.state;
 
 import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.event.EventBlock;
+import io.tierstream.protocol.message.SegmentMessage.SegmentTail;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.KeyRouter;
@@ -110,6 +111,10 @@ public final class Segment {
     /** Returns the segments of the operation that sealed this one, or an empty list. */
     public List<SegmentInfo> getSuccessors() {
         return successors;
+    }
+
+    public SegmentTail getTail() {
+        return new SegmentTail(getId(), endOffset, lastAppendTimeMicros, successors, getBaseOffset());
     }
 
     public long getEndOffset() {

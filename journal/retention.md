@@ -1,0 +1,41 @@
+# Retention, lineage marks and restore
+
+## Who decides
+
+| Option | Outcome |
+| --- | --- |
+| Each container expires by its own clock | No controller traffic, but containers drop different cuts, so a reader from the start fails at a successor, and one wrong clock deletes data. Rejected without building it |
+| A cut of (segment, offset) for each truncation | Needs a read of the slice that straddles the time, in every segment. Rejected |
+| The controller commits one time for each stream | Chosen. A time is a cut, because append time never decreases along a lineage. Readers already filter by time |
+
+A time is only safe if no later event is stamped before it. Each poll therefore makes the previous poll's cluster time a logged
+lower bound in every container, and a stream is truncated only below the bounds that its containers have confirmed.
+
+Size samples in the controller were the first idea for size limits. They cannot trim a stream that gets its limit later, or a
+burst between two samples. Containers keep a histogram of at most 64 intervals for each stream instead.
+
+## Lineage
+
+The controller never held old lineage: sealed segments name their successors. What grew was the seek, which walked every epoch
+from the first. A page tree in the controller would have needed an object store there. A mark is one object whose key sorts from
+new to old, so the bucket's listing is the index: one LIST and one GET. A mark is only a shortcut, so losing one costs time only.
+
+Removing a segment makes "not found" ambiguous: not created yet, or gone. Segment ids are allocated in order, so one number for
+each container decides it. The controller sends it only after all earlier activations have finished.
+
+## Restore
+
+Manifests are written at different times. Cutting all streams at the least of those times would need offsets inside slices.
+The restore instead walks each lineage, and passes an operation only if all its parents are sealed and tiered and all its
+successors exist. The result is a layout that the stream really had, and an ordinary scaling operation continues it.
+
+Found while writing it:
+
+- A node whose view predates the restore still runs empty containers, to which every object is an orphan. The bucket opens for
+  a node only when its view has the restored epochs.
+- The first restored stream's truncation raised the containers' "created below" id, after which a successor that was merely
+  newer than a manifest looked deleted, and its stream would have been dropped. The walk uses the id from the manifest.
+- Marks have no epoch in their names, so those after the restored cut are deleted, and their uploads read the owner again.
+- With manifests every 30 s, a restore right after `stream flush` lost flushed events. A flush now writes them.
+- `cluster start` on a foreign bucket succeeded, because the first owner check failed while the emulator was starting, and the
+  next came 5 s later. Containers now report ready only after that check, or after 10 s of outage.

@@ -1,0 +1,34 @@
+package io.tierstream.cli;
+
+import io.tierstream.bench.BenchCluster;
+import io.tierstream.bench.BenchOptions;
+import io.tierstream.bench.Report;
+import io.tierstream.bench.chaos.SoakScenario;
+import java.io.IOException;
+import java.time.Duration;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "soak",
+        description = "Run with short retention, compaction, scaling and node kills; report growth and orphans.")
+final class BenchSoakCommand extends ScenarioCommand {
+    @Option(names = "--retention", paramLabel = "DURATION", description = "Default: 2m.")
+    Duration retention = Duration.ofMinutes(2);
+
+    @Option(
+            names = "--kill-interval",
+            paramLabel = "DURATION",
+            description = "The mean time between a recovery and the next sample and kill. Default: 30s.")
+    Duration killInterval = Duration.ofSeconds(30);
+
+    BenchSoakCommand() {
+        rate = SoakScenario.DEFAULT_RATE;
+        writerCount = 16;
+    }
+
+    @Override
+    Report runScenario(BenchOptions options, BenchCluster.Launcher launcher) throws IOException, InterruptedException {
+        return SoakScenario.runScenario(options, retention, killInterval, launcher);
+    }
+}

@@ -1,0 +1,20 @@
+package io.tierstream.cli;
+
+import io.tierstream.protocol.model.Bytes;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options by which {@code stream files} and {@code stream sql} select events. */
+final class ChunkSelectionOptions {
+    @Option(names = "--from", paramLabel = "TIME", description = "Inclusive: " + TimeParser.FORMS + ".")
+    @Nullable
+    Instant fromTime;
+
+    @Option(names = "--to", paramLabel = "TIME", description = "Exclusive.")
+    @Nullable
+    Instant toTime;
+
+    @Option(names = "--key-prefix", paramLabel = "PREFIX", description = "Only keys with this prefix.")
+    Bytes keyPrefix = Bytes.EMPTY;
+}

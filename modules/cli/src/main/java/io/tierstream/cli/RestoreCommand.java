@@ -1,0 +1,88 @@
+package io.tierstream.cli;
+
+import io.tierstream.client.Admin;
+import io.tierstream.client.RestoreResult;
+import io.tierstream.client.TierstreamClient;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code tierstream restore}: runs {@link Admin#restoreCluster}, and prints up to which time the history is complete. */
+@Command(
+        name = "restore",
+        description = {
+            "Restore the streams of a lost cluster from its bucket, into a new cluster.",
+            "Start the new cluster on that bucket with the setting restore.cluster-id. The old one can never change it again."
+        },
+        footer = {
+            "%nExample:",
+            "  tierstream cluster start --dir new --object-store-dir old/objects --set restore.cluster-id=ID",
+            "  tierstream restore"
+        })
+final class RestoreCommand implements Callable<Integer> {
+    private static final Duration STEP_TIMEOUT = Duration.ofMinutes(2);
+
+    @Option(names = "--json", description = "Print one JSON object.")
+    boolean json;
+
+    @Mixin
+    ConnectionOptions connection;
+
+    @Override
+    public Integer call() throws IOException {
+        RestoreResult result;
+        try (TierstreamClient client = connection.connectClient(STEP_TIMEOUT)) {
+            result = client.getAdmin().restoreCluster();
+        }
+        if (json) {
+            printJson(result);
+        } else {
+            printText(result);
+        }
+        return ExitCode.OK;
+    }
+
+    private static void printJson(RestoreResult result) throws IOException {
+        Map<String, @Nullable Object> fields = new LinkedHashMap<>();
+        fields.put("complete_before", Objects.toString(result.completeBefore(), null));
+        fields.put(
+                "streams",
+                result.streams().stream()
+                        .map(stream -> new TreeMap<>(Map.of(
+                                "name",
+                                stream.name(),
+                                "complete_before",
+                                stream.completeBefore().toString())))
+                        .toList());
+        fields.put("omitted_streams", result.omittedStreamNames());
+        Output.printJson(fields);
+    }
+
+    private static void printText(RestoreResult result) {
+        List<List<Object>> rows = new ArrayList<>();
+        rows.add(List.of("STREAM", "COMPLETE BEFORE"));
+        result.streams().forEach(stream -> rows.add(List.of(stream.name(), stream.completeBefore())));
+        Output.printTable(rows);
+        if (!result.omittedStreamNames().isEmpty()) {
+            System.out.printf(
+                    "Omitted, since they were being created or deleted: %s.%n",
+                    String.join(", ", result.omittedStreamNames()));
+        }
+        System.out.println(
+                result.completeBefore() == null
+                        ? "The bucket has no history."
+                        : "Restored streams: %d, with every event that was appended before %s."
+                                .formatted(result.streams().size(), result.completeBefore()));
+    }
+}

@@ -1,0 +1,152 @@
+package io.tierstream.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tierstream.cli.cluster.ClusterSpec;
+import io.tierstream.cli.cluster.LocalCluster;
+import io.tierstream.cli.cluster.ManagedProcess;
+import io.tierstream.client.Event;
+import io.tierstream.client.GroupStart;
+import io.tierstream.client.ReaderOptions;
+import io.tierstream.client.TierstreamClient;
+import io.tierstream.protocol.model.StreamConfig;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A cluster is killed while it appends and scales, and another takes over its bucket. */
+@Timeout(300)
+class RestoreIT {
+    private static final String STREAM_NAME = "fleet";
+
+    @TempDir
+    Path directory;
+
+    private final List<LocalCluster> clusters = new ArrayList<>();
+
+    @AfterEach
+    void killClusters() throws IOException {
+        for (LocalCluster cluster : clusters) {
+            killProcesses(cluster);
+        }
+    }
+
+    @Test
+    void restoresAGapFreePrefixAndKeepsOtherClustersFromChangingTheBucket() throws IOException, SQLException {
+        LocalCluster lost = createCluster("lost", Map.of("tiering.window-age", "300ms"));
+        lost.start();
+        String clusterId;
+        List<String> flushedValues;
+        List<Event> originalEvents;
+        try (TierstreamClient client = TierstreamClient.connect(lost.getEndpoints())) {
+            var history = new HistoryFixture(client, lost);
+            clusterId = client.getAdmin().getClusterStatus().view().clusterId();
+            client.getAdmin().createStream("deleted");
+            history.appendValues("deleted", "deleted", 10);
+            client.getAdmin().flushStream("deleted");
+            client.getAdmin().deleteStream("deleted");
+            client.getAdmin().createStream(STREAM_NAME, StreamConfig.DEFAULT.withRetention(86_400_000, 0), List.of());
+            history.appendWhileScaling(STREAM_NAME, "expired", 10);
+            client.getAdmin().truncateStream(STREAM_NAME, Instant.now());
+            flushedValues = history.appendWhileScaling(STREAM_NAME, "flushed", 3);
+            client.getAdmin().resetGroup(STREAM_NAME, "group", GroupStart.Boundary.START);
+            client.getAdmin().flushStream(STREAM_NAME);
+            history.appendWhileScaling(STREAM_NAME, "recent", 60);
+            originalEvents = history.readEvents(STREAM_NAME, ReaderOptions.DEFAULT);
+            killProcesses(lost);
+        }
+
+        List<String> objects = HistoryFixture.listObjects(lost);
+        assertThatThrownBy(createCluster("mistaken", Map.of())::start)
+                .hasMessageContaining("belongs to clusterId=" + clusterId);
+        assertThat(HistoryFixture.listObjects(lost)).isEqualTo(objects);
+
+        LocalCluster restored = createCluster("restored", Map.of("restore.cluster-id", clusterId));
+        restored.start();
+        var commands = new CommandRunner(directory, restored.getEndpoints());
+        JsonNode result = commands.runCommand("restore --json").parseJson();
+
+        assertThat(result.get("streams").findValuesAsText("name")).containsExactly(STREAM_NAME);
+        Instant completeBefore = Instant.parse(
+                result.get("streams").get(0).get("complete_before").asText());
+        try (TierstreamClient client = TierstreamClient.connect(restored.getEndpoints())) {
+            var history = new HistoryFixture(client, restored);
+            List<String> values = new ArrayList<>(history.readValues(STREAM_NAME));
+            assertThat(values).containsAll(flushedValues);
+            assertPrefixes(values, originalEvents, completeBefore);
+            assertThat(client.getAdmin().getLayout(STREAM_NAME).stream()
+                            .config()
+                            .retentionMillis())
+                    .isEqualTo(86_400_000);
+            Instant restoreTime = Instant.now();
+            List<String> newValues = history.appendValues(STREAM_NAME, "new", 30);
+            values.addAll(newValues);
+            client.getAdmin().flushStream(STREAM_NAME);
+
+            killProcesses(restored);
+            assertThatThrownBy(lost::start).hasMessageContaining("not to this clusterId=" + clusterId);
+            restored.start();
+
+            assertThat(groupByKey(history.readValues(STREAM_NAME))).isEqualTo(groupByKey(values));
+            assertThat(groupByKey(history.queryValues(commands, STREAM_NAME, "")))
+                    .isEqualTo(groupByKey(values));
+            assertThat(groupByKey(
+                            commands.runCommand("read fleet --group group").getLines()))
+                    .isEqualTo(groupByKey(values));
+            assertThat(history.readEvents(STREAM_NAME, ReaderOptions.DEFAULT.withFromTime(restoreTime)))
+                    .hasSameSizeAs(newValues);
+            assertThat(commands.runFailingCommand(2, "restore")).contains("no other cluster's history");
+        }
+    }
+
+    private static void assertPrefixes(List<String> values, List<Event> originalEvents, Instant completeBefore) {
+        Map<String, List<String>> originalValues =
+                groupByKey(originalEvents.stream().map(RestoreIT::getValue).toList());
+        groupByKey(values)
+                .forEach(
+                        (key, prefix) -> assertThat(originalValues.get(key)).startsWith(prefix.toArray(String[]::new)));
+        long completeMicros = ChronoUnit.MICROS.between(Instant.EPOCH, completeBefore);
+        assertThat(values)
+                .containsAll(originalEvents.stream()
+                        .filter(event -> event.appendTimeMicros() < completeMicros)
+                        .map(RestoreIT::getValue)
+                        .toList());
+    }
+
+    private static String getValue(Event event) {
+        return new String(event.value(), StandardCharsets.UTF_8);
+    }
+
+    private static Map<String, List<String>> groupByKey(List<String> values) {
+        return values.stream().collect(Collectors.groupingBy(value -> value.substring(0, 2)));
+    }
+
+    private LocalCluster createCluster(String name, Map<String, String> overrides) throws IOException {
+        Map<String, String> settings = new TreeMap<>(HistoryFixture.SETTINGS);
+        settings.put("store.loop-count", name.equals("lost") ? "4" : "2");
+        settings.putAll(overrides);
+        clusters.add(new LocalCluster(
+                directory.resolve(name), ClusterSpec.createOnFreePorts(1, directory.resolve("objects"), settings)));
+        return clusters.getLast();
+    }
+
+    private static void killProcesses(LocalCluster cluster) throws IOException {
+        for (ManagedProcess process : cluster.getProcesses().reversed()) {
+            process.kill();
+        }
+    }
+}

@@ -1,0 +1,202 @@
+package io.tierstream.client.admin;
+
+import io.tierstream.client.cluster.ClusterClient;
+import io.tierstream.client.cluster.Futures;
+import io.tierstream.protocol.message.RestoreMessage.FindSegmentTails;
+import io.tierstream.protocol.message.SegmentMessage.SegmentTail;
+import io.tierstream.protocol.message.SegmentMessage.SegmentTails;
+import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.KeyRange;
+import io.tierstream.protocol.model.SegmentInfo;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Finds the latest layout of a stream whose whole ancestry is in the manifests, which were written at different times. It
+ * passes a scaling operation only if every parent is sealed and tiered, and every successor was activated. Confined to its
+ * cluster client's loop.
+ */
+final class FrontierSearch {
+    private final ClusterClient cluster;
+    private final long streamId;
+    private final NavigableMap<Bytes, SegmentInfo> frontier = new TreeMap<>();
+    private final Map<Long, SegmentTail> tails = new HashMap<>();
+    private final Set<Long> requestedIds = new HashSet<>();
+    private final Set<Long> keptIds = new HashSet<>();
+    private final Set<Integer> containerIds = new TreeSet<>();
+    private long operationCount;
+
+    FrontierSearch(ClusterClient cluster, long streamId) {
+        this.streamId = streamId;
+        this.cluster = cluster;
+    }
+
+    /** Returns false if the manifests lack a part of {@code start}, or show that the stream has been deleted. */
+    CompletableFuture<Boolean> searchFrom(List<SegmentInfo> start) {
+        addSegments(start);
+        var result = new CompletableFuture<Boolean>();
+        if (coversRange(KeyRange.ALL)) {
+            fetchTails(start, result);
+        } else {
+            result.complete(false);
+        }
+        return result;
+    }
+
+    List<SegmentInfo> getFrontier() {
+        return List.copyOf(frontier.values());
+    }
+
+    /** Returns whether a segment is in the frontier or precedes it. */
+    boolean isKept(long segmentId) {
+        return keptIds.contains(segmentId);
+    }
+
+    /** Returns the containers of all segments that the search has seen, kept or not. */
+    Set<Integer> getContainerIds() {
+        return containerIds;
+    }
+
+    long getOperationCount() {
+        return operationCount;
+    }
+
+    /**
+     * Returns a time before which the frontier lacks no event, given that of each container's manifest. A successor that
+     * has events although another parent's seal is missing can be older than every manifest.
+     */
+    long computeCompleteTime(Map<Integer, Long> timesByContainer) {
+        long timeMicros = containerIds.stream()
+                .mapToLong(id -> timesByContainer.getOrDefault(id, Long.MAX_VALUE))
+                .min()
+                .orElseThrow();
+        for (SegmentInfo segment : frontier.values()) {
+            SegmentTail tail = Objects.requireNonNull(tails.get(segment.segmentId()));
+            for (SegmentInfo successor : getSuccessors(segment)) {
+                SegmentTail next = tails.get(successor.segmentId());
+                boolean independent =
+                        tail.successors().size() > 1 && !segment.range().encloses(getRange(tail.successors()));
+                if (!timesByContainer.containsKey(successor.containerId())
+                        || (independent
+                                && (next == null
+                                        || next.endOffset() > 0
+                                        || !next.successors().isEmpty()))) {
+                    timeMicros = Math.min(timeMicros, tail.lastAppendTimeMicros());
+                }
+            }
+        }
+        return timeMicros;
+    }
+
+    private void fetchTails(List<SegmentInfo> segments, CompletableFuture<Boolean> result) {
+        Map<Integer, List<Long>> idsByContainer = new TreeMap<>();
+        for (SegmentInfo segment : segments) {
+            if (requestedIds.add(segment.segmentId())) {
+                idsByContainer
+                        .computeIfAbsent(segment.containerId(), id -> new ArrayList<>())
+                        .add(segment.segmentId());
+            }
+        }
+        containerIds.addAll(idsByContainer.keySet());
+        List<CompletableFuture<SegmentTails>> calls = new ArrayList<>();
+        idsByContainer.forEach((containerId, ids) ->
+                calls.add(cluster.callContainer(containerId, new FindSegmentTails(streamId, ids), SegmentTails.class)));
+        Futures.handleOutcome(
+                cluster.getLoop(),
+                Futures.collectResults(calls),
+                answers -> {
+                    answers.forEach(answer -> answer.tails().forEach(tail -> tails.put(tail.segmentId(), tail)));
+                    advanceFrontier(result);
+                },
+                error -> {
+                    if (error.getCode() == ErrorCode.DATA_EXPIRED) {
+                        result.complete(false);
+                    } else {
+                        result.completeExceptionally(error);
+                    }
+                });
+    }
+
+    private void advanceFrontier(CompletableFuture<Boolean> result) {
+        if (!frontier.values().stream().allMatch(segment -> tails.containsKey(segment.segmentId()))) {
+            result.complete(false);
+            return;
+        }
+        long previousCount = operationCount;
+        getOperations().forEach(this::passOperation);
+        List<SegmentInfo> unknown = getOperations().stream()
+                .flatMap(List::stream)
+                .filter(successor -> !requestedIds.contains(successor.segmentId()))
+                .toList();
+        if (unknown.isEmpty() && operationCount == previousCount) {
+            result.complete(true);
+        } else {
+            fetchTails(unknown, result);
+        }
+    }
+
+    /** Returns the successors of each operation that has sealed a segment of the frontier. */
+    private List<List<SegmentInfo>> getOperations() {
+        return frontier.values().stream()
+                .map(this::getSuccessors)
+                .filter(successors -> !successors.isEmpty())
+                .distinct()
+                .toList();
+    }
+
+    private void passOperation(List<SegmentInfo> successors) {
+        KeyRange range = getRange(successors);
+        Collection<SegmentInfo> parents = selectFrontier(range);
+        if (coversRange(range)
+                && parents.stream().allMatch(parent -> getSuccessors(parent).equals(successors))
+                && successors.stream().allMatch(successor -> tails.containsKey(successor.segmentId()))) {
+            parents.clear();
+            addSegments(successors);
+            operationCount++;
+        }
+    }
+
+    private boolean coversRange(KeyRange range) {
+        Bytes nextStart = range.start();
+        for (SegmentInfo segment : selectFrontier(range)) {
+            if (!Objects.equals(segment.range().start(), nextStart)) {
+                return false;
+            }
+            nextStart = segment.range().end();
+        }
+        return Objects.equals(nextStart, range.end());
+    }
+
+    private Collection<SegmentInfo> selectFrontier(KeyRange range) {
+        Bytes end = range.end();
+        return (end == null ? frontier.tailMap(range.start()) : frontier.subMap(range.start(), end)).values();
+    }
+
+    private void addSegments(List<SegmentInfo> segments) {
+        for (SegmentInfo segment : segments) {
+            frontier.put(segment.range().start(), segment);
+            keptIds.add(segment.segmentId());
+        }
+    }
+
+    private List<SegmentInfo> getSuccessors(SegmentInfo segment) {
+        return Objects.requireNonNull(tails.get(segment.segmentId())).successors();
+    }
+
+    private static KeyRange getRange(List<SegmentInfo> successors) {
+        return new KeyRange(
+                successors.get(0).range().start(),
+                successors.get(successors.size() - 1).range().end());
+    }
+}

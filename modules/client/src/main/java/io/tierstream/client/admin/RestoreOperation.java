@@ -1,0 +1,227 @@
+package io.tierstream.client.admin;
+
+import io.tierstream.client.RestoreResult;
+import io.tierstream.client.RestoreResult.RestoredStream;
+import io.tierstream.client.cluster.ClusterClient;
+import io.tierstream.client.cluster.Futures;
+import io.tierstream.protocol.message.ControllerMessage.ClusterStatus;
+import io.tierstream.protocol.message.ControllerMessage.GetClusterStatus;
+import io.tierstream.protocol.message.Message.Success;
+import io.tierstream.protocol.message.RestoreMessage.AddRestoredStream;
+import io.tierstream.protocol.message.RestoreMessage.BeginRestore;
+import io.tierstream.protocol.message.RestoreMessage.BucketClaimed;
+import io.tierstream.protocol.message.RestoreMessage.ClaimBucket;
+import io.tierstream.protocol.message.RestoreMessage.DiscardLineageMarks;
+import io.tierstream.protocol.message.RestoreMessage.DiscardSegments;
+import io.tierstream.protocol.message.RestoreMessage.FinishRestore;
+import io.tierstream.protocol.message.RestoreMessage.ListManifestStreams;
+import io.tierstream.protocol.message.RestoreMessage.ListSegmentIds;
+import io.tierstream.protocol.message.RestoreMessage.ManifestStream;
+import io.tierstream.protocol.message.RestoreMessage.ManifestStreams;
+import io.tierstream.protocol.message.RestoreMessage.SegmentIds;
+import io.tierstream.protocol.model.LineageMark;
+import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.model.StreamInfo;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * One run of a restore, which continues an interrupted one. No event or index page is deleted before the last step, so until then
+ * another cluster can still restore from it. Confined to its cluster client's loop.
+ */
+final class RestoreOperation {
+    private static final int PARALLEL_STREAM_COUNT = 64;
+
+    private final ClusterClient cluster;
+    private final Set<Long> existingStreamIds;
+    private final Map<Integer, Long> timesByContainer = new TreeMap<>();
+
+    /** Each stream's part in each container. Of two streams with one name, the later is restored first. */
+    private final NavigableMap<Long, Map<Integer, ManifestStream>> streams = new TreeMap<>(Comparator.reverseOrder());
+
+    private final Set<String> seenNames = new HashSet<>();
+    private final Map<String, RestoredStream> restoredStreams = new TreeMap<>();
+    private final Set<String> omittedNames = new TreeSet<>();
+    private long generation;
+
+    /** {@code existingStreams} are those of the controller, which an interrupted restore has added. */
+    RestoreOperation(ClusterClient cluster, List<StreamInfo> existingStreams) {
+        this.existingStreamIds =
+                existingStreams.stream().map(StreamInfo::streamId).collect(Collectors.toSet());
+        this.cluster = cluster;
+    }
+
+    CompletableFuture<RestoreResult> restoreCluster() {
+        return cluster.callContainer(0, new ClaimBucket(existingStreamIds.isEmpty()), BucketClaimed.class)
+                .thenCompose(claim -> {
+                    generation = claim.generation();
+                    return cluster.callController(new BeginRestore(generation, claim.containerCount()), Success.class);
+                })
+                .thenCompose(ignored -> cluster.callController(new GetClusterStatus(), ClusterStatus.class))
+                .thenCompose(status -> Futures.collectResults(status.view().containers().stream()
+                        .map(container -> listStreams(container.containerId(), 0))
+                        .toList()))
+                .thenCompose(ignored -> restoreRemainingStreams())
+                .thenCompose(ignored -> cluster.callContainer(0, new FinishRestore(generation), Success.class))
+                .thenApply(ignored -> createResult());
+    }
+
+    private CompletableFuture<Void> listStreams(int containerId, long afterStreamId) {
+        return cluster.callContainer(
+                        containerId, new ListManifestStreams(generation, afterStreamId), ManifestStreams.class)
+                .thenCompose(page -> {
+                    Long timeMicros = page.completeBeforeMicros();
+                    if (timeMicros != null) {
+                        timesByContainer.put(containerId, timeMicros);
+                    }
+                    page.streams()
+                            .forEach(part -> streams.computeIfAbsent(
+                                            part.stream().streamId(), id -> new TreeMap<>())
+                                    .put(containerId, part));
+                    return page.streams().isEmpty()
+                            ? CompletableFuture.completedFuture(null)
+                            : listStreams(
+                                    containerId,
+                                    page.streams().get(page.streams().size() - 1).stream()
+                                            .streamId());
+                });
+    }
+
+    private CompletableFuture<Void> restoreRemainingStreams() {
+        List<CompletableFuture<Void>> batch = new ArrayList<>();
+        while (!streams.isEmpty() && batch.size() < PARALLEL_STREAM_COUNT) {
+            batch.add(restoreStream(streams.pollFirstEntry().getValue()));
+        }
+        return batch.isEmpty()
+                ? CompletableFuture.completedFuture(null)
+                : Futures.collectResults(batch).thenCompose(ignored -> restoreRemainingStreams());
+    }
+
+    private CompletableFuture<Void> restoreStream(Map<Integer, ManifestStream> parts) {
+        StreamInfo stream = parts.values().stream()
+                .map(ManifestStream::stream)
+                .max(Comparator.comparingLong(StreamInfo::configVersion))
+                .orElseThrow();
+        if (!seenNames.add(stream.name()) || parts.values().stream().anyMatch(ManifestStream::deleted)) {
+            return dropStream(stream, parts.keySet());
+        }
+        if (existingStreamIds.contains(stream.streamId())) {
+            restoredStreams.put(
+                    stream.name(),
+                    new RestoredStream(stream.name(), convertTime(Collections.min(timesByContainer.values()))));
+            return CompletableFuture.completedFuture(null);
+        }
+        LineageMark start = mergeStarts(parts.values());
+        var search = new FrontierSearch(cluster, stream.streamId());
+        return search.searchFrom(start.segments()).thenCompose(found -> {
+            if (!found) {
+                omittedNames.add(stream.name());
+                return dropStream(stream, parts.keySet());
+            }
+            restoredStreams.put(
+                    stream.name(),
+                    new RestoredStream(stream.name(), convertTime(search.computeCompleteTime(timesByContainer))));
+            int homeContainerId = parts.entrySet().stream()
+                    .filter(part -> part.getValue().hasGroups())
+                    .map(Map.Entry::getKey)
+                    .findFirst()
+                    .orElse(start.segments().get(0).containerId());
+            var request = new AddRestoredStream(
+                    stream,
+                    search.getOperationCount()
+                            + (start.timeMicros() == Long.MIN_VALUE ? 0 : LineageMark.INTERVAL_EPOCHS),
+                    homeContainerId,
+                    start,
+                    search.getFrontier(),
+                    List.copyOf(parts.keySet()));
+            return discardSegments(stream.streamId(), parts.keySet(), search)
+                    .thenCompose(ignored -> discardMarks(stream, search.getFrontier()))
+                    .thenCompose(ignored -> cluster.callController(request, Success.class))
+                    .thenRun(() -> {});
+        });
+    }
+
+    /** Returns the latest truncation, or without one the first segments of all containers. */
+    private static LineageMark mergeStarts(Collection<ManifestStream> parts) {
+        LineageMark latest = parts.stream()
+                .map(ManifestStream::start)
+                .max(Comparator.comparingLong(LineageMark::timeMicros))
+                .orElseThrow();
+        return latest.timeMicros() != Long.MIN_VALUE
+                ? latest
+                : new LineageMark(
+                        Long.MIN_VALUE,
+                        parts.stream()
+                                .flatMap(part -> part.start().segments().stream())
+                                .sorted(Comparator.comparing(
+                                        segment -> segment.range().start()))
+                                .toList());
+    }
+
+    private CompletableFuture<?> discardSegments(long streamId, Set<Integer> containerIds, FrontierSearch search) {
+        long firstId = search.getFrontier().stream()
+                .mapToLong(SegmentInfo::segmentId)
+                .min()
+                .orElseThrow();
+        List<Integer> ids = List.copyOf(containerIds);
+        return Futures.collectResults(ids.stream()
+                        .map(id -> cluster.callContainer(id, new ListSegmentIds(streamId, firstId), SegmentIds.class))
+                        .toList())
+                .thenCompose(listings -> {
+                    List<Long> discardedIds = listings.stream()
+                            .flatMap(listing -> listing.segmentIds().stream())
+                            .filter(id -> !search.isKept(id))
+                            .sorted()
+                            .toList();
+                    List<CompletableFuture<Success>> calls = new ArrayList<>();
+                    for (int index = 0; index < ids.size() && !discardedIds.isEmpty(); index++) {
+                        List<Long> keptIds = listings.get(index).segmentIds().stream()
+                                .filter(id -> search.isKept(id) && id > discardedIds.get(0))
+                                .toList();
+                        calls.add(cluster.callContainer(
+                                ids.get(index), new DiscardSegments(streamId, discardedIds, keptIds), Success.class));
+                    }
+                    return Futures.collectResults(calls);
+                });
+    }
+
+    private CompletableFuture<Void> dropStream(StreamInfo stream, Set<Integer> containerIds) {
+        var request = new DiscardSegments(stream.streamId(), null, List.of());
+        return Futures.collectResults(containerIds.stream()
+                        .map(id -> cluster.callContainer(id, request, Success.class))
+                        .toList())
+                .thenCompose(ignored -> discardMarks(stream, List.of()))
+                .thenRun(() -> {});
+    }
+
+    private CompletableFuture<Success> discardMarks(StreamInfo stream, List<SegmentInfo> frontier) {
+        return cluster.callContainer(0, new DiscardLineageMarks(stream.streamId(), frontier), Success.class);
+    }
+
+    private RestoreResult createResult() {
+        Instant completeBefore = Stream.concat(
+                        timesByContainer.values().stream().map(RestoreOperation::convertTime),
+                        restoredStreams.values().stream().map(RestoredStream::completeBefore))
+                .min(Comparator.naturalOrder())
+                .orElse(null);
+        return new RestoreResult(completeBefore, List.copyOf(restoredStreams.values()), List.copyOf(omittedNames));
+    }
+
+    private static Instant convertTime(long timeMicros) {
+        return Instant.EPOCH.plus(timeMicros, ChronoUnit.MICROS);
+    }
+}

@@ -1,0 +1,83 @@
+package io.tierstream.client.admin;
+
+import io.tierstream.client.cluster.TimeBounds;
+import io.tierstream.protocol.message.ControllerMessage.Layout;
+import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.KeyRange;
+import io.tierstream.protocol.model.SegmentInfo;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/**
+ * A DuckDB view of the selected events of a stream. Its filters exclude the other rows of the chunks: those of other
+ * streams, of an earlier stream of the same name, of expired times, and of segments that a restore has left out.
+ *
+ * @param start the layout at the stream's start
+ */
+record SqlView(Layout start, List<String> files, List<Long> discardedSegmentIds, KeyRange keys, TimeBounds times) {
+    private static final String COLUMNS = "key, value, headers, append_time, event_time, segment_id, event_offset";
+
+    /** The same columns for a stream without chunks, since {@code read_parquet} needs a file. */
+    private static final String EMPTY_SELECT = """
+            SELECT NULL::BLOB AS key, NULL::BLOB AS value, NULL::STRUCT(name VARCHAR, value BLOB)[] AS headers,
+              NULL::TIMESTAMPTZ AS append_time, NULL::TIMESTAMPTZ AS event_time,
+              NULL::BIGINT AS segment_id, NULL::BIGINT AS event_offset
+            WHERE false""";
+
+    /** Returns one statement. A stream name contains no quote. */
+    String formatStatement() {
+        String select = files.isEmpty()
+                ? EMPTY_SELECT
+                : "SELECT " + COLUMNS + "\nFROM read_parquet([\n  "
+                        + files.stream().map(SqlView::quoteText).collect(Collectors.joining(",\n  "))
+                        + "\n], hive_partitioning = false)\nWHERE " + String.join("\n  AND ", getConditions());
+        return "CREATE OR REPLACE VIEW \"" + start.stream().name() + "\" AS\n" + select + ";";
+    }
+
+    private List<String> getConditions() {
+        List<String> conditions = new ArrayList<>();
+        conditions.add("stream = " + quoteText(start.stream().name()));
+        conditions.add("segment_id >= "
+                + start.segments().stream()
+                        .mapToLong(SegmentInfo::segmentId)
+                        .min()
+                        .orElseThrow());
+        if (!discardedSegmentIds.isEmpty()) {
+            conditions.add(discardedSegmentIds.stream()
+                    .map(String::valueOf)
+                    .collect(Collectors.joining(", ", "segment_id NOT IN (", ")")));
+        }
+        long fromMicros = Math.max(times.fromMicros(), start.startTimeMicros());
+        if (fromMicros > 0) {
+            conditions.add("append_time >= " + formatTime(fromMicros));
+        }
+        if (times.toMicros() != Long.MAX_VALUE) {
+            conditions.add("append_time < " + formatTime(Math.max(times.toMicros(), 0)));
+        }
+        if (keys.start().getLength() > 0) {
+            conditions.add("key >= " + formatKey(keys.start()));
+        }
+        Bytes endKey = keys.end();
+        if (endKey != null) {
+            conditions.add("key < " + formatKey(endKey));
+        }
+        return conditions;
+    }
+
+    private static String formatTime(long timeMicros) {
+        return "TIMESTAMPTZ "
+                + quoteText(Instant.EPOCH.plus(timeMicros, ChronoUnit.MICROS).toString());
+    }
+
+    private static String formatKey(Bytes key) {
+        return "from_hex('" + HexFormat.of().formatHex(key.getArray()) + "')";
+    }
+
+    private static String quoteText(String text) {
+        return "'" + text.replace("'", "''") + "'";
+    }
+}

@@ -1,0 +1,95 @@
+package io.tierstream.protocol.message;
+
+import io.tierstream.protocol.codec.TypeId;
+import io.tierstream.protocol.model.LineageMark;
+import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.model.StreamInfo;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The steps by which a client restores a new cluster from a bucket, in their order. Each may be repeated. */
+public sealed interface RestoreMessage extends Message {
+    /**
+     * Asks any container to take the bucket over, after which no cluster changes it. The result is {@link BucketClaimed}.
+     *
+     * @param clusterEmpty if false, only a restore that this cluster has begun is continued
+     */
+    @TypeId(210)
+    record ClaimBucket(boolean clusterEmpty) implements RestoreMessage {}
+
+    @TypeId(211)
+    record BucketClaimed(long generation, int containerCount) implements RestoreMessage {}
+
+    /**
+     * Makes the controller of an empty cluster enter a generation, in which each container starts from its manifest. The
+     * result is {@code Success}.
+     */
+    @TypeId(212)
+    record BeginRestore(long generation, int containerCount) implements RestoreMessage {}
+
+    /** Waits until a container has loaded its manifest, and lists its streams. The result is {@link ManifestStreams}. */
+    @TypeId(213)
+    record ListManifestStreams(long generation, long afterStreamId) implements RestoreMessage {}
+
+    /** One page, empty at the end. {@code completeBeforeMicros} is null if the container had no manifest. */
+    @TypeId(214)
+    record ManifestStreams(@Nullable Long completeBeforeMicros, List<ManifestStream> streams)
+            implements RestoreMessage {}
+
+    /** Before the stream's first truncation, {@code start} has only the container's part of its first segments. */
+    record ManifestStream(StreamInfo stream, LineageMark start, boolean hasGroups, boolean deleted) {}
+
+    /** Asks a container for the ids of its segments of a stream. The result is {@link SegmentIds}. */
+    @TypeId(215)
+    record ListSegmentIds(long streamId, long fromSegmentId) implements RestoreMessage {}
+
+    @TypeId(216)
+    record SegmentIds(List<Long> segmentIds) implements RestoreMessage {}
+
+    /**
+     * Like {@code GetSegmentTails}, but omits the segments that were never activated, or have been discarded. The result
+     * is {@code SegmentTails}.
+     */
+    @TypeId(217)
+    record FindSegmentTails(long streamId, List<Long> segmentIds) implements RestoreMessage {}
+
+    /**
+     * Makes a container drop the segments of a stream that follow the restored cut. The
+     * result is {@code Success}.
+     *
+     * @param discardedIds those of all containers; null to drop the whole stream
+     * @param keptIds the container's other segments with an id above the least of {@code discardedIds}
+     */
+    @TypeId(218)
+    record DiscardSegments(long streamId, @Nullable List<Long> discardedIds, List<Long> keptIds)
+            implements RestoreMessage {}
+
+    /**
+     * Makes the controller add a stream, and continue each segment of {@code frontier} in a new one. The result is
+     * {@code Success}, also if the stream has been added before.
+     */
+    @TypeId(219)
+    record AddRestoredStream(
+            StreamInfo stream,
+            long epoch,
+            int homeContainerId,
+            LineageMark start,
+            List<SegmentInfo> frontier,
+            List<Integer> containerIds)
+            implements RestoreMessage {}
+
+    /** Asks any container to let the cluster change the bucket from now on. The result is {@code Success}. */
+    @TypeId(220)
+    record FinishRestore(long generation) implements RestoreMessage {}
+
+    /** Asks a stream's home container for the segments that restores have left out. The result is {@link SegmentIds}. */
+    @TypeId(221)
+    record GetDiscardedSegments(long streamId) implements RestoreMessage {}
+
+    /**
+     * Asks any container to delete the lineage marks that name a descendant of {@code frontier}, or all if that is empty. The
+     * result is {@code Success}.
+     */
+    @TypeId(222)
+    record DiscardLineageMarks(long streamId, List<SegmentInfo> frontier) implements RestoreMessage {}
+}

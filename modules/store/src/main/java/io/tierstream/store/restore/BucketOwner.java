@@ -1,0 +1,77 @@
+package io.tierstream.store.restore;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.runtime.ObjectStore;
+import java.nio.charset.StandardCharsets;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * One of the records {@code owner/N} of a bucket, of which the last names the cluster that may change it. Records are
+ * created conditionally and never deleted, so two clusters cannot both hold a generation.
+ *
+ * @param restoring whether the cluster has taken the bucket over, but must not change it until its restore is complete
+ */
+record BucketOwner(long generation, String clusterId, boolean restoring) {
+    static final String PREFIX = "owner/";
+
+    /** Precedes the first record. */
+    static final BucketOwner NONE = new BucketOwner(-1, "", false);
+
+    private static final String FORMAT = "format_version=1\ncluster_id=%s\nrestoring=%b\n";
+    private static final Pattern CONTENT =
+            Pattern.compile("format_version=1\ncluster_id=(.+)\nrestoring=(true|false)\n");
+
+    /** Returns the last record of the bucket, which is this one or a later one. */
+    CompletableFuture<BucketOwner> fetchLatest(ObjectStore objectStore) {
+        return objectStore
+                .getObject(getNextKey())
+                .handle((content, error) -> {
+                    if (error == null) {
+                        return decodeNext(content).fetchLatest(objectStore);
+                    }
+                    Throwable cause = error instanceof CompletionException ? error.getCause() : error;
+                    return cause instanceof TierstreamException failure
+                                    && failure.getCode() == ErrorCode.OBJECT_NOT_FOUND
+                            ? CompletableFuture.completedFuture(this)
+                            : CompletableFuture.<BucketOwner>failedFuture(error);
+                })
+                .thenCompose(Function.identity());
+    }
+
+    /** Creates the next record unless it exists, and returns the last record of the bucket. */
+    CompletableFuture<BucketOwner> createNext(ObjectStore objectStore, String nextClusterId, boolean nextRestoring) {
+        byte[] content = FORMAT.formatted(nextClusterId, nextRestoring).getBytes(StandardCharsets.UTF_8);
+        return objectStore
+                .createObject(getNextKey(), Unpooled.wrappedBuffer(content))
+                .thenCompose(created -> created
+                        ? CompletableFuture.completedFuture(
+                                new BucketOwner(generation + 1, nextClusterId, nextRestoring))
+                        : fetchLatest(objectStore));
+    }
+
+    boolean allowsChangesBy(String otherClusterId) {
+        return clusterId.equals(otherClusterId) && !restoring;
+    }
+
+    private String getNextKey() {
+        return PREFIX + (generation + 1);
+    }
+
+    private BucketOwner decodeNext(ByteBuf content) {
+        Matcher matcher = CONTENT.matcher(content.toString(StandardCharsets.UTF_8));
+        content.release();
+        if (!matcher.matches()) {
+            throw new TierstreamException(
+                    ErrorCode.DATA_CORRUPT,
+                    "key='%s' is not an owner record of format_version=1".formatted(getNextKey()));
+        }
+        return new BucketOwner(generation + 1, matcher.group(1), Boolean.parseBoolean(matcher.group(2)));
+    }
+}

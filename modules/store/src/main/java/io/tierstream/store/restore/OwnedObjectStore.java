@@ -1,0 +1,201 @@
+package io.tierstream.store.restore;
+
+import io.netty.buffer.ByteBuf;
+import io.tierstream.protocol.model.ClusterView;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.Generations;
+import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.protocol.runtime.ObjectStore;
+import io.tierstream.store.retention.LineageArchive;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BinaryOperator;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * A node's bucket, which it can change only while its cluster is the {@link BucketOwner}. The first cluster to use an
+ * unowned bucket claims it. Every deletion reads the owner again; uploads rely on the last reading, since the names of
+ * a later owner's objects have greater epochs. Thread-safe.
+ */
+public final class OwnedObjectStore implements ObjectStore {
+    private static final long CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private static final long FIRST_CHECK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+    private static final long FIRST_CHECK_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    private final ObjectStore bucket;
+    private final EventLoop loop;
+    private final String restoredClusterId;
+    private final Consumer<TierstreamException> refusalHandler;
+    private final AtomicReference<BucketOwner> knownOwner = new AtomicReference<>(BucketOwner.NONE);
+    private volatile String clusterId = "";
+    private volatile long viewGeneration;
+
+    // Confined to the loop.
+    private boolean stopped;
+    private boolean firstCheckPending = true;
+
+    /**
+     * Wraps {@code bucket}. Nothing can be changed before {@link #onViewChanged}.
+     *
+     * @param restoredClusterId another owner with which the node may keep running, or empty
+     * @param refusalHandler is called once, on {@code loop}, when the bucket has any other owner
+     */
+    public OwnedObjectStore(
+            ObjectStore bucket,
+            EventLoop loop,
+            String restoredClusterId,
+            Consumer<TierstreamException> refusalHandler) {
+        this.bucket = bucket;
+        this.loop = loop;
+        this.restoredClusterId = restoredClusterId;
+        this.refusalHandler = refusalHandler;
+    }
+
+    /** The first view starts the watching of the owner. Call it on the loop. */
+    public void onViewChanged(ClusterView view) {
+        view.containers().stream()
+                .findFirst()
+                .ifPresent(container -> viewGeneration = Generations.getGeneration(container.epoch()));
+        if (clusterId.isEmpty()) {
+            clusterId = view.clusterId();
+            loop.schedule(FIRST_CHECK_TIMEOUT_NANOS, () -> firstCheckPending = false);
+            checkPeriodically();
+        }
+    }
+
+    /** Returns whether the bucket may yet be refused at start-up. An outage ends this wait too. Call it on the loop. */
+    public boolean isFirstCheckPending() {
+        return firstCheckPending;
+    }
+
+    /** Call it on the loop. */
+    public void stop() {
+        stopped = true;
+    }
+
+    @Override
+    public CompletableFuture<Void> putObject(String key, ByteBuf content) {
+        return runUpload(key, content, () -> bucket.putObject(key, content));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> createObject(String key, ByteBuf content) {
+        return key.startsWith(BucketOwner.PREFIX)
+                ? bucket.createObject(key, content)
+                : runUpload(key, content, () -> bucket.createObject(key, content));
+    }
+
+    @Override
+    public CompletableFuture<List<String>> deleteObjects(List<String> keys) {
+        return refreshOwner()
+                .thenCompose(owner -> allowsChanges(owner)
+                                || (owner.clusterId().equals(clusterId)
+                                        && keys.stream().allMatch(OwnedObjectStore::isLineageMark))
+                        ? bucket.deleteObjects(keys)
+                        : CompletableFuture.failedFuture(createRefusal(owner)));
+    }
+
+    @Override
+    public CompletableFuture<ByteBuf> getObject(String key) {
+        return bucket.getObject(key);
+    }
+
+    @Override
+    public CompletableFuture<ByteBuf> getRange(String key, long offset, int length) {
+        return bucket.getRange(key, offset, length);
+    }
+
+    @Override
+    public CompletableFuture<List<String>> listKeys(String prefix, String startAfter) {
+        return bucket.listKeys(prefix, startAfter);
+    }
+
+    @Override
+    public String getUrl(String key) {
+        return bucket.getUrl(key);
+    }
+
+    private <T> CompletableFuture<T> runUpload(String key, ByteBuf content, Supplier<CompletableFuture<T>> upload) {
+        if (allowsChanges(getKnownOwner()) && !isLineageMark(key)) {
+            return upload.get();
+        }
+        return refreshOwner()
+                .handle((owner, error) -> {
+                    if (error == null && allowsChanges(owner)) {
+                        return upload.get();
+                    }
+                    content.release();
+                    return CompletableFuture.<T>failedFuture(error == null ? createRefusal(owner) : error);
+                })
+                .thenCompose(Function.identity());
+    }
+
+    /** A node whose view predates a restore still runs empty containers, to which every object would be an orphan. */
+    private boolean allowsChanges(BucketOwner owner) {
+        return owner.allowsChangesBy(clusterId) && owner.generation() <= viewGeneration + 1;
+    }
+
+    /** The name of a mark has no epoch. A restore deletes those that follow its cut, which no data depends on. */
+    private static boolean isLineageMark(String key) {
+        return key.startsWith(LineageArchive.PREFIX);
+    }
+
+    private BucketOwner getKnownOwner() {
+        return Objects.requireNonNull(knownOwner.get());
+    }
+
+    private CompletableFuture<BucketOwner> refreshOwner() {
+        return getKnownOwner()
+                .fetchLatest(bucket)
+                .thenCompose(owner -> owner.equals(BucketOwner.NONE) && restoredClusterId.isEmpty()
+                        ? owner.createNext(bucket, clusterId, false)
+                        : CompletableFuture.completedFuture(owner))
+                .thenApply(owner -> knownOwner.accumulateAndGet(
+                        owner, BinaryOperator.maxBy(Comparator.comparingLong(BucketOwner::generation))));
+    }
+
+    /** An outage decides nothing, so the node serves from its journal meanwhile. */
+    private void checkPeriodically() {
+        var _ = refreshOwner()
+                .whenComplete((owner, error) -> loop.execute(() -> {
+                    if (stopped) {
+                        return;
+                    }
+                    if (error != null
+                            || (!owner.clusterId().isEmpty()
+                                    && (owner.clusterId().equals(clusterId)
+                                            || owner.clusterId().equals(restoredClusterId)))) {
+                        firstCheckPending &= error != null;
+                        loop.schedule(
+                                firstCheckPending ? FIRST_CHECK_RETRY_DELAY_NANOS : CHECK_INTERVAL_NANOS,
+                                this::checkPeriodically);
+                    } else {
+                        refusalHandler.accept(createRefusal(owner));
+                    }
+                }));
+    }
+
+    private TierstreamException createRefusal(BucketOwner owner) {
+        String url = bucket.getUrl("");
+        String message;
+        if (owner.equals(BucketOwner.NONE)) {
+            message = "bucket %s has no owner record, expected restore.cluster-id=%s".formatted(url, restoredClusterId);
+        } else if (owner.clusterId().equals(clusterId)) {
+            message = "the restore from bucket %s is incomplete; run `tierstream restore` again".formatted(url);
+        } else {
+            message =
+                    ("bucket %s belongs to clusterId=%s, not to this clusterId=%s, which will not change it. Use another bucket;"
+                                    + " or, to take it over, start a new cluster with restore.cluster-id=%s and run `tierstream restore`")
+                            .formatted(url, owner.clusterId(), clusterId, owner.clusterId());
+        }
+        return new TierstreamException(ErrorCode.FOREIGN_BUCKET, message);
+    }
+}

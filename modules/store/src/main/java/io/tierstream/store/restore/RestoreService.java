@@ -1,0 +1,233 @@
+package io.tierstream.store.restore;
+
+import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.message.Message.Success;
+import io.tierstream.protocol.message.RestoreMessage;
+import io.tierstream.protocol.message.RestoreMessage.BucketClaimed;
+import io.tierstream.protocol.message.RestoreMessage.ClaimBucket;
+import io.tierstream.protocol.message.RestoreMessage.DiscardLineageMarks;
+import io.tierstream.protocol.message.RestoreMessage.DiscardSegments;
+import io.tierstream.protocol.message.RestoreMessage.FindSegmentTails;
+import io.tierstream.protocol.message.RestoreMessage.FinishRestore;
+import io.tierstream.protocol.message.RestoreMessage.GetDiscardedSegments;
+import io.tierstream.protocol.message.RestoreMessage.ListManifestStreams;
+import io.tierstream.protocol.message.RestoreMessage.ListSegmentIds;
+import io.tierstream.protocol.message.RestoreMessage.ManifestStream;
+import io.tierstream.protocol.message.RestoreMessage.ManifestStreams;
+import io.tierstream.protocol.message.RestoreMessage.SegmentIds;
+import io.tierstream.protocol.message.SegmentMessage.SegmentTails;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.Generations;
+import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.runtime.ObjectStore;
+import io.tierstream.store.catalog.Catalog;
+import io.tierstream.store.catalog.CatalogManifest;
+import io.tierstream.store.index.BucketClient;
+import io.tierstream.store.index.Tasks;
+import io.tierstream.store.log.ContainerContext;
+import io.tierstream.store.retention.LineageArchive;
+import io.tierstream.store.retention.RetentionRecord;
+import io.tierstream.store.retention.RetentionService;
+import io.tierstream.store.retention.RetentionState;
+import io.tierstream.store.state.ContainerState;
+import io.tierstream.store.state.Segment;
+import io.tierstream.store.state.StoreRecord;
+import io.tierstream.store.tiering.TieringTarget;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Serves a container's steps of a restore. Confined to its loop, on which its futures complete. */
+public final class RestoreService {
+    private static final int STREAMS_PER_PAGE = 1000;
+
+    private final ContainerContext context;
+    private final ContainerState state;
+    private final Catalog catalog;
+    private final RetentionService retention;
+    private final ObjectStore objectStore;
+    private final BucketClient bucket;
+    private final String clusterId;
+
+    public RestoreService(
+            ContainerContext context,
+            Catalog catalog,
+            RetentionService retention,
+            TieringTarget target,
+            String clusterId) {
+        this.context = context;
+        this.state = context.state();
+        this.catalog = catalog;
+        this.retention = retention;
+        this.objectStore = target.objectStore();
+        this.bucket = new BucketClient(context.loop(), objectStore, target.workers());
+        this.clusterId = clusterId;
+    }
+
+    /** Returns the result, which the caller sends once the state is committed. */
+    public CompletableFuture<Message> executeRequest(RestoreMessage request) {
+        return CompletableFuture.completedFuture(request).thenCompose(body -> switch (body) {
+            case ClaimBucket claim -> fetchOwner().thenCompose(owner -> claimBucket(owner, claim.clusterEmpty()));
+            case FinishRestore(long generation) -> fetchOwner().thenCompose(owner -> openBucket(owner, generation));
+            case ListManifestStreams list -> CompletableFuture.completedFuture(listStreams(list));
+            case ListSegmentIds(long streamId, long fromSegmentId) ->
+                catalog.listSegmentIds(streamId, fromSegmentId).thenApply(SegmentIds::new);
+            case FindSegmentTails(long streamId, List<Long> segmentIds) -> findTails(streamId, segmentIds);
+            case DiscardSegments discard -> CompletableFuture.completedFuture(discardSegments(discard));
+            case DiscardLineageMarks(long streamId, List<SegmentInfo> frontier) ->
+                returnToLoop(new LineageArchive(objectStore).deleteMarksAfter(streamId, frontier))
+                        .thenApply(_ -> new Success());
+            case GetDiscardedSegments(long streamId) ->
+                CompletableFuture.completedFuture(
+                        new SegmentIds(state.getRetention().getDiscardedSegmentIds(streamId)));
+            default ->
+                throw createError(
+                        "a container does not serve " + body.getClass().getSimpleName());
+        });
+    }
+
+    public void close() {
+        bucket.close();
+    }
+
+    private CompletableFuture<BucketOwner> fetchOwner() {
+        return returnToLoop(BucketOwner.NONE.fetchLatest(objectStore));
+    }
+
+    private CompletableFuture<BucketOwner> createOwner(BucketOwner previous, boolean restoring) {
+        return returnToLoop(previous.createNext(objectStore, clusterId, restoring));
+    }
+
+    private <T> CompletableFuture<T> returnToLoop(CompletableFuture<T> future) {
+        return future.whenCompleteAsync((_, _) -> {}, context.loop());
+    }
+
+    /** Reads the manifests first, so that a bucket which cannot be restored stays with its owner. */
+    private CompletableFuture<Message> claimBucket(BucketOwner owner, boolean clusterEmpty) {
+        boolean resumed = owner.clusterId().equals(clusterId);
+        if (owner.equals(BucketOwner.NONE) || owner.allowsChangesBy(clusterId)) {
+            throw createError(
+                    "bucket %s has no other cluster's history to restore; start a new cluster on the lost cluster's bucket, with restore.cluster-id"
+                            .formatted(objectStore.getUrl("")));
+        } else if (!resumed && !clusterEmpty) {
+            throw createError("a restore needs a cluster without streams");
+        }
+        return countContainers()
+                .thenCompose(_ -> resumed ? CompletableFuture.completedFuture(owner) : createOwner(owner, true))
+                .thenCompose(claim -> countContainers()
+                        .thenApply(
+                                count -> new BucketClaimed(checkOwnership(claim).generation(), count)));
+    }
+
+    /** Without a manifest, the restored cluster would delete all objects of a container as orphans. */
+    private CompletableFuture<Integer> countContainers() {
+        return CatalogManifest.readAllNewest(bucket).thenCompose(manifests -> {
+            Set<Integer> containerIds =
+                    manifests.stream().map(CatalogManifest::containerId).collect(Collectors.toSet());
+            int count = containerIds.stream().mapToInt(id -> id + 1).max().orElse(0);
+            List<String> prefixes = IntStream.rangeClosed(0, count)
+                    .filter(id -> !containerIds.contains(id))
+                    .mapToObj(id -> "data/container-" + id + "/")
+                    .toList();
+            return Tasks.mapInParallel(prefixes, prefix -> bucket.listKeys(prefix, ""))
+                    .thenApply(pages -> {
+                        for (List<String> keys : pages) {
+                            if (!keys.isEmpty()) {
+                                throw new TierstreamException(
+                                        ErrorCode.DATA_CORRUPT,
+                                        "the container of key='%s' has no manifest".formatted(keys.getFirst()));
+                            }
+                        }
+                        return count;
+                    });
+        });
+    }
+
+    private CompletableFuture<Message> openBucket(BucketOwner owner, long generation) {
+        return (owner.equals(new BucketOwner(generation, clusterId, true))
+                        ? createOwner(owner, false)
+                        : CompletableFuture.completedFuture(owner))
+                .thenApply(this::checkOwnership)
+                .thenApply(_ -> new Success());
+    }
+
+    private BucketOwner checkOwnership(BucketOwner owner) {
+        if (!owner.clusterId().equals(clusterId)) {
+            throw new TierstreamException(
+                    ErrorCode.FOREIGN_BUCKET, "clusterId=%s has taken the bucket over".formatted(owner.clusterId()));
+        }
+        return owner;
+    }
+
+    private ManifestStreams listStreams(ListManifestStreams request) {
+        RetentionState.RestorePoint point = state.getRetention().getRestorePoint();
+        if (point.generation() < request.generation()) {
+            throw new TierstreamException(ErrorCode.UNAVAILABLE, "the manifest has not been loaded yet");
+        }
+        return new ManifestStreams(
+                point.completeBeforeMicros(),
+                state.getStreams().stream()
+                        .filter(stream -> stream.getInfo().streamId() > request.afterStreamId()
+                                && Generations.getGeneration(stream.getInfo().streamId()) < request.generation())
+                        .sorted(Comparator.comparingLong(
+                                stream -> stream.getInfo().streamId()))
+                        .limit(STREAMS_PER_PAGE)
+                        .map(stream -> new ManifestStream(
+                                stream.getInfo(),
+                                state.getRetention().getStart(stream.getInfo().streamId()),
+                                state.getGroups().hasGroups(stream.getInfo().streamId()),
+                                stream.isDropped()))
+                        .toList());
+    }
+
+    private CompletableFuture<Message> findTails(long streamId, List<Long> segmentIds) {
+        List<Long> discardedIds = state.getRetention().getDiscardedSegmentIds(streamId);
+        long createdBelowId = state.getRetention().getRestorePoint().createdBelowSegmentId();
+        return Tasks.mapInParallel(
+                        segmentIds.stream()
+                                .filter(id -> !discardedIds.contains(id))
+                                .toList(),
+                        segmentId -> catalog.loadSegment(segmentId).thenApply(found -> {
+                            if (found.map(segment -> state.isRemoved(segmentId, segment))
+                                    .orElse(segmentId < createdBelowId)) {
+                                throw RetentionState.createRemovedException(segmentId);
+                            }
+                            return found;
+                        }))
+                .thenApply(segments -> new SegmentTails(segments.stream()
+                        .flatMap(Optional::stream)
+                        .filter(segment -> segment.getStatus() != Segment.Status.PENDING)
+                        .map(Segment::getTail)
+                        .toList()));
+    }
+
+    private Success discardSegments(DiscardSegments request) {
+        long streamId = request.streamId();
+        List<Long> discardedIds = request.discardedIds();
+        long firstNewId =
+                Generations.getFirstId(state.getRetention().getRestorePoint().generation());
+        if (discardedIds == null) {
+            retention.dropStream(streamId);
+        } else if (!discardedIds.isEmpty() && state.findLiveStream(streamId) != null) {
+            context.writer()
+                    .appendRecord(new StoreRecord.RetentionChanged(
+                            new RetentionRecord.SegmentsDiscarded(streamId, discardedIds)));
+            context.writer()
+                    .appendRecord(new StoreRecord.SegmentsRemoved(
+                            streamId,
+                            new StoreRecord.SegmentRemoval(
+                                    Collections.min(discardedIds), firstNewId, request.keptIds())));
+        }
+        return new Success();
+    }
+
+    private static TierstreamException createError(String message) {
+        return new TierstreamException(ErrorCode.INVALID_ARGUMENT, message);
+    }
+}
