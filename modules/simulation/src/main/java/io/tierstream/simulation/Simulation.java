@@ -164,6 +164,10 @@ final class Simulation {
             waitUntilClusterIsReady();
         }
         bucketChecker.waitForCollection();
+        waitForProgress(
+                world,
+                "the removal of deleted streams",
+                () -> workload.describeDeletedObjects(cluster.getObjectStore().getKeys()));
     }
 
     private void checkBufferRelease(Workload workload) {

@@ -7,7 +7,9 @@ import io.tierstream.simulation.swarm.Coverage;
 import io.tierstream.simulation.workload.TestStream.Phase;
 import io.tierstream.testkit.SimulatedWorld;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /** A seeded set of streams, with their writers, readers and administrators spread over a few client machines. */
 public final class Workload {
@@ -17,6 +19,7 @@ public final class Workload {
     private final List<ClientMachine> machines = new ArrayList<>();
     private final List<TestStream> streams = new ArrayList<>();
     private final List<Actor> actors = new ArrayList<>();
+    private final RetentionActor retention;
 
     /** Starts the client machines and their actors. */
     public Workload(SimulatedWorld world, List<Address> endpoints, Coverage coverage) {
@@ -45,6 +48,10 @@ public final class Workload {
         if (choices.chooseBoolean(0.25)) {
             actors.add(new PartitionActor(streams.getFirst()));
         }
+        retention = new RetentionActor(choices, coverage, () -> streams.getFirst().phase == Phase.RUNNING);
+        if (choices.chooseBoolean(0.4)) {
+            actors.add(retention);
+        }
         actors.forEach(actor -> choices.chooseOne(machines).addActor(actor));
     }
 
@@ -70,6 +77,14 @@ public final class Workload {
                         .filter(actor -> !actor.isFinished())
                         .map(Actor::toString)
                         .toList());
+    }
+
+    /** Describes the chunks and lineage marks among {@code objectKeys} that belong to deleted streams, if any. */
+    public String describeDeletedObjects(Collection<String> objectKeys) {
+        return objectKeys.stream()
+                .filter(key -> retention.getDeletedStreamIds().stream()
+                        .anyMatch(id -> key.matches(".*stream-" + id + "[./].*")))
+                .collect(Collectors.joining(", "));
     }
 
     public void close() {

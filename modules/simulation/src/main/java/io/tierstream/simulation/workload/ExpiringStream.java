@@ -1,0 +1,73 @@
+package io.tierstream.simulation.workload;
+
+import io.tierstream.client.Event;
+import io.tierstream.protocol.model.StreamInfo;
+import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.simulation.history.Violation;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** What is known of one stream that is truncated and deleted. Events are numbered in the order in which they are sent. */
+final class ExpiringStream {
+    static final int KEY_COUNT = 4;
+
+    final StreamInfo info;
+    final NavigableSet<Integer> acknowledgedNumbers = new TreeSet<>();
+    final Map<Integer, Long> appendTimesByNumber = new TreeMap<>();
+    int sentCount;
+
+    /** The latest time of a truncation that was requested, and of one that was acknowledged. */
+    long requestedStartMicros = Long.MIN_VALUE;
+
+    long confirmedStartMicros = Long.MIN_VALUE;
+    boolean deletionRequested;
+
+    ExpiringStream(StreamInfo info) {
+        this.info = info;
+    }
+
+    static byte[] getKey(int number) {
+        return new byte[] {(byte) ('a' + number % KEY_COUNT)};
+    }
+
+    byte[] encodeValue(int number) {
+        return ByteBuffer.allocate(200).putLong(info.streamId()).putInt(number).array();
+    }
+
+    /** Returns the number of an event, which must be one of this stream. */
+    int decodeNumber(Event event) {
+        int number = ByteBuffer.wrap(Objects.requireNonNull(event.value())).getInt(Long.BYTES);
+        if (number >= sentCount
+                || !Arrays.equals(event.value(), encodeValue(number))
+                || !Arrays.equals(event.key(), getKey(number))) {
+            throw new Violation(Violation.Kind.UNKNOWN_EVENT, "%s is not an event of %s".formatted(event, info));
+        }
+        return number;
+    }
+
+    /** Returns a time at or after the stream's start, as far as that is known without asking the controller. */
+    long getMaxStartMicros() {
+        return info.config().retentionMillis() > 0 || info.config().retentionBytes() > 0
+                ? Long.MAX_VALUE
+                : requestedStartMicros;
+    }
+
+    /** Accepts an error that faults, a truncation or the deletion explain. */
+    void checkError(String operation, TierstreamException error) {
+        boolean explained = switch (error.getCode()) {
+            case STREAM_NOT_FOUND -> deletionRequested;
+            case DATA_EXPIRED -> deletionRequested || getMaxStartMicros() != Long.MIN_VALUE;
+            default -> error.isRetryable();
+        };
+        if (!explained) {
+            throw new Violation(
+                    Violation.Kind.UNEXPECTED_ERROR,
+                    "%s of %s failed with %s: %s".formatted(operation, info, error.getCode(), error.getMessage()));
+        }
+    }
+}
