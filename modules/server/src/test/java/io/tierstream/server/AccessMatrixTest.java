@@ -19,10 +19,12 @@ import io.tierstream.protocol.message.Message.Request;
 import io.tierstream.protocol.message.Message.Response;
 import io.tierstream.protocol.message.ReadMessage.FetchSlice;
 import io.tierstream.protocol.message.ReadMessage.GrantCredit;
+import io.tierstream.protocol.message.ReadMessage.SegmentEnd;
 import io.tierstream.protocol.message.ReadMessage.SliceData;
 import io.tierstream.protocol.message.ReadMessage.Subscribe;
 import io.tierstream.protocol.message.ReadMessage.TieredSlices;
 import io.tierstream.protocol.message.SegmentMessage.GetSegmentTails;
+import io.tierstream.protocol.message.SegmentMessage.SegmentTails;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ErrorCode;
@@ -103,7 +105,7 @@ class AccessMatrixTest {
 
     @BeforeAll
     void startCluster(@TempDir Path directory) throws IOException {
-        secured = new SecuredCluster(directory, 1);
+        secured = new SecuredCluster(directory, 1, "catalog.interval=100ms");
         admin = secured.connectAdmin().getAdmin();
         Layout layout = admin.createStream(STREAM, StreamConfig.DEFAULT, List.of());
         containerId = layout.segments().getFirst().containerId();
@@ -224,6 +226,36 @@ class AccessMatrixTest {
                         fetchSlice(reader, slice.withByteRange(1, slice.byteLength(), 0)),
                         fetchSlice(reader, slice.withByteRange(-1, 2, 0))))
                 .allSatisfy(result -> assertThat(((Failure) result).code()).isEqualTo(ErrorCode.PERMISSION_DENIED));
+    }
+
+    @Test
+    void rightsHoldWhileASealedSegmentMovesToTheIndex() {
+        SegmentInfo segment = admin.createStream("private.sealed", StreamConfig.DEFAULT, List.of())
+                .segments()
+                .getFirst();
+        try (EventWriter writer = secured.connectAdmin().createWriter("private.sealed", WriterOptions.DEFAULT)) {
+            writer.append(new byte[] {1}, new byte[] {2});
+        }
+        var reader = new TokenLoop(tlsLoop, createToken(Right.READ, "private."));
+        var stranger = new TokenLoop(tlsLoop, createToken(Right.READ, "public."));
+        admin.scaleStream("private.sealed", List.of(Bytes.ofUtf8("m")), List.of());
+        admin.flushStream("private.sealed");
+        Map<Message, Class<?>> resultTypes = Map.of(
+                new Subscribe(segment.segmentId(), 0, Long.MIN_VALUE, Long.MIN_VALUE), TieredSlices.class,
+                new Subscribe(segment.segmentId(), 1, Long.MIN_VALUE, Long.MIN_VALUE), SegmentEnd.class,
+                new Request(1, new GetSegmentTails(List.of(segment.segmentId()))), SegmentTails.class);
+        int port = secured.cluster.getPort(1);
+        Service container = Service.ofContainer(segment.containerId());
+        long endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(2);
+        do {
+            resultTypes.forEach((message, resultType) -> {
+                assertThat(sendMessage(reader, port, container, message).join()).isInstanceOf(resultType);
+                assertThat(sendMessage(stranger, port, container, message)
+                                .join()
+                                .toString())
+                        .contains("PERMISSION_DENIED");
+            });
+        } while (System.nanoTime() - endNanos < 0);
     }
 
     @Test

@@ -1,17 +1,21 @@
 package io.tierstream.store.container;
 
 import io.tierstream.protocol.message.AppendMessage;
+import io.tierstream.protocol.message.GroupMessage.CreateGroup;
 import io.tierstream.protocol.message.GroupMessage.MemberMessage;
+import io.tierstream.protocol.message.GroupMessage.ResetGroup;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.ExpectCluster;
 import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.Message.Request;
+import io.tierstream.protocol.message.Message.Response;
 import io.tierstream.protocol.message.ReadMessage;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.runtime.Connection;
 import io.tierstream.protocol.runtime.ConnectionHandler;
 import io.tierstream.protocol.security.StreamResolver;
+import io.tierstream.protocol.security.TokenInfo;
 import io.tierstream.store.append.AppendConnection;
 import io.tierstream.store.read.ReadCursor;
 import java.util.ArrayDeque;
@@ -32,6 +36,7 @@ final class ClientConnection implements ConnectionHandler, StreamResolver {
     private @Nullable AppendConnection appendConnection;
     private @Nullable ReadCursor readCursor;
 
+    private boolean guarded;
     private Runnable readyTask = () -> {};
 
     ClientConnection(Connection connection, String clusterId, Consumer<ClientConnection> closeCallback) {
@@ -51,6 +56,7 @@ final class ClientConnection implements ConnectionHandler, StreamResolver {
 
     @Override
     public void runWhenReady(Runnable task) {
+        guarded = true;
         if (services == null) {
             readyTask = task;
         } else {
@@ -131,11 +137,25 @@ final class ClientConnection implements ConnectionHandler, StreamResolver {
                     throw expected.createMismatchException(clusterId);
                 }
             }
+            case Request(long requestId, Message body)
+            when !guarded && getStartedGroupName(body).indexOf(TokenInfo.OWNER_SEPARATOR) >= 0 -> {
+                // Only an access guard may start a group in a principal's namespace.
+                String reason = "group name='%s' must consist of [A-Za-z0-9._-]".formatted(getStartedGroupName(body));
+                connection.send(new Response(requestId, new Failure(ErrorCode.INVALID_ARGUMENT, reason)));
+            }
             case Request request -> target.handleRequest(connection, request);
             default ->
                 throw new TierstreamException(
                         ErrorCode.INVALID_ARGUMENT,
                         "a container does not accept " + message.getClass().getSimpleName());
         }
+    }
+
+    private static String getStartedGroupName(Message request) {
+        return switch (request) {
+            case CreateGroup create -> create.group().name();
+            case ResetGroup reset -> reset.group().name();
+            default -> "";
+        };
     }
 }
