@@ -241,8 +241,8 @@ class AccessMatrixTest {
         admin.scaleStream("private.sealed", List.of(Bytes.ofUtf8("m")), List.of());
         admin.flushStream("private.sealed");
         Map<Message, Class<?>> resultTypes = Map.of(
-                new Subscribe(segment.segmentId(), 0, Long.MIN_VALUE, Long.MIN_VALUE), TieredSlices.class,
-                new Subscribe(segment.segmentId(), 1, Long.MIN_VALUE, Long.MIN_VALUE), SegmentEnd.class,
+                new Subscribe(segment.segmentId(), 0, Long.MIN_VALUE, Long.MAX_VALUE), TieredSlices.class,
+                new Subscribe(segment.segmentId(), 1, Long.MIN_VALUE, Long.MAX_VALUE), SegmentEnd.class,
                 new Request(1, new GetSegmentTails(List.of(segment.segmentId()))), SegmentTails.class);
         int port = secured.cluster.getPort(1);
         Service container = Service.ofContainer(segment.containerId());
