@@ -86,6 +86,7 @@ class AccessMatrixTest {
             "GetStreamTotals",
             "ListChunks",
             "FindLineageMark",
+            "GetDiscardedSegments",
             "ListGroups",
             "CreateGroup",
             "ResetGroup",
