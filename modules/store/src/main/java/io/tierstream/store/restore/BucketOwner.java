@@ -24,7 +24,6 @@ record BucketOwner(long generation, String clusterId, boolean restoring) {
     /** Precedes the first record. */
     static final BucketOwner NONE = new BucketOwner(-1, "", false);
 
-    private static final String FORMAT = "format_version=1\ncluster_id=%s\nrestoring=%b\n";
     private static final Pattern CONTENT =
             Pattern.compile("format_version=1\ncluster_id=(.+)\nrestoring=(true|false)\n");
 
@@ -47,7 +46,9 @@ record BucketOwner(long generation, String clusterId, boolean restoring) {
 
     /** Creates the next record unless it exists, and returns the last record of the bucket. */
     CompletableFuture<BucketOwner> createNext(ObjectStore objectStore, String nextClusterId, boolean nextRestoring) {
-        byte[] content = FORMAT.formatted(nextClusterId, nextRestoring).getBytes(StandardCharsets.UTF_8);
+        byte[] content = "format_version=1\ncluster_id=%s\nrestoring=%b\n"
+                .formatted(nextClusterId, nextRestoring)
+                .getBytes(StandardCharsets.UTF_8);
         return objectStore
                 .createObject(getNextKey(), Unpooled.wrappedBuffer(content))
                 .thenCompose(created -> created
