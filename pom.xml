@@ -28,6 +28,7 @@
         <module>modules/store</module>
         <module>modules/controller</module>
         <module>modules/s3-emulator</module>
+        <module>modules/text</module>
         <module>modules/kafka</module>
         <module>modules/server</module>
         <module>modules/bench</module>
@@ -146,6 +147,11 @@
             <dependency>
                 <groupId>io.tierstream</groupId>
                 <artifactId>tierstream-s3-emulator</artifactId>
+                <version>${project.version}</version>
+            </dependency>
+            <dependency>
+                <groupId>io.tierstream</groupId>
+                <artifactId>tierstream-text</artifactId>
                 <version>${project.version}</version>
             </dependency>
             <dependency>

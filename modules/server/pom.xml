@@ -32,6 +32,10 @@
         </dependency>
         <dependency>
             <groupId>io.tierstream</groupId>
+            <artifactId>tierstream-text</artifactId>
+        </dependency>
+        <dependency>
+            <groupId>io.tierstream</groupId>
             <artifactId>tierstream-kafka</artifactId>
         </dependency>
         <dependency>

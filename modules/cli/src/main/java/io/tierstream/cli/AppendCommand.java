@@ -1,13 +1,13 @@
 package io.tierstream.cli;
 
 import io.tierstream.cli.append.LineAppender;
-import io.tierstream.cli.append.LineParser;
 import io.tierstream.cli.append.LinePipeline;
 import io.tierstream.client.EventWriter;
 import io.tierstream.client.TierstreamClient;
 import io.tierstream.client.WriterOptions;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.Limits;
+import io.tierstream.text.LineParser;
 import java.io.FileDescriptor;
 import java.io.FileInputStream;
 import java.io.IOException;

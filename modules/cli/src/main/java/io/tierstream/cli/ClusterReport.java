@@ -13,6 +13,7 @@ import io.tierstream.protocol.model.ContainerStatus;
 import io.tierstream.protocol.model.NodeInfo.Role;
 import io.tierstream.server.config.NodeConfig;
 import io.tierstream.server.config.Settings;
+import io.tierstream.text.JsonText;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -44,7 +45,7 @@ final class ClusterReport {
             @Nullable Long pid,
             @Nullable String dataDirectory) {
         List<String> getRoleNames() {
-            return roles.stream().map(Output::formatConstant).toList();
+            return roles.stream().map(JsonText::formatConstant).toList();
         }
     }
 
@@ -144,14 +145,14 @@ final class ClusterReport {
                 pid == null || member == null
                         ? config.getValue(Settings.ROLES)
                         : member.node().roles(),
-                pid == null && !isLost ? Output.formatConstant(NodeState.DOWN) : getState(member),
+                pid == null && !isLost ? JsonText.formatConstant(NodeState.DOWN) : getState(member),
                 pid,
                 cluster.getNodeDataDirectory(id).toString());
     }
 
     /** Without a leader, the states of a view may be arbitrarily old. */
     private String getState(@Nullable Member member) {
-        return status == null || member == null ? "unknown" : Output.formatConstant(member.state());
+        return status == null || member == null ? "unknown" : JsonText.formatConstant(member.state());
     }
 
     private Map<String, @Nullable Object> describeNode(Node node) {

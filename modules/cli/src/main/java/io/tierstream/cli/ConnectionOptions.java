@@ -8,7 +8,7 @@ import io.tierstream.client.TierstreamClient;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
-import io.tierstream.server.config.Units;
+import io.tierstream.text.Units;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.function.Function;

@@ -3,6 +3,7 @@ package io.tierstream.cli;
 import io.tierstream.client.GroupDescription;
 import io.tierstream.client.GroupStart;
 import io.tierstream.client.TierstreamClient;
+import io.tierstream.text.TimeParser;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;

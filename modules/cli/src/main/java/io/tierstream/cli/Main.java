@@ -3,7 +3,7 @@ package io.tierstream.cli;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
-import io.tierstream.server.config.Units;
+import io.tierstream.text.Units;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;

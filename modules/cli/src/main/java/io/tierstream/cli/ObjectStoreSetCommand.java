@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.tierstream.cli.cluster.LocalCluster;
 import io.tierstream.s3emulator.FaultSettings;
 import io.tierstream.s3emulator.S3EmulatorClient;
-import io.tierstream.server.config.Units;
+import io.tierstream.text.Units;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

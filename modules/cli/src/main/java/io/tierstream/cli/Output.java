@@ -1,9 +1,7 @@
 package io.tierstream.cli;
 
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonGenerator;
+import io.tierstream.text.JsonText;
 import java.io.IOException;
-import java.io.StringWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -41,13 +39,7 @@ public final class Output {
 
     /** Prints one JSON object of maps, lists, strings, numbers, booleans and nulls. */
     public static void printJson(Map<String, ? extends @Nullable Object> object) throws IOException {
-        var text = new StringWriter();
-        // The streaming API loads far fewer classes than ObjectMapper, which matters in a short command.
-        try (JsonGenerator generator = new JsonFactory().createGenerator(text)) {
-            generator.setHighestNonEscapedChar(Byte.MAX_VALUE);
-            writeValue(generator, object);
-        }
-        System.out.println(text);
+        System.out.println(JsonText.formatObject(object));
     }
 
     /** Formats a size approximately, in decimal units. */
@@ -60,31 +52,7 @@ public final class Output {
                 SIZE_UNITS[unitIndex]);
     }
 
-    /** Returns the name of an enum constant as options and results spell it. */
-    static String formatConstant(Enum<?> constant) {
-        return constant.name().toLowerCase(Locale.ROOT);
-    }
-
     private static String formatCell(@Nullable Object cell) {
         return cell == null ? "-" : cell.toString();
-    }
-
-    private static void writeValue(JsonGenerator generator, @Nullable Object value) throws IOException {
-        if (value instanceof Map<?, ?> fields) {
-            generator.writeStartObject();
-            for (Map.Entry<?, ?> field : fields.entrySet()) {
-                generator.writeFieldName(field.getKey().toString());
-                writeValue(generator, field.getValue());
-            }
-            generator.writeEndObject();
-        } else if (value instanceof List<?> elements) {
-            generator.writeStartArray();
-            for (Object element : elements) {
-                writeValue(generator, element);
-            }
-            generator.writeEndArray();
-        } else {
-            generator.writeObject(value);
-        }
     }
 }

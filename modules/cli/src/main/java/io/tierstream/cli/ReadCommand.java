@@ -1,6 +1,5 @@
 package io.tierstream.cli;
 
-import io.tierstream.cli.read.EventPrinter;
 import io.tierstream.cli.read.GroupPrinter;
 import io.tierstream.client.Event;
 import io.tierstream.client.GroupOptions;
@@ -9,6 +8,9 @@ import io.tierstream.client.ReaderOptions;
 import io.tierstream.client.ResumableReader;
 import io.tierstream.client.TierstreamClient;
 import io.tierstream.protocol.model.Bytes;
+import io.tierstream.text.EventPrinter;
+import io.tierstream.text.TimeParser;
+import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -38,6 +40,7 @@ import picocli.CommandLine.Parameters;
             "  tierstream read fleet --key-prefix us-west/ --from 2027-01-07T08:00Z --to 2027-01-07T09:00Z --speed 5"
         })
 final class ReadCommand implements Callable<Integer> {
+    private static final int OUTPUT_BUFFER_BYTES = 256 << 10;
     private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
     private static final long SAVE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -113,7 +116,8 @@ final class ReadCommand implements Callable<Integer> {
             throw Converters.createUsageError("--key and --key-prefix exclude each other");
         }
         GroupStart start = resolveStart();
-        var printer = new EventPrinter(new FileOutputStream(FileDescriptor.out), format);
+        var printer = new EventPrinter(
+                new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), OUTPUT_BUFFER_BYTES), format);
         try {
             if (groupName == null) {
                 readStream(start, printer);

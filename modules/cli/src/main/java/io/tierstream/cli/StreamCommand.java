@@ -9,6 +9,8 @@ import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.Routing;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.StreamInfo;
+import io.tierstream.text.JsonReports;
+import io.tierstream.text.TimeParser;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -88,7 +90,7 @@ final class StreamCommand {
             throws IOException {
         StreamDescription description = connection.callAdmin(admin -> admin.describeStream(name));
         if (json) {
-            StreamReport.printDescriptionJson(description);
+            Output.printJson(JsonReports.describeStream(description));
         } else {
             StreamReport.printDescriptionText(description);
         }

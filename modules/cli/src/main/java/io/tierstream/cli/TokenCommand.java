@@ -6,6 +6,7 @@ import io.tierstream.protocol.security.Permission;
 import io.tierstream.protocol.security.Right;
 import io.tierstream.protocol.security.Token;
 import io.tierstream.protocol.security.TokenInfo;
+import io.tierstream.text.JsonText;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -105,7 +106,7 @@ final class TokenCommand {
         for (String prefix : Objects.requireNonNullElse(prefixes, List.<String>of())) {
             if (prefix.isEmpty()) {
                 throw Converters.createUsageError(
-                        "--%s has an empty PREFIX; use '*' for all streams".formatted(Output.formatConstant(right)));
+                        "--%s has an empty PREFIX; use '*' for all streams".formatted(JsonText.formatConstant(right)));
             }
             permissions.add(new Permission(right, prefix.replaceFirst("\\*$", "")));
         }

@@ -1,6 +1,10 @@
 package io.tierstream.cli.append;
 
 import io.tierstream.protocol.model.Limits;
+import io.tierstream.text.Line;
+import io.tierstream.text.LineEvent;
+import io.tierstream.text.LineParser;
+import io.tierstream.text.LineReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;

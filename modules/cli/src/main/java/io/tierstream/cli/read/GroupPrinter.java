@@ -2,6 +2,7 @@ package io.tierstream.cli.read;
 
 import io.tierstream.client.Event;
 import io.tierstream.client.GroupReader;
+import io.tierstream.text.EventPrinter;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;

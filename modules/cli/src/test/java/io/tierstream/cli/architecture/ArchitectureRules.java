@@ -23,10 +23,12 @@ record ArchitectureRules(String rootPackage) {
             Map.entry("controller", Set.of("protocol")),
             Map.entry("client", Set.of("protocol", "chunk")),
             Map.entry("store", Set.of("protocol", "chunk")),
+            Map.entry("text", Set.of("protocol", "client")),
+            Map.entry("http", Set.of("protocol", "client", "text")),
             Map.entry("kafka", Set.of("protocol", "client")),
-            Map.entry("server", Set.of("protocol", "kafka", "journal", "store", "controller")),
+            Map.entry("server", Set.of("protocol", "text", "http", "kafka", "journal", "store", "controller")),
             Map.entry("bench", Set.of("protocol", "client")),
-            Map.entry("cli", Set.of("protocol", "client", "server", "bench", "s3emulator")),
+            Map.entry("cli", Set.of("protocol", "client", "text", "server", "bench", "s3emulator")),
             Map.entry(
                     "simulation",
                     Set.of("protocol", "chunk", "journal", "store", "controller", "server", "client", "testkit")));

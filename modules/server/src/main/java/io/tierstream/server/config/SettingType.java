@@ -1,6 +1,7 @@
 package io.tierstream.server.config;
 
 import io.tierstream.protocol.model.NodeInfo.Role;
+import io.tierstream.text.Units;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;

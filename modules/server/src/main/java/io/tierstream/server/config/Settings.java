@@ -2,6 +2,7 @@ package io.tierstream.server.config;
 
 import io.netty.util.NetUtil;
 import io.tierstream.protocol.model.NodeInfo.Role;
+import io.tierstream.text.Units;
 import java.net.InetAddress;
 import java.net.URI;
 import java.nio.file.Path;

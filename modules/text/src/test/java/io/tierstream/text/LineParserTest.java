@@ -1,4 +1,4 @@
-package io.tierstream.cli.append;
+package io.tierstream.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;

@@ -1,6 +1,5 @@
-package io.tierstream.cli;
+package io.tierstream.text;
 
-import io.tierstream.server.config.Units;
 import java.time.Clock;
 import java.time.DateTimeException;
 import java.time.Duration;
@@ -23,9 +22,9 @@ import java.util.regex.Pattern;
  * Parses the TIME of {@code --from} and {@code --to}: ISO 8601 in the extended or basic format, {@code now}, or a
  * duration ago. As in ISO 8601, a time without an offset is local time.
  */
-final class TimeParser {
+public final class TimeParser {
     /** A description of the accepted forms for help texts and errors. */
-    static final String FORMS =
+    public static final String FORMS =
             "ISO 8601 such as 2027-01-07T12:30:00Z (local time without an offset)," + " or a duration ago such as 15m";
 
     private static final Pattern DURATION_AGO = Pattern.compile("(?i)-?(P\\S+|[0-9.]+ ?[a-z]+?)(?: ?ago)?");
@@ -41,12 +40,12 @@ final class TimeParser {
     private final Clock clock;
 
     /** Creates a parser whose present and local time zone are those of {@code clock}. */
-    TimeParser(Clock clock) {
+    public TimeParser(Clock clock) {
         this.clock = clock;
     }
 
     /** Throws {@link IllegalArgumentException} with a message that quotes {@code text}. */
-    Instant parseTime(String text) {
+    public Instant parseTime(String text) {
         String time = text.strip();
         if (time.equalsIgnoreCase("now")) {
             return clock.instant();

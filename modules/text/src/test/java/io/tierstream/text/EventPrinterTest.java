@@ -1,9 +1,9 @@
-package io.tierstream.cli.read;
+package io.tierstream.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tierstream.cli.read.EventPrinter.Format;
+import io.tierstream.text.EventPrinter.Format;
 import io.tierstream.client.Event;
 import io.tierstream.client.EventWriter;
 import io.tierstream.protocol.event.Header;

@@ -1,8 +1,8 @@
-package io.tierstream.cli.append;
+package io.tierstream.text;
 
 /**
  * A non-empty line of the input, without its line end.
  *
  * @param number from 1, counting empty lines too
  */
-record Line(long number, byte[] bytes) {}
+public record Line(long number, byte[] bytes) {}

@@ -1,4 +1,4 @@
-package io.tierstream.server.config;
+package io.tierstream.text;
 
 import java.math.BigDecimal;
 import java.time.Duration;

@@ -1,4 +1,4 @@
-package io.tierstream.cli.append;
+package io.tierstream.text;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -10,33 +10,55 @@ import java.util.List;
 
 /**
  * Splits bytes into lines that end with LF, CRLF or the end of the input, without decoding them. Drops empty lines and a
- * leading UTF-8 byte order mark. Its memory is bounded by the line limit. Not thread-safe.
+ * leading UTF-8 byte order mark. Its memory is bounded by the line limit plus the bytes of one addition. Not thread-safe.
  */
-final class LineReader {
-    private static final int READ_BYTES = 256 << 10;
+public final class LineSplitter {
     private static final byte[] BYTE_ORDER_MARK = {(byte) 0xef, (byte) 0xbb, (byte) 0xbf};
 
-    private final InputStream input;
     private final int maxLineBytes;
+
     /** Its readable bytes are the lines that have not been returned. Unpooled, so it needs no release. */
-    private final ByteBuf buffer = Unpooled.buffer(2 * READ_BYTES);
+    private final ByteBuf buffer = Unpooled.buffer(0);
+
     /** The number of readable bytes that are known to contain no LF. */
     private int scannedBytes;
 
     private long lineNumber = 1;
     private boolean endOfInput;
 
-    LineReader(InputStream input, int maxLineBytes) {
-        this.input = input;
+    public LineSplitter(int maxLineBytes) {
         this.maxLineBytes = maxLineBytes;
     }
 
+    /** Copies and consumes the readable bytes of {@code bytes}. */
+    public void addBytes(ByteBuf bytes) {
+        buffer.discardReadBytes().writeBytes(bytes);
+    }
+
+    public void endInput() {
+        endOfInput = true;
+    }
+
+    /** Returns the memory that the splitter holds. */
+    public int getCapacityBytes() {
+        return buffer.capacity();
+    }
+
+    /** Reads once from {@code input}, and ends the input at its end. */
+    void readBytes(InputStream input, int maxBytes) throws IOException {
+        endOfInput = buffer.discardReadBytes().writeBytes(input, maxBytes) < 0;
+    }
+
+    boolean isEndOfInput() {
+        return endOfInput;
+    }
+
     /**
-     * Returns the next lines, and blocks only while there are none. The list is empty at the end of the input.
+     * Removes and returns the complete lines. The caller repeats this until the list is empty.
      *
      * @throws InvalidLineException for a line over the limit, once all the lines before it have been returned
      */
-    List<Line> readLines() throws IOException {
+    public List<Line> takeLines() throws InvalidLineException {
         List<Line> lines = new ArrayList<>();
         while (true) {
             int newlineIndex = buffer.indexOf(buffer.readerIndex() + scannedBytes, buffer.writerIndex(), (byte) '\n');
@@ -57,11 +79,9 @@ final class LineReader {
                 buffer.readerIndex(Math.min(endIndex + 1, buffer.writerIndex()));
                 scannedBytes = 0;
                 lineNumber++;
-            } else if (endOfInput || !lines.isEmpty()) {
-                return lines;
             } else {
                 scannedBytes = buffer.readableBytes();
-                endOfInput = buffer.discardReadBytes().writeBytes(input, READ_BYTES) < 0;
+                return lines;
             }
         }
     }

@@ -1,4 +1,4 @@
-package io.tierstream.cli;
+package io.tierstream.text;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;

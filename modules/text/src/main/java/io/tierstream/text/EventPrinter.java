@@ -1,4 +1,4 @@
-package io.tierstream.cli.read;
+package io.tierstream.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -9,7 +9,6 @@ import io.netty.buffer.Unpooled;
 import io.tierstream.client.Event;
 import io.tierstream.client.EventWriter;
 import io.tierstream.protocol.event.Header;
-import java.io.BufferedOutputStream;
 import java.io.Flushable;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -20,9 +19,8 @@ import java.time.temporal.ChronoUnit;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
-/** Writes one line for each event, and buffers until {@link #flush}. Not thread-safe. */
+/** Writes one line for each event, in small writes, so the destination should buffer. Not thread-safe. */
 public final class EventPrinter implements Flushable {
-    private static final int BUFFER_BYTES = 256 << 10;
     /** A fixed number of fraction digits, so that times sort as text. */
     private static final DateTimeFormatter TIME_FORMAT =
             new DateTimeFormatterBuilder().appendInstant(6).toFormatter(Locale.ROOT);
@@ -39,7 +37,7 @@ public final class EventPrinter implements Flushable {
     }
 
     public EventPrinter(OutputStream destination, Format format) throws IOException {
-        output = new BufferedOutputStream(destination, BUFFER_BYTES);
+        output = destination;
         json = format == Format.JSON
                 ? new JsonFactoryBuilder().rootValueSeparator("").build().createGenerator(output)
                 : null;
@@ -99,7 +97,8 @@ public final class EventPrinter implements Flushable {
         }
     }
 
-    private static String formatTime(long timeMicros) {
+    /** Formats microseconds since the Unix epoch as ISO 8601 in UTC. */
+    public static String formatTime(long timeMicros) {
         return TIME_FORMAT.format(Instant.EPOCH.plus(timeMicros, ChronoUnit.MICROS));
     }
 }

@@ -1,8 +1,8 @@
-package io.tierstream.cli.append;
+package io.tierstream.text;
 
 /**
  * A line with its routing key.
  *
  * @param sequence 0 unless there is a sequence field
  */
-record LineEvent(Line line, byte[] key, long sequence) {}
+public record LineEvent(Line line, byte[] key, long sequence) {}

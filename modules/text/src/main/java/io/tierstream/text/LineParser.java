@@ -1,4 +1,4 @@
-package io.tierstream.cli.append;
+package io.tierstream.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -32,22 +32,35 @@ public final class LineParser {
     private final @Nullable Bytes fixedKey;
     private final @Nullable String keyPath;
     private final @Nullable String sequencePath;
+    private final String keyOptionName;
+    private final String sequenceOptionName;
 
     /** Creates a parser. Exactly one of {@code fixedKey} and {@code keyPath} is null. */
     public LineParser(@Nullable Bytes fixedKey, @Nullable String keyPath, @Nullable String sequencePath) {
+        this(fixedKey, keyPath, sequencePath, "--key-field", "--sequence-field");
+    }
+
+    /** Creates a parser whose errors name the paths by the given options. */
+    public LineParser(
+            @Nullable Bytes fixedKey,
+            @Nullable String keyPath,
+            @Nullable String sequencePath,
+            String keyOptionName,
+            String sequenceOptionName) {
+        this.keyOptionName = keyOptionName;
+        this.sequenceOptionName = sequenceOptionName;
         this.fixedKey = fixedKey;
         this.keyPath = keyPath;
         this.sequencePath = sequencePath;
     }
 
     /** Returns the event of a line, or null if JSON is expected and the line is only white space. */
-    @Nullable
-    LineEvent parseLine(Line line) throws IOException {
+    public @Nullable LineEvent parseLine(Line line) throws IOException {
         if (keyPath == null && sequencePath == null) {
             return new LineEvent(line, Objects.requireNonNull(fixedKey).getArray(), 0);
         }
-        var key = new Field(line, "--key-field", keyPath);
-        var sequence = new Field(line, "--sequence-field", sequencePath);
+        var key = new Field(line, keyOptionName, keyPath);
+        var sequence = new Field(line, sequenceOptionName, sequencePath);
         try (JsonParser parser = JSON.createParser(line.bytes())) {
             JsonToken token = parser.nextToken();
             if (token == null) {

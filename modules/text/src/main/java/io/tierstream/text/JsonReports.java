@@ -1,0 +1,114 @@
+package io.tierstream.text;
+
+import io.tierstream.client.GroupDescription;
+import io.tierstream.client.StreamDescription;
+import io.tierstream.protocol.message.GroupMessage.GroupSummary;
+import io.tierstream.protocol.message.GroupMessage.MemberInfo;
+import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.model.StreamInfo;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The JSON fields of streams and reader groups, for both the command line and HTTP. */
+public final class JsonReports {
+    public static final String CUT_FIELD = "cut";
+
+    private JsonReports() {}
+
+    public static Map<String, Object> describeStream(StreamDescription description) {
+        Map<String, Object> fields = describeSettings(description.stream());
+        fields.put("epoch", description.epoch());
+        if (description.startTime() != null) {
+            fields.put("start_time", description.startTime().toString());
+        }
+        fields.put("active_segment_count", description.activeSegments().size());
+        fields.put("event_count", description.eventCount());
+        fields.put("appended_bytes", description.appendedBytes());
+        fields.put("untiered_bytes", description.untieredBytes());
+        fields.put("stored_bytes", description.storedBytes());
+        fields.put(
+                "active_segments",
+                description.activeSegments().stream()
+                        .map(JsonReports::describeSegment)
+                        .toList());
+        return fields;
+    }
+
+    public static Map<String, Object> describeSettings(StreamInfo stream) {
+        Map<String, Object> fields = new LinkedHashMap<>();
+        fields.put("name", stream.name());
+        fields.put("routing", JsonText.formatConstant(stream.config().routing()));
+        fields.put("partition_count", stream.config().partitionCount());
+        fields.put("segment_target_bytes_per_s", stream.config().segmentTargetBytesPerSecond());
+        fields.put("retention_ms", stream.config().retentionMillis());
+        fields.put("retention_bytes", stream.config().retentionBytes());
+        fields.put("quota_bytes_per_s", stream.config().quotaBytesPerSecond());
+        fields.put("priority", JsonText.formatConstant(stream.config().priority()));
+        return fields;
+    }
+
+    public static Map<String, @Nullable Object> describeSegment(SegmentInfo segment) {
+        Bytes end = segment.range().end();
+        Map<String, @Nullable Object> fields = new LinkedHashMap<>();
+        fields.put("id", segment.segmentId());
+        fields.put("container_id", segment.containerId());
+        fields.put("start", segment.range().start().toString());
+        fields.put("end", end == null ? null : end.toString());
+        return fields;
+    }
+
+    public static Map<String, Object> describeGroups(List<GroupSummary> groups) {
+        return Map.of(
+                "groups",
+                groups.stream()
+                        .map(group -> new TreeMap<>(Map.of("name", group.name(), "member_count", group.memberCount())))
+                        .toList());
+    }
+
+    public static Map<String, Object> describeGroup(GroupDescription description) {
+        Map<String, Object> fields = new LinkedHashMap<>();
+        fields.put("name", description.group().name());
+        fields.put("lag_event_count", description.lagEventCount());
+        fields.put(
+                "members",
+                description.members().stream()
+                        .map(member -> describeMember(description, member))
+                        .toList());
+        fields.put(
+                "segments",
+                description.segments().stream()
+                        .map(JsonReports::describePosition)
+                        .toList());
+        fields.put(CUT_FIELD, description.getCut().encodeText());
+        return fields;
+    }
+
+    public static long countSegments(GroupDescription description, MemberInfo member) {
+        return description.segments().stream()
+                .filter(segment -> Objects.equals(segment.memberId(), member.memberId()))
+                .count();
+    }
+
+    private static Map<String, Object> describeMember(GroupDescription description, MemberInfo member) {
+        Map<String, Object> fields = new LinkedHashMap<>();
+        fields.put("id", member.memberId());
+        fields.put("name", member.name());
+        fields.put("session_timeout_ms", member.sessionTimeoutMillis());
+        fields.put("segment_count", countSegments(description, member));
+        return fields;
+    }
+
+    private static Map<String, @Nullable Object> describePosition(GroupDescription.Segment segment) {
+        Map<String, @Nullable Object> fields =
+                describeSegment(segment.position().segment());
+        fields.put("offset", segment.position().offset());
+        fields.put("lag_event_count", segment.lagEventCount());
+        fields.put("member_id", segment.memberId());
+        return fields;
+    }
+}
