@@ -10,7 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
-/** A JSON file with a stream cut in the field {@link GroupReport#CUT_FIELD}. */
+/** A JSON file with a stream cut in the field {@link JsonReports#CUT_FIELD}. */
 final class CutFile {
     private CutFile() {}
 

@@ -3,10 +3,10 @@ package io.tierstream.text;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tierstream.text.EventPrinter.Format;
 import io.tierstream.client.Event;
 import io.tierstream.client.EventWriter;
 import io.tierstream.protocol.event.Header;
+import io.tierstream.text.EventPrinter.Format;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
