@@ -15,7 +15,7 @@ import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.BaseRecords;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -146,7 +146,7 @@ final class FetchSession {
                 data.setErrorCode(cursor.error.error().code());
                 reader.dropCursor(item.partition);
             }
-            MemoryRecords records = cursor.takeRecords(
+            BaseRecords records = cursor.takeRecords(
                     Math.min(item.request.partitionMaxBytes(), maxBytes - byteCount), byteCount == 0);
             byteCount += records.sizeInBytes();
             if (cursor.getBufferedBytes() > 0) {

@@ -285,7 +285,7 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
         ResponseHeader header = request.toResponseHeader();
         int length = header.size() + response.size(cache, request.apiVersion());
         ByteBuf frame = channel.alloc().ioBuffer(Integer.BYTES + length).writeInt(length);
-        var output = new ByteBufferAccessor(frame.nioBuffer(Integer.BYTES, length));
+        var output = new FetchedBatch.FrameWriter(frame.nioBuffer(Integer.BYTES, length));
         header.data().write(output, cache, header.headerVersion());
         response.write(output, cache, request.apiVersion());
         return frame.writerIndex(Integer.BYTES + length);

@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import org.apache.kafka.common.record.internal.BaseRecords;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.requests.ApiError;
@@ -75,14 +76,14 @@ final class PartitionCursor {
     void addEvents(List<Event> events, Runnable releaseAction) {
         buffer.add(new BufferedEvents(events, releaseAction));
         for (Event event : events) {
-            bufferedBytes += RecordEncoder.estimateBytes(event);
+            bufferedBytes += FetchedBatch.estimateBytes(event);
         }
         receivedOffset += events.size();
         highWatermark = Math.max(highWatermark, receivedOffset);
     }
 
     /** Removes events for a batch of at most {@code maxBytes}, or with {@code atLeastOne} a single larger event. */
-    MemoryRecords takeRecords(int maxBytes, boolean atLeastOne) {
+    BaseRecords takeRecords(int maxBytes, boolean atLeastOne) {
         if (buffer.isEmpty()) {
             return MemoryRecords.EMPTY;
         }
@@ -90,7 +91,7 @@ final class PartitionCursor {
         long batchBytes = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
         for (BufferedEvents first = buffer.peek(); first != null; first = buffer.peek()) {
             Event event = first.events.get(first.nextIndex);
-            int eventBytes = RecordEncoder.estimateBytes(event);
+            int eventBytes = FetchedBatch.estimateBytes(event);
             batchBytes += eventBytes;
             if (batchBytes > maxBytes && !(atLeastOne && events.isEmpty())) {
                 break;
@@ -103,7 +104,7 @@ final class PartitionCursor {
         }
         long firstOffset = nextOffset;
         nextOffset += events.size();
-        return events.isEmpty() ? MemoryRecords.EMPTY : RecordEncoder.encodeBatch(firstOffset, events);
+        return events.isEmpty() ? MemoryRecords.EMPTY : new FetchedBatch(firstOffset, events);
     }
 
     void discardEvents() {

@@ -72,10 +72,10 @@ final class TimestampSearch implements SegmentReader.Listener {
     @Override
     public void onEvents(EventBatch batch) {
         batch.events().stream()
-                .filter(event -> RecordEncoder.getTimestamp(event) >= minTimestamp)
+                .filter(event -> FetchedBatch.getTimestamp(event) >= minTimestamp)
                 .findFirst()
                 .ifPresent(event -> result.complete(
-                        Optional.of(new Match(baseOffset + event.offset(), RecordEncoder.getTimestamp(event)))));
+                        Optional.of(new Match(baseOffset + event.offset(), FetchedBatch.getTimestamp(event)))));
         batch.releaseAction().run();
     }
 

@@ -7,18 +7,63 @@ import io.tierstream.protocol.event.EventRecord;
 import io.tierstream.protocol.event.Header;
 import java.nio.ByteBuffer;
 import java.util.List;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.BaseRecords;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecord;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
-import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.record.internal.RecordsSend;
 import org.apache.kafka.common.utils.internals.ByteUtils;
 import org.jspecify.annotations.Nullable;
 
-/** Converts events to an uncompressed Kafka record batch. */
-final class RecordEncoder {
-    private RecordEncoder() {}
+/** Events as an uncompressed Kafka record batch, which is encoded directly into the response's frame. */
+final class FetchedBatch implements BaseRecords {
+    private final long baseOffset;
+    private final long baseTimestamp;
+    private final List<Event> events;
+    private final int byteCount;
+
+    /** Writes a response, whose record batches may be of this class. */
+    static final class FrameWriter extends ByteBufferAccessor {
+        FrameWriter(ByteBuffer frame) {
+            super(frame);
+        }
+
+        @Override
+        public void writeRecords(BaseRecords records) {
+            if (records instanceof FetchedBatch batch) {
+                batch.writeBatch(buffer().slice());
+                buffer().position(buffer().position() + batch.byteCount);
+            } else {
+                super.writeRecords(records);
+            }
+        }
+    }
+
+    /** {@code events} are not empty, and have consecutive offsets from {@code baseOffset}. */
+    FetchedBatch(long baseOffset, List<Event> events) {
+        this.baseOffset = baseOffset;
+        this.baseTimestamp = Math.max(getTimestamp(events.getFirst()), 0);
+        this.events = events;
+        int length = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
+        for (int index = 0; index < events.size(); index++) {
+            int bodyLength = measureBody(index);
+            length += ByteUtils.sizeOfVarint(bodyLength) + bodyLength;
+        }
+        this.byteCount = length;
+    }
+
+    @Override
+    public int sizeInBytes() {
+        return byteCount;
+    }
+
+    @Override
+    public RecordsSend<? extends BaseRecords> toSend() {
+        throw new UnsupportedOperationException("a FetchedBatch is written by a FrameWriter");
+    }
 
     /** Returns a record's timestamp: the event time, or else the append time. */
     static long getTimestamp(Event event) {
@@ -31,26 +76,18 @@ final class RecordEncoder {
         return DefaultRecord.MAX_RECORD_OVERHEAD + measureContent(event);
     }
 
-    /** Encodes {@code events}, which are not empty, with consecutive offsets from {@code baseOffset}. */
-    static MemoryRecords encodeBatch(long baseOffset, List<Event> events) {
-        int capacity = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
-        for (Event event : events) {
-            capacity += estimateBytes(event);
-        }
-        ByteBuffer output = ByteBuffer.allocate(capacity).position(DefaultRecordBatch.RECORD_BATCH_OVERHEAD);
-        long baseTimestamp = Math.max(getTimestamp(events.getFirst()), 0);
+    private void writeBatch(ByteBuffer output) {
+        output.position(DefaultRecordBatch.RECORD_BATCH_OVERHEAD);
         long maxTimestamp = baseTimestamp;
         for (int index = 0; index < events.size(); index++) {
-            long timestamp = getTimestamp(events.get(index));
-            maxTimestamp = Math.max(maxTimestamp, timestamp);
-            writeRecord(output, events.get(index), index, timestamp - baseTimestamp);
+            maxTimestamp = Math.max(maxTimestamp, getTimestamp(events.get(index)));
+            writeRecord(output, index);
         }
-        output.flip();
         DefaultRecordBatch.writeHeader(
-                output.duplicate(),
+                output.flip(),
                 baseOffset,
                 events.size() - 1,
-                output.limit(),
+                byteCount,
                 RecordBatch.MAGIC_VALUE_V2,
                 CompressionType.NONE,
                 TimestampType.CREATE_TIME,
@@ -64,19 +101,22 @@ final class RecordEncoder {
                 false,
                 RecordBatch.NO_PARTITION_LEADER_EPOCH,
                 events.size());
-        return MemoryRecords.readableRecords(output);
     }
 
-    private static void writeRecord(ByteBuffer output, Event event, int offsetDelta, long timestampDelta) {
-        ByteUtils.writeVarint(
-                1
-                        + ByteUtils.sizeOfVarlong(timestampDelta)
-                        + ByteUtils.sizeOfVarint(offsetDelta)
-                        + measureContent(event),
-                output);
+    private int measureBody(int index) {
+        Event event = events.get(index);
+        return 1
+                + ByteUtils.sizeOfVarlong(getTimestamp(event) - baseTimestamp)
+                + ByteUtils.sizeOfVarint(index)
+                + measureContent(event);
+    }
+
+    private void writeRecord(ByteBuffer output, int index) {
+        Event event = events.get(index);
+        ByteUtils.writeVarint(measureBody(index), output);
         output.put((byte) 0);
-        ByteUtils.writeVarlong(timestampDelta, output);
-        ByteUtils.writeVarint(offsetDelta, output);
+        ByteUtils.writeVarlong(getTimestamp(event) - baseTimestamp, output);
+        ByteUtils.writeVarint(index, output);
         writeField(output, event.key());
         writeField(output, event.value());
         ByteUtils.writeVarint(event.headers().size(), output);
