@@ -98,6 +98,11 @@ cause of the false `down` verdicts was not isolated.
 The feedback started with the load reports, which counted a resent backlog as load. In simulated time, an outage of 10 s turned 10
 segments into 153; with batches weighted by their age, it leaves 10 (`BacklogScalingTest`).
 
+Real processes did not confirm a gain. Two runs of 165 s on 16 cores of a busy machine had no violation. Without the weighting, the
+slowest recovery took 11.1 s, with 634 epochs. With it, on later code and a busier machine, it took 22.4 s, with 807 epochs. That one
+followed a kill of all nodes: 9 s until cold JVMs had recovered the containers, and 13 s until the clients had caught up. The other
+recoveries took at most 9.4 s. The 6-minute run was not repeated.
+
 ### The last round
 
 None had a violation. The simulator's seeds 0 to 99,999 passed at 314ec3f.

@@ -85,6 +85,10 @@ The steps that the nodes log could be compared. One run each of `--faults gracef
 | History readers in their own JVM | Their buffers survive young collections | The generator's pauses above. The readers' JVM pauses for 78 ms at the median |
 | A subscription ends from a window's least append time | A bounded reader read the journal for one late event of each quiet segment | Not measured |
 
+One full run with all five changes, at a load average of up to 180, had no violation and no false verdict. Its p99 between the faults
+was 618 ms, and its stalls were 745 ms for the kill, 3,244 ms for the pause, 1,319 ms for the leader's kill and 659 to 3,342 ms for
+graceful stops.
+
 **The time after the recovery** was broken down with acknowledgements counted every 25 ms, at 60,000 events/s. The first ones came
 within 20 ms of a recovery, and the oldest events were acknowledged 300 to 400 ms later, while an ordinary append took 130 to 180 ms
 at worst. That fits the two or three round trips of a connection, the writer's probe and its resend. No timer or backoff was found.
