@@ -36,13 +36,18 @@ public final class ContainerBudget {
     }
 
     public long getWindowBytes() {
-        return limitWindowBytes(config.windowBytes());
+        return limitWindowBytes(config.windowBytes(), 4);
+    }
+
+    /** Returns the window size for events that compress well, which gain from more events of each key. */
+    public long getCompressibleWindowBytes() {
+        return limitWindowBytes(2 * config.windowBytes(), 3);
     }
 
     /** Limits a window size, so that open windows fill only a part of the memory and of the journal. */
-    public long limitWindowBytes(long windowBytes) {
+    private long limitWindowBytes(long windowBytes, int journalDivisor) {
         long journalShareBytes = log.getSpace().capacityBytes() / log.getSharingLogCount();
-        return Math.min(windowBytes, Math.min(getMemoryBytes() / 2, journalShareBytes / 4));
+        return Math.min(windowBytes, Math.min(getMemoryBytes() / 2, journalShareBytes / journalDivisor));
     }
 
     /** Returns the uncommitted bytes above which the container stops reading appends. */

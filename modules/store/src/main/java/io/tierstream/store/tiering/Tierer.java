@@ -21,9 +21,6 @@ public final class Tierer {
     private static final int MIN_FIRST_LIMIT_PERCENT = 10;
     private static final int MIN_LIMIT_PERCENT = 75;
 
-    /** Compressible events get larger windows: more events of each key compress better, and objects stay large. */
-    private static final int COMPRESSIBLE_WINDOW_FACTOR = 2;
-
     /** An upload is repeated when later ones of this multiple of its size have completed. */
     private static final int OVERTAKING_FACTOR = 3;
 
@@ -111,8 +108,9 @@ public final class Tierer {
     }
 
     private long getWindowBytes() {
-        return context.budget()
-                .limitWindowBytes(context.config().windowBytes() * (compressible ? COMPRESSIBLE_WINDOW_FACTOR : 1));
+        return compressible
+                ? context.budget().getCompressibleWindowBytes()
+                : context.budget().getWindowBytes();
     }
 
     private long scaleLimit(long limit) {
@@ -136,7 +134,7 @@ public final class Tierer {
     /** A complete upload holds no memory, so one slow request does not stop the windows behind it from uploading. */
     private void commitUploads(WindowUpload completed) {
         uploadingBytes -= completed.getWindowBytes();
-        compressible = completed.getStoredBytes() < completed.getWindowBytes() / COMPRESSIBLE_WINDOW_FACTOR;
+        compressible = completed.getStoredBytes() < completed.getWindowBytes() / 2;
         while (!uploads.isEmpty() && uploads.getFirst().isComplete()) {
             context.writer().appendRecord(uploads.removeFirst().createRecord());
         }
