@@ -1,6 +1,7 @@
 package io.tierstream.cli;
 
 import io.tierstream.protocol.model.Bytes;
+import io.tierstream.text.TimeParser;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;

@@ -119,10 +119,10 @@ class TieringTest extends StoreFixture {
         for (int index = 1; index <= 30; index++) {
             writer.append(ROOT, "a:" + index);
             world.runFor(WINDOW_AGE.multipliedBy(3).dividedBy(4).minusSeconds(1));
-            assertThat(bucket.getKeys()).hasSize(index);
+            assertThat(getChunkKeys()).hasSize(index);
 
             world.runFor(WINDOW_AGE.dividedBy(4).plusSeconds(2));
-            assertThat(bucket.getKeys()).hasSize(index + 1);
+            assertThat(getChunkKeys()).hasSize(index + 1);
         }
     }
 
@@ -139,7 +139,7 @@ class TieringTest extends StoreFixture {
         }
         flushStream();
 
-        assertThat(bucket.getKeys()).singleElement().asString().endsWith("-shared.parquet");
+        assertThat(getChunkKeys()).singleElement().asString().endsWith("-shared.parquet");
     }
 
     @Test
@@ -253,6 +253,10 @@ class TieringTest extends StoreFixture {
 
     private HistoryService startHistoryService(HistoryConfig config) {
         return new HistoryService(node.createEventLoop(), node.getServiceRegistry(), bucket.createClient(node), config);
+    }
+
+    private List<String> getChunkKeys() {
+        return bucket.getKeys().stream().filter(key -> key.startsWith("data/")).toList();
     }
 
     private List<Slice> getSlices(long offset, long minAppendTimeMicros) {
