@@ -82,3 +82,27 @@ A wrong list would give 404 for committed data, so a marker in each bucket makes
 Windows commit in order, so one request that hung held back the journal for its 30 s timeout, which at 700 MB/s is five default journals.
 A timer cannot tell it from a slow store. An upload is repeated once when later ones of three times its size have completed. This is
 tested in virtual time; its effect on a real service's tail latency was not measured.
+
+## CPU from window to object
+
+A profile of three nodes at 200,000 events/s of 1 KiB, 8 s early in a run on an overloaded machine, gave tiering 10% of the nodes' samples:
+
+| Step | Share of tiering |
+| --- | --- |
+| Socket writes and the SDK | 32% |
+| Reading block and record headers, which miss the cache | 20% |
+| Zeroing new arena chunks for the output | 16% |
+| Copying values | 14% |
+| Probing and compressing | 9% |
+| The checksum of the PUT | 3% |
+
+Uploads of 56 MiB to the emulator, in CPU seconds of the client's Java threads per GB, in four alternating rounds after a warm-up:
+
+| Variant | Rounds | Decision |
+| --- | --- | --- |
+| Writes of 256 KiB | 0.89, 0.84, 0.82, 0.80 | |
+| Writes of 1 MiB | 0.80, 0.75, 0.73, 0.74 | Kept. Each write must end within the idle timeout, so they shrink to 64 KiB after a slow upload |
+| The same with a precomputed checksum | 0.66, 0.69, 0.63, 0.61 | Not built: the chunk writer's checksums would have to be combined, and passed through the store's interface |
+
+Reading block headers in groups of 64, so that their cache misses overlap (commit 796aa16), gave 1.19, 1.13 and 1.76 CPU seconds per GB of encoding
+against 1.42, 1.88 and 1.34. That is within the noise of the machine, so it was removed.

@@ -11,7 +11,6 @@ import io.tierstream.protocol.model.Bytes;
  */
 final class SortedRows {
     private static final int NULL_LENGTH = -1;
-    private static final int BLOCK_GROUP_SIZE = 64;
 
     private final SliceInput input;
     private final KeyDictionary keys = new KeyDictionary();
@@ -105,40 +104,24 @@ final class SortedRows {
         return column;
     }
 
-    /**
-     * A segment's blocks are scattered over its window, and are often single events. The first loop over a group has no
-     * dependent loads, so its cache misses overlap.
-     */
     private void scanBlocks() {
-        int groupSize = Math.min(BLOCK_GROUP_SIZE, input.getBlockCount());
-        long[] blockTimes = new long[groupSize];
-        int[] blockEventCounts = new int[groupSize];
-        int[] firstRecordLengths = new int[groupSize];
         int eventIndex = 0;
-        for (int firstNumber = 0; firstNumber < input.getBlockCount(); firstNumber += groupSize) {
-            int blockCount = Math.min(groupSize, input.getBlockCount() - firstNumber);
-            for (int index = 0; index < blockCount; index++) {
-                ByteBuf buffer = input.getBuffer(firstNumber + index);
-                int blockIndex = input.getBlockIndex(firstNumber + index);
-                blockTimes[index] = input.getAppendTimeMicros(firstNumber + index);
-                blockEventCounts[index] = EventBlock.getEventCount(buffer, blockIndex);
-                firstRecordLengths[index] = EventRecord.getLength(buffer, EventBlock.getRecordsIndex(blockIndex));
-            }
-            for (int index = 0; index < blockCount; index++) {
-                ByteBuf buffer = input.getBuffer(firstNumber + index);
-                int recordIndex = EventBlock.getRecordsIndex(input.getBlockIndex(firstNumber + index));
-                for (int count = 0; count < blockEventCounts[index]; count++, eventIndex++) {
-                    int endIndex = recordIndex
-                            + (count == 0 ? firstRecordLengths[index] : EventRecord.getLength(buffer, recordIndex));
-                    appendTimes[eventIndex] = blockTimes[index];
-                    scanRecord(eventIndex, buffer, recordIndex, endIndex);
-                    recordIndex = endIndex;
-                }
+        for (int blockNumber = 0; blockNumber < input.getBlockCount(); blockNumber++) {
+            ByteBuf buffer = input.getBuffer(blockNumber);
+            int blockIndex = input.getBlockIndex(blockNumber);
+            long appendTimeMicros = input.getAppendTimeMicros(blockNumber);
+            int endEventIndex = eventIndex + EventBlock.getEventCount(buffer, blockIndex);
+            int recordIndex = EventBlock.getRecordsIndex(blockIndex);
+            for (; eventIndex < endEventIndex; eventIndex++) {
+                appendTimes[eventIndex] = appendTimeMicros;
+                recordIndex = scanRecord(eventIndex, buffer, recordIndex);
             }
         }
     }
 
-    private void scanRecord(int eventIndex, ByteBuf buffer, int recordIndex, int endIndex) {
+    /** Returns the index that follows the record. */
+    private int scanRecord(int eventIndex, ByteBuf buffer, int recordIndex) {
+        int endIndex = recordIndex + EventRecord.getLength(buffer, recordIndex);
         int headersLength = EventRecord.getHeadersLength(buffer, recordIndex);
         int valueIndex = EventRecord.getHeadersIndex(buffer, recordIndex) + headersLength;
         buffers[eventIndex] = buffer;
@@ -150,6 +133,7 @@ final class SortedRows {
         valueLengths[eventIndex] = EventRecord.isValueNull(buffer, recordIndex) ? NULL_LENGTH : endIndex - valueIndex;
         headersLengths[eventIndex] = headersLength;
         eventTimes[eventIndex] = EventRecord.getEventTimeMicros(buffer, recordIndex);
+        return endIndex;
     }
 
     private void sortEvents() {
