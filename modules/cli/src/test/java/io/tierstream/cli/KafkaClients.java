@@ -6,6 +6,7 @@ import io.tierstream.client.Event;
 import io.tierstream.client.EventReader;
 import io.tierstream.client.ReaderOptions;
 import io.tierstream.client.TierstreamClient;
+import io.tierstream.protocol.model.Address;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -40,6 +41,12 @@ record KafkaClients(String bootstrapServers, Map<String, Object> settings) {
 
     KafkaConsumer<String, String> createConsumer(Map<String, Object> overrides) {
         return new KafkaConsumer<>(mergeSettings(overrides), new StringDeserializer(), new StringDeserializer());
+    }
+
+    List<RawKafkaClient> listNodes() {
+        return Address.parseList(bootstrapServers).stream()
+                .map(RawKafkaClient::new)
+                .toList();
     }
 
     /** Returns a builder for librdkafka's command line client. {@code arguments} are split at spaces. */

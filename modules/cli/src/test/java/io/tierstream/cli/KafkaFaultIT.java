@@ -33,6 +33,7 @@ import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -71,6 +72,35 @@ class KafkaFaultIT {
         producing = false;
         consuming = false;
         processes.forEach(Process::destroyForcibly);
+    }
+
+    @Test
+    void remembersOffsetsAndRetriesAfterAllNodesAreKilled() throws Exception {
+        CLUSTER.getClient().getAdmin().createStream("durable", StreamConfig.DEFAULT.withPartitions(1), List.of());
+        var offsets = Map.of(new TopicPartition("durable", 0), new OffsetAndMetadata(2));
+        List<RawKafkaClient> nodes = kafka.listNodes();
+        long producerId = nodes.getFirst().initProducerId();
+        nodes.get(0).produce("durable", producerId, 0, 0, 3);
+        nodes.get(0).produce("durable", producerId, 0, 3, 2);
+        try (Admin admin = kafka.createAdmin()) {
+            admin.alterConsumerGroupOffsets("durable", offsets).all().get();
+        }
+        for (int nodeId : CLUSTER.getCluster().getSpec().getNodeIds()) {
+            CLUSTER.getCluster().getNode(nodeId).kill();
+        }
+        CLUSTER.getCluster().start();
+
+        assertThat(nodes.get(1).produce("durable", producerId, 0, 3, 2).baseOffset())
+                .isEqualTo(3);
+        assertThat(kafka.readTopic("durable", 1))
+                .extracting(ConsumerRecord::value)
+                .containsExactly("0", "1", "2", "3", "4");
+        try (Admin admin = kafka.createAdmin()) {
+            assertThat(admin.listConsumerGroupOffsets("durable")
+                            .partitionsToOffsetAndMetadata()
+                            .get())
+                    .isEqualTo(offsets);
+        }
     }
 
     @Test

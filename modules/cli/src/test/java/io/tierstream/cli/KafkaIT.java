@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import io.tierstream.client.EventWriter;
 import io.tierstream.client.WriterOptions;
-import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.Priority;
 import io.tierstream.protocol.model.Routing;
@@ -22,7 +21,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.GroupListing;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -160,7 +158,7 @@ class KafkaIT {
                         ? StreamConfig.DEFAULT.withPartitions(1)
                         : new StreamConfig(routing, 4_000_000, 0, Priority.NORMAL),
                 List.of());
-        List<RawKafkaClient> nodes = listNodes();
+        List<RawKafkaClient> nodes = kafka.listNodes();
         long producerId = nodes.getFirst().initProducerId();
 
         assertError(nodes.get(1).produce(topic, producerId, 0, 3, 3), Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
@@ -343,7 +341,7 @@ class KafkaIT {
     @Test
     void survivesMalformedRequests() throws Exception {
         createTopic("malformed", 1);
-        RawKafkaClient node = listNodes().getFirst();
+        RawKafkaClient node = kafka.listNodes().getFirst();
         assertThat(node.sendFrame(Integer.MAX_VALUE, new byte[0])).isNull();
         assertThat(node.sendFrame(-1, new byte[0])).isNull();
         assertThat(node.sendFrame(12, new byte[] {0, 3, 0, 8, 0, 0, 0, 1, 0, 0, 127, 127}))
@@ -370,13 +368,6 @@ class KafkaIT {
                     .all()
                     .get();
         }
-    }
-
-    private List<RawKafkaClient> listNodes() {
-        return Stream.of(kafka.bootstrapServers().split(","))
-                .map(Address::parse)
-                .map(RawKafkaClient::new)
-                .toList();
     }
 
     private static void assertStored(PartitionProduceResponse response, long expectedOffset) {

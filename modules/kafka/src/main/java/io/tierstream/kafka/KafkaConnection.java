@@ -57,6 +57,10 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
     private static final Logger LOGGER = LoggerFactory.getLogger(KafkaConnection.class);
     private static final int MAX_FRAME_BYTES = 16 << 20;
     private static final int MAX_UNAUTHENTICATED_BYTES = 16 << 10;
+
+    /** The limit on a request without records, each of whose few-byte elements can start an operation. */
+    private static final int MAX_CONTROL_FRAME_BYTES = 4 << 20;
+
     private static final int MAX_PIPELINED_REQUESTS = 64;
     private static final long AUTHENTICATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final int IDLE_TIMEOUT_SECONDS = 600;
@@ -179,6 +183,10 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
     private void startRequest(ByteBuf frame) {
         if (!channel.isActive() && !isProduce(frame)) {
             return;
+        }
+        if (!isProduce(frame) && frame.readableBytes() > MAX_CONTROL_FRAME_BYTES) {
+            throw Errors.INVALID_REQUEST.exception("request length=%d exceeds the limit of %d"
+                    .formatted(frame.readableBytes(), MAX_CONTROL_FRAME_BYTES));
         }
         ByteBuffer input = frame.nioBuffer();
         RequestHeader header = RequestHeader.parse(input);

@@ -23,7 +23,13 @@ import org.apache.kafka.common.requests.FindCoordinatorRequest;
 
 /** Serves Metadata and FindCoordinator. Topics are never created implicitly. */
 record MetadataRequests(Backend backend) {
+    private static final int MAX_TOPIC_COUNT = 10_000;
+
     CompletableFuture<MetadataResponseData> describeCluster(MetadataRequestData request, short version) {
+        if (request.topics() != null && request.topics().size() > MAX_TOPIC_COUNT) {
+            throw Errors.INVALID_REQUEST.exception("topic count=%d exceeds the limit of %d"
+                    .formatted(request.topics().size(), MAX_TOPIC_COUNT));
+        }
         boolean allTopics =
                 request.topics() == null || (version == 0 && request.topics().isEmpty());
         CompletableFuture<List<MetadataResponseTopic>> topics = allTopics

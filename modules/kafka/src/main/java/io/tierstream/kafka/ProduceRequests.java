@@ -1,5 +1,6 @@
 package io.tierstream.kafka;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -11,11 +12,13 @@ import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.message.ControllerMessage.SessionEpoch;
 import io.tierstream.protocol.message.PartitionMessage;
 import io.tierstream.protocol.message.PartitionMessage.PartitionResult;
+import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.WriterSession;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
@@ -50,15 +53,22 @@ record ProduceRequests(Backend backend) {
         return backend.getCluster()
                 .callController(new AllocateSessionEpoch(), SessionEpoch.class)
                 .handle((unique, error) -> {
-                    if (error != null) {
-                        boolean retryable = Failures.unwrapError(error).isRetryable();
+                    if (error != null || backend.getLoop().getBrokers().nodes().isEmpty()) {
+                        boolean retryable =
+                                error == null || Failures.unwrapError(error).isRetryable();
                         return response.setErrorCode(
                                 (retryable ? Errors.COORDINATOR_LOAD_IN_PROGRESS : Errors.CLUSTER_AUTHORIZATION_FAILED)
                                         .code());
                     }
-                    int containerCount = Math.clamp(
-                            backend.getLoop().getBrokers().view().containers().size(), 1, 1 << CONTAINER_BITS);
-                    return response.setProducerId(unique.epoch() << CONTAINER_BITS | unique.epoch() % containerCount);
+                    ClusterView view = backend.getLoop().getBrokers().view();
+                    int containerCount = Math.clamp(view.containers().size(), 1, 1 << CONTAINER_BITS);
+                    // A restored cluster counts from 0 again, and must not repeat the ids whose progress it has
+                    // inherited.
+                    long number = unique.epoch()
+                            + UUID.nameUUIDFromBytes(view.clusterId().getBytes(UTF_8))
+                                    .getMostSignificantBits();
+                    return response.setProducerId(
+                            (number << CONTAINER_BITS & Long.MAX_VALUE) | unique.epoch() % containerCount);
                 });
     }
 
