@@ -23,6 +23,9 @@ new to old, so the bucket's listing is the index: one LIST and one GET. A mark i
 Removing a segment makes "not found" ambiguous: not created yet, or gone. Segment ids are allocated in order, so one number for
 each container decides it. The controller sends it only after all earlier activations have finished.
 
+Simulator seed 140 of the first 200 found a mark whose upload finished after its stream's marks had been deleted. Containers
+collect only their own prefixes, so the leader now lists `lineage/` and deletes the marks of streams that it knows to be deleted.
+
 ## Restore
 
 Manifests are written at different times. Cutting all streams at the least of those times would need offsets inside slices.

@@ -6,6 +6,7 @@ import io.tierstream.controller.membership.MovePreparer;
 import io.tierstream.controller.membership.UnreachableContainers;
 import io.tierstream.controller.membership.VoterManager;
 import io.tierstream.controller.retention.LineageMarker;
+import io.tierstream.controller.retention.MarkCollector;
 import io.tierstream.controller.retention.RetentionManager;
 import io.tierstream.controller.scaling.AutoScaler;
 import io.tierstream.controller.scaling.Placement;
@@ -76,6 +77,7 @@ final class Leader {
     private final AutoScaler autoScaler;
     private final RetentionManager retention;
     private final LineageMarker marker;
+    private final MarkCollector markCollector;
 
     Leader(
             EventLoop loop,
@@ -96,6 +98,7 @@ final class Leader {
         this.streamRequests = new StreamRequests(state.getStreams(), placement, proposer);
         this.retention = new RetentionManager(loop, state, containers, proposer);
         this.marker = new LineageMarker(state.getStreams(), containers);
+        this.markCollector = new MarkCollector(loop, state.getStreams(), containers);
         this.autoScaler =
                 new AutoScaler(loop, config.scaling(), state, placement, containers, this::submitAutomaticEpoch);
     }
@@ -202,6 +205,7 @@ final class Leader {
     void close() {
         autoScaler.close();
         retention.close();
+        markCollector.close();
         proposer.close();
         streamRequests.close();
     }

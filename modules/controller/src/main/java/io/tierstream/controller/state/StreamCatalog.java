@@ -102,6 +102,18 @@ public final class StreamCatalog {
                         });
     }
 
+    /** Returns whether some stream of this generation may have been deleted. */
+    public boolean mayHaveDeletedStreams() {
+        return nextStreamId != streamsByName.size() + 1;
+    }
+
+    /** Returns whether a stream has been deleted. One of an earlier generation may instead await its restore. */
+    public boolean isDeleted(long streamId) {
+        return streamId < nextStreamId
+                && Generations.getGeneration(streamId) == Generations.getGeneration(nextStreamId)
+                && findStream(streamId) == null;
+    }
+
     /** Returns the oldest operation whose segments may not all exist in their containers yet, or null. */
     public @Nullable Operation findOldestActivation() {
         return operations.values().stream()

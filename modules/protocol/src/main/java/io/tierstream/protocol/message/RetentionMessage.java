@@ -77,4 +77,12 @@ public sealed interface RetentionMessage extends Message {
     /** Asks any container to delete the marks with a segment id limit in a half-open range. Result: {@code Success}. */
     @TypeId(208)
     record DeleteLineageMarks(long streamId, long fromLimit, long toLimit) implements RetentionMessage {}
+
+    /** Asks any container for the next streams that have marks in the bucket. The result is {@link MarkedStreams}. */
+    @TypeId(209)
+    record ListMarkedStreams(@Nullable Long afterStreamId) implements RetentionMessage {}
+
+    /** One page, in the order of the bucket's keys; empty at the end. */
+    @TypeId(223)
+    record MarkedStreams(List<Long> streamIds) implements RetentionMessage {}
 }

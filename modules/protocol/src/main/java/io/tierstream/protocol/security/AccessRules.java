@@ -65,6 +65,8 @@ public final class AccessRules {
             RetentionMessage.GetRetentionReport.class,
             RetentionMessage.RetentionReport.class,
             RetentionMessage.ExpireStream.class,
+            RetentionMessage.ListMarkedStreams.class,
+            RetentionMessage.MarkedStreams.class,
             RestoreMessage.BucketClaimed.class,
             RestoreMessage.ManifestStreams.class,
             RestoreMessage.SegmentIds.class,

@@ -6,6 +6,7 @@ import io.netty.buffer.Unpooled;
 import io.tierstream.protocol.codec.RecordCodec;
 import io.tierstream.protocol.message.RetentionMessage.DeleteLineageMarks;
 import io.tierstream.protocol.message.RetentionMessage.FoundLineageMark;
+import io.tierstream.protocol.message.RetentionMessage.MarkedStreams;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.LineageMark;
@@ -21,6 +22,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The lineage marks in the bucket, one object each. Keys sort from the latest mark to the earliest, so the mark for a time
@@ -99,6 +101,15 @@ public record LineageArchive(ObjectStore objectStore) {
                 .thenCompose(keys -> keys.isEmpty()
                         ? CompletableFuture.completedFuture(null)
                         : deleteKeys(keys).thenCompose(_ -> deleteMarksAfter(streamId, frontier)));
+    }
+
+    CompletableFuture<MarkedStreams> listStreams(@Nullable Long afterStreamId) {
+        return objectStore
+                .listKeys(PREFIX, afterStreamId == null ? "" : getStreamPrefix(afterStreamId) + "~")
+                .thenApply(keys -> new MarkedStreams(keys.stream()
+                        .map(key -> Long.valueOf(key.substring(key.indexOf('-') + 1, key.lastIndexOf('/'))))
+                        .distinct()
+                        .toList()));
     }
 
     /** Returns a key that sorts before the marks at or before {@code timeMicros}, and after all later ones. */

@@ -8,6 +8,7 @@ import io.tierstream.protocol.message.RetentionMessage.ExpireStream;
 import io.tierstream.protocol.message.RetentionMessage.FindLineageMark;
 import io.tierstream.protocol.message.RetentionMessage.FoundLineageMark;
 import io.tierstream.protocol.message.RetentionMessage.GetRetentionReport;
+import io.tierstream.protocol.message.RetentionMessage.ListMarkedStreams;
 import io.tierstream.protocol.message.RetentionMessage.RetentionReport;
 import io.tierstream.protocol.message.RetentionMessage.SaveLineageMark;
 import io.tierstream.protocol.message.RetentionMessage.StoredInterval;
@@ -62,7 +63,8 @@ public final class RetentionService {
     public static boolean isMarkRequest(Message request) {
         return request instanceof SaveLineageMark
                 || request instanceof FindLineageMark
-                || request instanceof DeleteLineageMarks;
+                || request instanceof DeleteLineageMarks
+                || request instanceof ListMarkedStreams;
     }
 
     public void handleMarkRequest(Message request, Consumer<Message> sender) {
@@ -71,9 +73,11 @@ public final class RetentionService {
             case SaveLineageMark(long streamId, LineageMark mark)
             when context.state().findLiveStream(streamId) != null
                     && mark.getSegmentIdLimit() > retention.getStart(streamId).getSegmentIdLimit() ->
-                sendOutcome(archive.saveMark(streamId, mark), sender);
+                sendOutcome(archive.saveMark(streamId, mark).thenApply(_ -> new Success()), sender);
             case DeleteLineageMarks delete ->
-                sendOutcome(archive.deleteMarks(delete, getDeletionStartKey(delete)), sender);
+                sendOutcome(
+                        archive.deleteMarks(delete, getDeletionStartKey(delete)).thenApply(_ -> new Success()), sender);
+            case ListMarkedStreams list -> sendOutcome(archive.listStreams(list.afterStreamId()), sender);
             default -> sender.accept(new Success()); // The mark has expired before it was saved.
         }
     }
@@ -162,11 +166,11 @@ public final class RetentionService {
                 }));
     }
 
-    private void sendOutcome(CompletableFuture<Void> operation, Consumer<Message> sender) {
-        var _ = operation.whenComplete((_, error) -> context.loop()
+    private void sendOutcome(CompletableFuture<? extends Message> operation, Consumer<Message> sender) {
+        var _ = operation.whenComplete((result, error) -> context.loop()
                 .execute(() -> sender.accept(
                         error == null
-                                ? new Success()
+                                ? result
                                 : new Failure(ErrorCode.UNAVAILABLE, String.valueOf(error.getMessage())))));
     }
 }
