@@ -50,3 +50,6 @@ a shared machine, one run each. The dispatch p99 with latency alone was 8, 9 and
 
 With 100,000 streams at 50,000 events/s, the estimate of the reservation visited every run of every window at each commit: 9.4 of the
 container threads' 25.4 CPU seconds in a 12 s profile. It now bounds the slice count from each window's bytes.
+That removed the cost, but not the latency: the append p99 was 64 ms before and 46 to 60 ms in each 5 s after it, on a machine on which
+`ingest` had 18 to 22 ms. Each node paused for 14 to 43 ms about every 3 s in mixed collections, and a checkpoint is still encoded on the
+container's thread. Their shares were not separated.
