@@ -36,7 +36,9 @@ class ClusterReplacementTest {
                     .createReader("old", ReaderOptions.DEFAULT.withFromTail().withFollow(true));
 
             cluster.removeNode(1).close();
-            cluster.startNode(1, "data.directory=" + directory.resolve("replacement"));
+            cluster.createBucket("replacement");
+            cluster.startNode(
+                    1, "data.directory=" + directory.resolve("replacement"), "object-store.bucket=replacement");
             TierstreamClient newClient = cluster.connectClient(1);
             newClient.getAdmin().createStream("new");
             String newClusterId = newClient.getAdmin().getClusterStatus().view().clusterId();

@@ -39,7 +39,11 @@ final class InProcessCluster implements AutoCloseable {
         this.voterCount = voterCount;
         this.emulator = S3Emulator.start(HOST, 0, directory.resolve("objects"));
         this.emulatorUrl = URI.create("http://" + HOST + ":" + emulator.getPort());
-        new S3EmulatorClient(emulatorUrl).createBucket("bucket");
+        createBucket("bucket");
+    }
+
+    void createBucket(String name) throws IOException {
+        new S3EmulatorClient(emulatorUrl).createBucket(name);
     }
 
     /** Returns a client that knows only one node at first. It is closed with the cluster. */
