@@ -8,12 +8,13 @@ import io.netty.util.internal.CleanableDirectBuffer;
 import io.netty.util.internal.PlatformDependent;
 
 /**
- * Netty's pooled allocator, extended to direct buffers of several MiB, which Netty's allocators map and unmap on every
- * use (see {@code journal/transport.md}). Thread-safe.
+ * Netty's pooled allocator for small buffers, and a {@link LargeBufferPool} for the others. Netty unmaps a chunk as soon as it
+ * is empty, so buffers that come and go in bulk would pay page faults on every use (see {@code journal/transport.md}).
+ * Thread-safe.
  */
 final class BufferAllocator extends PooledByteBufAllocator {
-    /** The largest buffer that is cut from Netty's chunks of 4 MiB. */
-    static final int MAX_ARENA_BUFFER_BYTES = 1 << 20;
+    /** The largest buffer that Netty caches for each thread. */
+    static final int MAX_ARENA_BUFFER_BYTES = 32 << 10;
 
     private final LargeBufferPool largeBufferPool;
 

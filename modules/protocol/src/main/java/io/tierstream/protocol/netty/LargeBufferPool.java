@@ -4,8 +4,10 @@ import io.netty.util.internal.CleanableDirectBuffer;
 import io.netty.util.internal.PlatformDependent;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Deque;
-import java.util.Iterator;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,8 +18,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class LargeBufferPool {
     private final long maxIdleBytes;
-    private final Deque<CleanableDirectBuffer> idleBlocks = new ArrayDeque<>();
+    /** The idle blocks of each size, the most recently used one first. */
+    private final Map<Integer, Deque<IdleBlock>> idleBlocksBySize = new HashMap<>();
+
     private long idleBytes;
+    private long returnCount;
+
+    private record IdleBlock(CleanableDirectBuffer memory, long returnNumber) {}
 
     LargeBufferPool(long maxIdleBytes) {
         this.maxIdleBytes = maxIdleBytes;
@@ -62,21 +69,24 @@ final class LargeBufferPool {
     }
 
     private synchronized @Nullable CleanableDirectBuffer takeIdleBlock(int blockBytes) {
-        for (Iterator<CleanableDirectBuffer> blocks = idleBlocks.iterator(); blocks.hasNext(); ) {
-            CleanableDirectBuffer block = blocks.next();
-            if (block.buffer().capacity() == blockBytes) {
-                blocks.remove();
-                idleBytes -= blockBytes;
-                return block;
-            }
+        Deque<IdleBlock> blocks = idleBlocksBySize.get(blockBytes);
+        if (blocks == null || blocks.isEmpty()) {
+            return null;
         }
-        return null;
+        idleBytes -= blockBytes;
+        return blocks.removeFirst().memory;
     }
 
     private void returnBlock(CleanableDirectBuffer block) {
+        int blockBytes = block.buffer().capacity();
         synchronized (this) {
-            idleBlocks.addFirst(block);
-            idleBytes += block.buffer().capacity();
+            idleBlocksBySize
+                    .computeIfAbsent(blockBytes, size -> new ArrayDeque<>())
+                    .addFirst(new IdleBlock(block, returnCount++));
+            idleBytes += blockBytes;
+            if (idleBytes <= maxIdleBytes) {
+                return;
+            }
         }
         // Unmapping a block takes milliseconds, so it is done outside the lock.
         for (CleanableDirectBuffer excess = takeExcessBlock(); excess != null; excess = takeExcessBlock()) {
@@ -88,7 +98,12 @@ final class LargeBufferPool {
         if (idleBytes <= maxIdleBytes) {
             return null;
         }
-        CleanableDirectBuffer block = idleBlocks.removeLast();
+        CleanableDirectBuffer block = idleBlocksBySize.values().stream()
+                .filter(blocks -> !blocks.isEmpty())
+                .min(Comparator.comparingLong(blocks -> blocks.getLast().returnNumber))
+                .orElseThrow()
+                .removeLast()
+                .memory;
         idleBytes -= block.buffer().capacity();
         return block;
     }

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class NettyRuntime implements AutoCloseable {
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
-    private static final long MAX_IDLE_BUFFER_BYTES = Math.min(512 << 20, PlatformDependent.maxDirectMemory() / 8);
+    private static final long MAX_IDLE_BUFFER_BYTES = Math.min(1 << 30, PlatformDependent.maxDirectMemory() / 6);
     private static final ByteBufAllocator ALLOCATOR = new BufferAllocator(new LargeBufferPool(MAX_IDLE_BUFFER_BYTES));
 
     private final Consumer<Throwable> fatalErrorHandler;
