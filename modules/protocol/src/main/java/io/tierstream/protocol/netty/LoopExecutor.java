@@ -21,6 +21,7 @@ final class LoopExecutor extends SingleThreadIoEventLoop {
     private final Queue<Runnable> tasks = PlatformDependent.newMpscQueue();
     private final Queue<Runnable> flushTasks = new ArrayDeque<>();
     private final Consumer<Throwable> fatalErrorHandler;
+    private final PollModerator moderator = new PollModerator();
     private volatile boolean stopped;
 
     LoopExecutor(String threadName, IoHandlerFactory ioHandlerFactory, Consumer<Throwable> fatalErrorHandler) {
@@ -80,7 +81,11 @@ final class LoopExecutor extends SingleThreadIoEventLoop {
 
     @Override
     protected int runIo() {
+        if (!hasTasks()) {
+            moderator.awaitNextPoll();
+        }
         int eventCount = super.runIo();
+        moderator.recordPoll(eventCount);
         for (int remainingCount = tasks.size(); remainingCount > 0; remainingCount--) {
             runTaskGuarded(tasks.remove());
         }
