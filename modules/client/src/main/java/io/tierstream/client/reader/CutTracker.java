@@ -1,5 +1,7 @@
 package io.tierstream.client.reader;
 
+import io.netty.util.collection.LongObjectHashMap;
+import io.netty.util.collection.LongObjectMap;
 import io.tierstream.client.Event;
 import io.tierstream.client.GroupStart;
 import io.tierstream.protocol.model.KeyRange;
@@ -44,13 +46,10 @@ final class CutTracker {
     /** Returns {@code batch} with a release action that also advances the cut. */
     EventBatch trackBatch(EventBatch batch) {
         List<Event> events = batch.events();
+        LongObjectMap<Event> lastEvents = new LongObjectHashMap<>();
+        events.forEach(event -> lastEvents.put(event.segmentId(), event));
         Map<Long, Long> endOffsets = new HashMap<>();
-        for (int index = 0; index < events.size(); index++) {
-            Event event = events.get(index);
-            if (index + 1 == events.size() || events.get(index + 1).segmentId() != event.segmentId()) {
-                endOffsets.put(event.segmentId(), event.offset() + 1);
-            }
-        }
+        lastEvents.values().forEach(event -> endOffsets.put(event.segmentId(), event.offset() + 1));
         var step = new Step(() -> offsets.putAll(endOffsets));
         steps.add(step);
         return new EventBatch(events, batch.byteCount(), () -> {

@@ -27,6 +27,7 @@ public final class SegmentReader {
     private static final long MAX_WINDOW_BYTES = 8 << 20;
 
     private final ClusterClient cluster;
+    private final Executor workers;
     private final EventFilter filter;
     private final Listener listener;
     private final long tailBudgetBytes;
@@ -55,10 +56,11 @@ public final class SegmentReader {
         void onFailure(TierstreamException error);
     }
 
-    /** Creates a reader without segments. {@code workers} decode slices. */
+    /** Creates a reader without segments. {@code workers} decode slices and large pushes. */
     public SegmentReader(
             ClusterClient cluster, Executor workers, EventFilter filter, long bufferBytes, Listener listener) {
         this.cluster = cluster;
+        this.workers = workers;
         this.filter = filter;
         this.listener = listener;
         this.tailBudgetBytes = bufferBytes / 4;
@@ -224,6 +226,8 @@ public final class SegmentReader {
     }
 
     private TailChannel getChannel(SegmentInfo segment) {
-        return channels.computeIfAbsent(segment.containerId(), id -> new TailChannel(cluster, id, this, filter));
+        return channels.computeIfAbsent(
+                segment.containerId(),
+                id -> new TailChannel(cluster, id, this, new DecodeQueue(cluster.getLoop(), workers, filter)));
     }
 }

@@ -1,12 +1,11 @@
 package io.tierstream.client.reader;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.util.collection.LongObjectHashMap;
 import io.netty.util.collection.LongObjectMap;
+import io.tierstream.client.Event;
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.cluster.Failures;
 import io.tierstream.client.cluster.OwnerConnection;
-import io.tierstream.protocol.event.EventBlock;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.ReadMessage;
 import io.tierstream.protocol.message.ReadMessage.EndTimeReached;
@@ -15,7 +14,6 @@ import io.tierstream.protocol.message.ReadMessage.GrantCredit;
 import io.tierstream.protocol.message.ReadMessage.SegmentEnd;
 import io.tierstream.protocol.message.ReadMessage.TieredSlices;
 import io.tierstream.protocol.message.ReadMessage.Unsubscribe;
-import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -29,7 +27,7 @@ import java.util.Set;
  */
 final class TailChannel implements OwnerConnection.Listener {
     private final SegmentReader reader;
-    private final EventFilter filter;
+    private final DecodeQueue input;
     private final OwnerConnection connection;
     private final LongObjectMap<SegmentCursor> cursors = new LongObjectHashMap<>();
     /** Segments for whose ended subscription the present connection may still deliver messages. */
@@ -39,9 +37,9 @@ final class TailChannel implements OwnerConnection.Listener {
 
     private long queuedBytes;
 
-    TailChannel(ClusterClient cluster, int containerId, SegmentReader reader, EventFilter filter) {
+    TailChannel(ClusterClient cluster, int containerId, SegmentReader reader, DecodeQueue input) {
         this.reader = reader;
-        this.filter = filter;
+        this.input = input;
         this.connection = new OwnerConnection(cluster, containerId, false, this);
     }
 
@@ -69,6 +67,7 @@ final class TailChannel implements OwnerConnection.Listener {
 
     void close() {
         cursors.clear();
+        input.clear();
         connection.close();
     }
 
@@ -88,12 +87,14 @@ final class TailChannel implements OwnerConnection.Listener {
     @Override
     public void onMessage(Message message) {
         if (message instanceof Events events) {
-            try {
-                handleBlocks(events.blocks());
-            } finally {
-                events.release();
-            }
-        } else if (message instanceof TieredSlices tiered) {
+            input.addBlocks(events.blocks(), this::handleBlocks);
+        } else {
+            input.addTask(() -> handleSubscriptionEnd(message));
+        }
+    }
+
+    private void handleSubscriptionEnd(Message message) {
+        if (message instanceof TieredSlices tiered) {
             SegmentCursor cursor = cursors.remove(tiered.segmentId());
             if (cursor != null) {
                 reader.readSlices(cursor, tiered.slices());
@@ -114,26 +115,28 @@ final class TailChannel implements OwnerConnection.Listener {
     }
 
     @Override
-    public void onDisconnected() {}
+    public void onDisconnected() {
+        input.clear();
+    }
 
     @Override
     public void onRejected(TierstreamException error) {
         reader.fail(error);
     }
 
-    private void handleBlocks(ByteBuf blocks) {
-        creditBytes -= blocks.readableBytes();
-        var decoder = new BlockDecoder(filter);
+    private void handleBlocks(DecodedBlocks decoded) {
+        creditBytes -= decoded.getPayloadBytes();
+        List<Event> events = new ArrayList<>(decoded.getBlocks().size());
         List<SegmentCursor> endedCursors = new ArrayList<>();
-        TierstreamException failure = null;
+        TierstreamException failure = decoded.getFailure();
         try {
-            decodeBlocks(blocks, decoder, endedCursors);
+            selectEvents(decoded, events, endedCursors);
         } catch (TierstreamException exception) {
             failure = exception;
         }
-        long byteCount = decoder.getByteCount();
+        long byteCount = decoded.getByteCount();
         queuedBytes += byteCount;
-        reader.deliverEvents(decoder.getEvents(), byteCount, () -> {
+        reader.deliverEvents(events, byteCount, () -> {
             queuedBytes -= byteCount;
             grantCredit();
         });
@@ -144,26 +147,16 @@ final class TailChannel implements OwnerConnection.Listener {
         }
     }
 
-    private void decodeBlocks(ByteBuf blocks, BlockDecoder decoder, List<SegmentCursor> endedCursors) {
-        int index = blocks.readerIndex();
-        while (index < blocks.writerIndex()) {
-            int remainingBytes = blocks.writerIndex() - index;
-            int length = remainingBytes < EventBlock.HEADER_BYTES ? 0 : EventBlock.getLength(blocks, index);
-            if (length < EventBlock.HEADER_BYTES || length > remainingBytes) {
-                throw new TierstreamException(
-                        ErrorCode.DATA_CORRUPT,
-                        "event block length=%d is outside the range [%d, %d]"
-                                .formatted(length, EventBlock.HEADER_BYTES, remainingBytes));
-            }
-            SegmentCursor cursor = cursors.get(EventBlock.getSegmentId(blocks, index));
+    private void selectEvents(DecodedBlocks decoded, List<Event> events, List<SegmentCursor> endedCursors) {
+        for (DecodedBlocks.Block block : decoded.getBlocks()) {
+            SegmentCursor cursor = cursors.get(block.segmentId());
             if (cursor != null) {
-                decoder.decodeBlock(blocks, index, cursor);
+                decoded.selectEvents(block, cursor, events);
                 if (cursor.isAtEnd()) {
                     unsubscribe(cursor);
                     endedCursors.add(cursor);
                 }
             }
-            index += length;
         }
     }
 

@@ -1,0 +1,72 @@
+package io.tierstream.client.reader;
+
+import io.netty.buffer.ByteBuf;
+import io.tierstream.protocol.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decodes one connection's large pushes on worker threads, since one loop can copy only about a gigabyte of events a second.
+ * The connection's input is still handled in order, as if the network had delayed it. Confined to its event loop.
+ */
+final class DecodeQueue {
+    /** Below this, waking a worker costs more than decoding. */
+    static final int MIN_OFFLOADED_BYTES = 64 << 10;
+
+    private final EventLoop loop;
+    private final Executor workers;
+    private final EventFilter filter;
+    private final Deque<Input> inputs = new ArrayDeque<>(1);
+
+    private static final class Input {
+        /** Null while the input is being decoded. */
+        @Nullable
+        Runnable handler;
+    }
+
+    DecodeQueue(EventLoop loop, Executor workers, EventFilter filter) {
+        this.loop = loop;
+        this.workers = workers;
+        this.filter = filter;
+    }
+
+    /** Takes ownership of {@code blocks}, and passes them to {@code consumer} after all earlier input. */
+    void addBlocks(ByteBuf blocks, Consumer<DecodedBlocks> consumer) {
+        if (blocks.readableBytes() < MIN_OFFLOADED_BYTES) {
+            var decoded = new DecodedBlocks(blocks, filter);
+            addTask(() -> consumer.accept(decoded));
+            return;
+        }
+        var input = new Input();
+        inputs.add(input);
+        var decoding = CompletableFuture.supplyAsync(() -> new DecodedBlocks(blocks, filter), workers);
+        var unused = decoding.whenComplete((decoded, error) -> loop.execute(() -> {
+            input.handler = () -> consumer.accept(decoding.join()); // A defect of the worker is thrown on the loop.
+            runReadyHandlers();
+        }));
+    }
+
+    /** Runs {@code task} after all earlier input, which may be now. */
+    void addTask(Runnable task) {
+        var input = new Input();
+        input.handler = task;
+        inputs.add(input);
+        runReadyHandlers();
+    }
+
+    /** Forgets the input that has not been handled. */
+    void clear() {
+        inputs.clear();
+    }
+
+    private void runReadyHandlers() {
+        for (Input input = inputs.peek(); input != null && input.handler != null; input = inputs.peek()) {
+            inputs.remove();
+            input.handler.run();
+        }
+    }
+}

@@ -1,0 +1,138 @@
+package io.tierstream.client.reader;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.tierstream.client.Event;
+import io.tierstream.protocol.event.EventBlock;
+import io.tierstream.protocol.event.EventRecord;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.TierstreamException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The events of pushed {@link EventBlock}s that match a filter, copied to the heap so that no network buffer outlives its
+ * message. Decoding needs no cursor, so it may run on any thread.
+ */
+final class DecodedBlocks {
+    private final List<Block> blocks = new ArrayList<>();
+    private final List<Event> events = new ArrayList<>();
+    private final int payloadBytes;
+    private long byteCount;
+    private @Nullable TierstreamException failure;
+
+    /** A block, whose matching events have the indexes [{@code firstEventIndex}, {@code endEventIndex}). */
+    record Block(
+            long segmentId,
+            long firstOffset,
+            long endOffset,
+            long appendTimeMicros,
+            int firstEventIndex,
+            int endEventIndex) {}
+
+    /** Decodes the blocks up to the first malformed one, and releases {@code buffer}. */
+    DecodedBlocks(ByteBuf buffer, EventFilter filter) {
+        payloadBytes = buffer.readableBytes();
+        try {
+            int index = buffer.readerIndex();
+            while (index < buffer.writerIndex()) {
+                index += decodeBlock(buffer, index, filter);
+            }
+        } catch (TierstreamException exception) {
+            failure = exception;
+        } catch (IndexOutOfBoundsException | IllegalArgumentException exception) {
+            failure = new TierstreamException(ErrorCode.DATA_CORRUPT, "an event block is malformed", exception);
+        } finally {
+            buffer.release();
+        }
+    }
+
+    List<Block> getBlocks() {
+        return blocks;
+    }
+
+    int getPayloadBytes() {
+        return payloadBytes;
+    }
+
+    /** Returns the estimated memory of the events. */
+    long getByteCount() {
+        return byteCount;
+    }
+
+    /** Returns why the block after {@link #getBlocks} could not be decoded, or null. */
+    @Nullable
+    TierstreamException getFailure() {
+        return failure;
+    }
+
+    /**
+     * Adds the events of {@code block} from the cursor's position on to {@code output}, and advances the cursor.
+     *
+     * @throws TierstreamException if the block leaves a gap
+     */
+    void selectEvents(Block block, SegmentCursor cursor, List<Event> output) {
+        long startOffset = cursor.getOffset();
+        cursor.advance(block.firstOffset, block.endOffset, block.appendTimeMicros);
+        long endOffset = cursor.getEndOffset();
+        boolean whole = startOffset <= block.firstOffset && block.endOffset <= endOffset;
+        for (int index = block.firstEventIndex; index < block.endEventIndex; index++) {
+            Event event = events.get(index);
+            if (whole || (event.offset() >= startOffset && event.offset() < endOffset)) {
+                output.add(event);
+            }
+        }
+    }
+
+    /** Returns the length of the block. */
+    private int decodeBlock(ByteBuf buffer, int blockIndex, EventFilter filter) {
+        int remainingBytes = buffer.writerIndex() - blockIndex;
+        int length = remainingBytes < EventBlock.HEADER_BYTES ? 0 : EventBlock.getLength(buffer, blockIndex);
+        if (length < EventBlock.HEADER_BYTES || length > remainingBytes) {
+            throw new TierstreamException(
+                    ErrorCode.DATA_CORRUPT,
+                    "event block length=%d is outside the range [%d, %d]"
+                            .formatted(length, EventBlock.HEADER_BYTES, remainingBytes));
+        }
+        long segmentId = EventBlock.getSegmentId(buffer, blockIndex);
+        long firstOffset = EventBlock.getFirstOffset(buffer, blockIndex);
+        long endOffset = firstOffset + EventBlock.getEventCount(buffer, blockIndex);
+        long appendTimeMicros = EventBlock.getAppendTimeMicros(buffer, blockIndex);
+        int firstEventIndex = events.size();
+        if (filter.getTimes().contains(appendTimeMicros)) {
+            int index = EventBlock.getRecordsIndex(blockIndex);
+            for (long offset = firstOffset; offset < endOffset; offset++) {
+                index += decodeRecord(buffer, index, filter, appendTimeMicros, segmentId, offset);
+            }
+        }
+        blocks.add(new Block(segmentId, firstOffset, endOffset, appendTimeMicros, firstEventIndex, events.size()));
+        return length;
+    }
+
+    /** Returns the length of the record. */
+    private int decodeRecord(
+            ByteBuf buffer, int index, EventFilter filter, long appendTimeMicros, long segmentId, long offset) {
+        int recordLength = EventRecord.getLength(buffer, index);
+        byte[] key = EventRecord.isKeyNull(buffer, index)
+                ? null
+                : ByteBufUtil.getBytes(buffer, EventRecord.getKeyIndex(index), EventRecord.getKeyLength(buffer, index));
+        if (filter.matchesKey(key)) {
+            int headersIndex = EventRecord.getHeadersIndex(buffer, index);
+            int headersLength = EventRecord.getHeadersLength(buffer, index);
+            int valueIndex = headersIndex + headersLength;
+            events.add(new Event(
+                    key,
+                    EventRecord.isValueNull(buffer, index)
+                            ? null
+                            : ByteBufUtil.getBytes(buffer, valueIndex, index + recordLength - valueIndex),
+                    EventRecord.decodeHeaders(buffer, headersIndex, headersLength),
+                    EventRecord.getEventTimeMicros(buffer, index),
+                    appendTimeMicros,
+                    segmentId,
+                    offset));
+            byteCount += recordLength + EventBatch.EVENT_OVERHEAD_BYTES;
+        }
+        return recordLength;
+    }
+}
