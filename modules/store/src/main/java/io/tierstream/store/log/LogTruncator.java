@@ -5,6 +5,7 @@ import io.tierstream.protocol.event.EventRecord;
 import io.tierstream.protocol.log.ContainerLog;
 import io.tierstream.store.state.ContainerState;
 import io.tierstream.store.state.Window;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Decides when to write a checkpoint and how far to truncate. The log is truncated only below both a committed
@@ -13,6 +14,11 @@ import io.tierstream.store.state.Window;
 public final class LogTruncator {
     /** Checkpoints take at most about one part in this many of the log. */
     private static final int LOG_BYTES_PER_CHECKPOINT_BYTE = 8;
+
+    /** A checkpoint stops the loop for milliseconds, so within this time of the last one, more bytes must have been logged. */
+    private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    private static final int BUSY_INTERVAL_FACTOR = 6;
 
     /** The approximate encoded size of a slice, with its object key. */
     private static final int SLICE_RECORD_BYTES = 110;
@@ -88,9 +94,11 @@ public final class LogTruncator {
         if (!hasRoomForCheckpoint()) {
             return requested && state.getWindows().isEmpty();
         }
+        long intervalBytes = writer.getNanosSinceCheckpoint() < MIN_INTERVAL_NANOS
+                ? BUSY_INTERVAL_FACTOR * checkpointIntervalBytes
+                : checkpointIntervalBytes;
         return requested
                 || writer.getBytesSinceCheckpoint()
-                        >= Math.max(
-                                checkpointIntervalBytes, LOG_BYTES_PER_CHECKPOINT_BYTE * writer.getCheckpointBytes());
+                        >= Math.max(intervalBytes, LOG_BYTES_PER_CHECKPOINT_BYTE * writer.getCheckpointBytes());
     }
 }

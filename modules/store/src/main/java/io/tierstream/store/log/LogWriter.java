@@ -47,6 +47,7 @@ public final class LogWriter {
     private long checkpointBytes;
     private long bytesSinceCheckpoint;
     private long recordBytesSinceCheckpoint;
+    private long lastCheckpointNanos;
     private long lastCutNanos;
     private int nextSessionNumber;
     private boolean flushScheduled;
@@ -66,6 +67,7 @@ public final class LogWriter {
         this.cache = cache;
         this.entryBytes = entryBytes;
         this.builder = new EntryBuilder(loop.getAllocator(), 2 * entryBytes);
+        this.lastCheckpointNanos = loop.getNanos();
         this.openIndex = recovery.endIndex();
         this.committedIndex = recovery.endIndex();
         this.checkpointIndex = recovery.checkpointIndex();
@@ -94,6 +96,10 @@ public final class LogWriter {
 
     public long getCheckpointBytes() {
         return checkpointBytes;
+    }
+
+    long getNanosSinceCheckpoint() {
+        return loop.getNanos() - lastCheckpointNanos;
     }
 
     public long getBytesSinceCheckpoint() {
@@ -153,6 +159,7 @@ public final class LogWriter {
         bytesSinceCheckpoint = 0;
         recordBytesSinceCheckpoint = 0;
         nextSessionNumber = 0;
+        lastCheckpointNanos = loop.getNanos();
     }
 
     /** Runs {@code task} when every change so far is committed, which may be now. Tasks run in submission order. */
