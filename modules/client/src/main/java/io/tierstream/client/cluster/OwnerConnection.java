@@ -55,6 +55,9 @@ public final class OwnerConnection implements ConnectionHandler, ViewTracker.Lis
         /** Called when a new connection accepts messages; it may not be established yet. */
         void onConnected();
 
+        /** Called after the reconnection to a new owner, which is likely to be reachable. */
+        default void onOwnerChanged() {}
+
         /** Takes ownership of {@code message}. */
         void onMessage(Message message);
 
@@ -149,6 +152,7 @@ public final class OwnerConnection implements ConnectionHandler, ViewTracker.Lis
             retryTimer = null;
         }
         reconnect("the owner changed");
+        listener.onOwnerChanged();
     }
 
     private @Nullable Ownership findOwnership(ClusterView view) {

@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The append protocol towards one container, for one or many writers. It packs batches of its segment queues into requests,
  * round-robin, and routes the results back. After a lost connection it sends one small request and waits for the result, so
- * that an unreachable owner does not cost a resend of the backlog on every retry. Confined to its event loop.
+ * that an unreachable owner does not cost a resend of the backlog on every retry. A new owner gets the backlog at once. Confined to its event loop.
  */
 final class AppendChannel implements OwnerConnection.Listener {
     private static final int MAX_REQUEST_BYTES = 1 << 20;
@@ -122,6 +122,11 @@ final class AppendChannel implements OwnerConnection.Listener {
     @Override
     public void onConnected() {
         queueSendTask();
+    }
+
+    @Override
+    public void onOwnerChanged() {
+        probing = false;
     }
 
     @Override
