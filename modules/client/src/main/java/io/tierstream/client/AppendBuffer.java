@@ -5,9 +5,9 @@ import io.tierstream.client.writer.PendingEvent;
 import io.tierstream.client.writer.StreamWriter;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
+import java.lang.invoke.VarHandle;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
@@ -24,7 +24,6 @@ final class AppendBuffer {
     private final BooleanSupplier mayBlock;
     private final ReentrantLock lock = new ReentrantLock();
     private final Condition spaceReleased = lock.newCondition();
-    private final AtomicLong releasedBytes = new AtomicLong();
     private final AtomicInteger waiterCount = new AtomicInteger();
 
     // Guarded by the lock.
@@ -45,7 +44,7 @@ final class AppendBuffer {
         this.scheduler = scheduler;
         this.options = options;
         this.mayBlock = mayBlock;
-        writer.setReleaseListener(this::releaseBytes);
+        writer.setReleaseListener(this::signalWaiters);
         writer.getTermination().thenAccept(error -> {
             rejectAppends(error);
             drainEvents(0); // Fails the events that the writer has not seen, even if the loop is stopping.
@@ -115,7 +114,7 @@ final class AppendBuffer {
         if (acceptedBytes - observedReleasedBytes + eventBytes <= options.bufferBytes()) {
             return true;
         }
-        observedReleasedBytes = releasedBytes.get();
+        observedReleasedBytes = writer.getReleasedBytes();
         long bufferedBytes = acceptedBytes - observedReleasedBytes;
         return bufferedBytes == 0 || bufferedBytes + eventBytes <= options.bufferBytes();
     }
@@ -144,8 +143,8 @@ final class AppendBuffer {
         }
     }
 
-    private void releaseBytes(long byteCount) {
-        releasedBytes.addAndGet(byteCount);
+    private void signalWaiters() {
+        VarHandle.fullFence(); // A thread that starts to wait after this read sees the released bytes.
         if (waiterCount.get() > 0) {
             lock.lock();
             try {

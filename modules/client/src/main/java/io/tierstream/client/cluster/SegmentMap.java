@@ -1,6 +1,7 @@
 package io.tierstream.client.cluster;
 
 import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.KeyPrefix;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.SegmentInfo;
 import java.util.Arrays;
@@ -24,7 +25,11 @@ public final class SegmentMap {
     private final Bytes[] starts;
     private final SegmentInfo[] segments;
 
-    private SegmentMap(Bytes[] starts, SegmentInfo[] segments) {
+    /** The {@link KeyPrefix} words of each start. */
+    private final long[] startWords;
+
+    private SegmentMap(Bytes[] starts, SegmentInfo[] segments, long[] startWords) {
+        this.startWords = startWords;
         this.starts = starts;
         this.segments = segments;
     }
@@ -33,13 +38,18 @@ public final class SegmentMap {
     public static SegmentMap of(List<SegmentInfo> layout) {
         NavigableMap<Bytes, SegmentInfo> intervals = new TreeMap<>();
         layout.forEach(segment -> intervals.put(segment.range().start(), segment));
+        long[] startWords = new long[intervals.size() * KeyPrefix.WORD_COUNT];
+        writeWords(intervals.keySet(), startWords, 0);
         return new SegmentMap(
-                intervals.keySet().toArray(Bytes[]::new), intervals.values().toArray(SegmentInfo[]::new));
+                intervals.keySet().toArray(Bytes[]::new), intervals.values().toArray(SegmentInfo[]::new), startWords);
     }
 
-    /** Returns the segment for the first {@code length} bytes of {@code routingBytes}. */
-    public SegmentInfo findSegment(byte[] routingBytes, int length) {
-        return segments[findIndex(routingBytes, length)];
+    public int getIntervalCount() {
+        return segments.length;
+    }
+
+    public SegmentInfo getSegment(int intervalIndex) {
+        return segments[intervalIndex];
     }
 
     public SegmentInfo findSegment(Bytes routingBytes) {
@@ -92,7 +102,28 @@ public final class SegmentMap {
         }
         return new SegmentMap(
                 replaceElements(starts, fromIndex, toIndex, intervals.keySet()),
-                replaceElements(segments, fromIndex, toIndex, intervals.values()));
+                replaceElements(segments, fromIndex, toIndex, intervals.values()),
+                replaceWords(fromIndex, toIndex, intervals.keySet()));
+    }
+
+    private long[] replaceWords(int fromIndex, int toIndex, Collection<Bytes> newStarts) {
+        long[] words = Arrays.copyOf(
+                startWords, startWords.length + (newStarts.size() - (toIndex - fromIndex)) * KeyPrefix.WORD_COUNT);
+        int endIndex = writeWords(newStarts, words, fromIndex * KeyPrefix.WORD_COUNT);
+        System.arraycopy(startWords, toIndex * KeyPrefix.WORD_COUNT, words, endIndex, words.length - endIndex);
+        return words;
+    }
+
+    /** Returns the index that follows the written words. */
+    private static int writeWords(Collection<Bytes> keys, long[] words, int startIndex) {
+        int index = startIndex;
+        for (Bytes key : keys) {
+            KeyPrefix prefix = KeyPrefix.of(key);
+            words[index++] = prefix.getFirstWord();
+            words[index++] = prefix.getSecondWord();
+            words[index++] = prefix.getThirdWord();
+        }
+        return index;
     }
 
     /** Returns a copy of {@code array} with {@code elements} instead of [{@code fromIndex}, {@code toIndex}). */
@@ -127,15 +158,22 @@ public final class SegmentMap {
     }
 
     private int findIndex(Bytes routingBytes) {
-        return findIndex(routingBytes.getArray(), routingBytes.getLength());
+        return findIntervalIndex(KeyPrefix.of(routingBytes), routingBytes.getArray(), routingBytes.getLength());
     }
 
-    private int findIndex(byte[] routingBytes, int length) {
+    /** Returns the interval of the first {@code length} bytes of {@code routingBytes}, which have {@code prefix}. */
+    public int findIntervalIndex(KeyPrefix prefix, byte[] routingBytes, int length) {
         int lowIndex = 0;
         int highIndex = starts.length - 1;
         while (lowIndex < highIndex) {
             int middleIndex = (lowIndex + highIndex + 1) >>> 1;
-            if (starts[middleIndex].compareTo(routingBytes, length) <= 0) {
+            int wordIndex = middleIndex * KeyPrefix.WORD_COUNT;
+            int order =
+                    prefix.compareToWords(startWords[wordIndex], startWords[wordIndex + 1], startWords[wordIndex + 2]);
+            if (order == 0 && prefix.isTruncated()) {
+                order = -starts[middleIndex].compareTo(routingBytes, length);
+            }
+            if (order >= 0) {
                 lowIndex = middleIndex;
             } else {
                 highIndex = middleIndex - 1;

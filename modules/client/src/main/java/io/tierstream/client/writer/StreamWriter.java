@@ -32,7 +32,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongConsumer;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -60,8 +60,15 @@ public final class StreamWriter {
     private final LongObjectMap<SegmentQueue> queues = new LongObjectHashMap<>();
     private final Deque<FlushRequest> flushRequests = new ArrayDeque<>(1);
     private final CompletableFuture<TierstreamException> termination = new CompletableFuture<>();
-    private LongConsumer releaseListener = byteCount -> {};
+    private final AtomicLong releasedBytes = new AtomicLong();
+    private final Runnable releaseTask = this::notifyReleaseListener;
+    private Runnable releaseListener = () -> {};
+    private boolean releaseTaskQueued;
     private SegmentMap segments;
+
+    /** A cache of {@link #queues}, indexed by the intervals of {@link #segments}. */
+    private @Nullable SegmentQueue[] queuesByInterval;
+
     private long lastSequence = -1;
     private long pendingEventCount;
     private volatile long duplicateCount;
@@ -97,6 +104,7 @@ public final class StreamWriter {
         this.keyRouter = KeyRouter.of(stream.config());
         this.stream = stream;
         this.segments = segments;
+        this.queuesByInterval = new SegmentQueue[segments.getIntervalCount()];
         this.session = session;
         this.deliveryTimeoutNanos = deliveryTimeout.toNanos();
         this.handle = channels.acquireHandle();
@@ -181,9 +189,19 @@ public final class StreamWriter {
         return handle;
     }
 
-    /** Sets the listener that receives the buffer bytes of acknowledged events, before their callbacks run. */
-    public void setReleaseListener(LongConsumer listener) {
+    /** Returns the buffer bytes of all acknowledged events, counted before their callbacks run. Thread-safe. */
+    public long getReleasedBytes() {
+        return releasedBytes.get();
+    }
+
+    /** Sets the listener that runs once after each loop iteration in which {@link #getReleasedBytes} grew. */
+    public void setReleaseListener(Runnable listener) {
         releaseListener = listener;
+    }
+
+    private void notifyReleaseListener() {
+        releaseTaskQueued = false;
+        releaseListener.run();
     }
 
     private void addEvent(PendingEvent event, long nowNanos) {
@@ -205,7 +223,11 @@ public final class StreamWriter {
         if (newDuplicateCount > 0) {
             duplicateCount = getDuplicateCount() + newDuplicateCount; // Only the loop writes it.
         }
-        releaseListener.accept(bufferBytes);
+        releasedBytes.setRelease(releasedBytes.getPlain() + bufferBytes); // Only the loop writes it.
+        if (!releaseTaskQueued) {
+            releaseTaskQueued = true;
+            loop.execute(releaseTask);
+        }
         PendingEvent event = first;
         while (event != null) {
             PendingEvent next = event.next;
@@ -265,7 +287,16 @@ public final class StreamWriter {
     }
 
     private void routeEvent(PendingEvent event) {
-        SegmentInfo segment = router.findSegment(segments, keyRouter, event.record);
+        int intervalIndex = router.findIntervalIndex(segments, keyRouter, event.record);
+        SegmentQueue queue = queuesByInterval[intervalIndex];
+        if (queue == null) {
+            queue = getQueue(segments.getSegment(intervalIndex));
+            queuesByInterval[intervalIndex] = queue;
+        }
+        queue.addEvent(event);
+    }
+
+    private SegmentQueue getQueue(SegmentInfo segment) {
         SegmentQueue queue = queues.get(segment.segmentId());
         if (queue == null) {
             queue = new SegmentQueue(loop, this, segment, channels.getChannel(segment.containerId()));
@@ -275,7 +306,7 @@ public final class StreamWriter {
                 findMissingSuccessors();
             }
         }
-        queue.addEvent(event);
+        return queue;
     }
 
     private void learnSegments(List<SegmentInfo> learned) {
@@ -284,6 +315,7 @@ public final class StreamWriter {
         if (segments == previousSegments) {
             return;
         }
+        queuesByInterval = new SegmentQueue[segments.getIntervalCount()];
         Set<SegmentQueue> supersededQueues = new LinkedHashSet<>();
         for (SegmentInfo segment : learned) {
             for (SegmentInfo previous : previousSegments.findSegments(segment.range())) {

@@ -174,9 +174,8 @@ public final class AppendService {
         }
         int recordsIndex = AppendBatch.getRecordsIndex(batches, index);
         int endIndex = AppendBatch.getEndIndex(batches, index);
-        KeyRange ownRange = writer.getOwnRange();
-        KeyRange extendedRange = scanner.extendRange(ownRange, segment.getRouting(), batches, recordsIndex, endIndex);
-        if (!extendedRange.equals(ownRange) && !segment.getRange().encloses(extendedRange)) {
+        KeyRange extendedRange = scanner.extendRange(writer, segment.getRouting(), batches, recordsIndex, endIndex);
+        if (!writer.hasOwnRange(extendedRange) && !segment.getRange().encloses(extendedRange)) {
             String message = "the keys %s are outside the range %s of segmentId=%d"
                     .formatted(extendedRange, segment.getRange(), segmentId);
             connection.refuseBatch(new Failure(ErrorCode.INVALID_ARGUMENT, message), List.of());
@@ -276,11 +275,7 @@ public final class AppendService {
                                     segment,
                                     writer,
                                     scanner.extendRange(
-                                            writer.getOwnRange(),
-                                            segment.getRouting(),
-                                            batches,
-                                            newRecordsIndex,
-                                            recordIndex),
+                                            writer, segment.getRouting(), batches, newRecordsIndex, recordIndex),
                                     batches,
                                     newRecordsIndex,
                                     recordIndex - newRecordsIndex,

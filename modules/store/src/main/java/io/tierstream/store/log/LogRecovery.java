@@ -154,7 +154,7 @@ public final class LogRecovery {
                     "entry index=%d has a block of superseded %s".formatted(nextIndex, session));
         }
         KeyRange extendedRange = scanner.extendRange(
-                writer.getOwnRange(),
+                writer,
                 segment.getRouting(),
                 entry,
                 EventBlock.getRecordsIndex(blockIndex),

@@ -9,7 +9,8 @@ public final class LoggedSession {
     private long definitionIndex = Long.MIN_VALUE;
 
     public LoggedSession(WriterSession session) {
-        this.session = session;
+        // Segments key their writers by the interned id, so a lookup compares references and reads no string.
+        this.session = new WriterSession(session.writerId().intern(), session.epoch(), session.callerSequences());
     }
 
     public WriterSession getSession() {

@@ -3,15 +3,16 @@ package io.tierstream.store.state;
 import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.event.EventRecord;
 import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.KeyPrefix;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.KeyRouter;
 import io.tierstream.protocol.model.Routing;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /** Compares the keys of event records with ranges of routing bytes, without allocating for each event. */
 public final class KeyScanner {
     private final byte[] routingBytes = new byte[Routing.MAX_ROUTING_BYTES];
+    private final KeyPrefix prefix = new KeyPrefix();
     private int length;
 
     /** Makes the record at {@code recordIndex} the subject of the following calls. */
@@ -32,17 +33,18 @@ public final class KeyScanner {
     }
 
     /**
-     * Returns the smallest range that encloses {@code range} and the keys of at least one record. It is the same instance
+     * Returns the smallest range that encloses the own range of {@code writer} and the keys of at least one record. It is the same instance
      * when no key lies outside it.
      */
     public KeyRange extendRange(
-            @Nullable KeyRange range, KeyRouter routing, ByteBuf buffer, int recordsIndex, int endIndex) {
-        KeyRange extended = range;
+            SegmentWriter writer, KeyRouter routing, ByteBuf buffer, int recordsIndex, int endIndex) {
+        KeyRange extended = writer.getOwnRange();
         for (int index = recordsIndex; index < endIndex; index += EventRecord.getLength(buffer, index)) {
             loadKey(routing, buffer, index);
+            prefix.loadKey(routingBytes, length);
             if (extended == null) {
                 extended = KeyRange.ofKey(copyKey());
-            } else if (!isKeyIn(extended)) {
+            } else if (!(writer.hasOwnRange(extended) && writer.isInOwnRange(prefix)) && !isKeyIn(extended)) {
                 Bytes key = copyKey();
                 extended = key.compareTo(extended.start()) < 0
                         ? new KeyRange(key, extended.end())

@@ -15,10 +15,10 @@ import io.tierstream.protocol.model.WriterEntry;
 import io.tierstream.protocol.model.WriterSession;
 import io.tierstream.store.state.StoreRecord.SegmentSnapshot;
 import io.tierstream.store.state.StoreRecord.TieredPrefix;
+import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -35,7 +35,7 @@ public final class Segment {
     private final StoredStream stream;
     private final SegmentInfo info;
     private final KeyRouter router;
-    private final Map<String, SegmentWriter> writers = new HashMap<>();
+    private final Map<String, SegmentWriter> writers = new Object2ObjectOpenHashMap<>(2);
     private final Deque<Run> runs = new ArrayDeque<>(1);
     private Status status = Status.PENDING;
     private List<SegmentInfo> successors = List.of();
@@ -153,7 +153,7 @@ public final class Segment {
         SegmentWriter writer = writers.get(session.writerId());
         if (writer == null) {
             writer = new SegmentWriter(session);
-            writers.put(session.writerId(), writer);
+            writers.put(session.writerId().intern(), writer); // See LoggedSession.
         }
         return writer;
     }

@@ -1,6 +1,7 @@
 package io.tierstream.store.state;
 
 import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.KeyPrefix;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.Limits;
 import io.tierstream.protocol.model.WriterEntry;
@@ -8,6 +9,7 @@ import io.tierstream.protocol.model.WriterSession;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,16 @@ public final class SegmentWriter {
     private long maxStoredSequence = -1;
 
     private @Nullable KeyRange ownRange;
+
+    // Copies of the session's epoch and of the prefixes of the own range, so that an append reads no other object.
+    private long sessionEpoch;
+    private long startFirstWord;
+    private long startSecondWord;
+    private long startThirdWord;
+    private long endFirstWord;
+    private long endSecondWord;
+    private long endThirdWord;
+
     private long ownLastSequence = -1;
     private long ownLastAppendNanos;
     private long attempt = Long.MIN_VALUE;
@@ -55,23 +67,25 @@ public final class SegmentWriter {
 
     SegmentWriter(WriterSession session) {
         this.session = session;
+        this.sessionEpoch = session.epoch();
     }
 
     /** Makes {@code candidate} the latest session, unless a later one is known. Returns whether it now is. */
     public boolean selectSession(WriterSession candidate) {
-        if (candidate.epoch() > session.epoch()) {
+        if (candidate.epoch() > sessionEpoch) {
             FrozenEntry ownEntry = getOwnEntry();
             if (ownEntry != null) {
                 addUncovered(frozenEntries, ownEntry);
             }
             session = candidate;
+            sessionEpoch = candidate.epoch();
             ownRange = null;
             ownLastSequence = -1;
             attempt = Long.MIN_VALUE;
             maxStoredSequence = -1;
             frozenEntries.forEach(this::raiseMaxStoredSequence);
         }
-        return candidate.epoch() == session.epoch();
+        return candidate.epoch() == sessionEpoch;
     }
 
     WriterSession getSession() {
@@ -117,11 +131,26 @@ public final class SegmentWriter {
         return ownRange;
     }
 
+    /** Returns whether {@code range} is the instance that {@link #getOwnRange} returns. */
+    @SuppressWarnings("ReferenceEquality") // Comparing the bounds would cost four cache misses.
+    public boolean hasOwnRange(KeyRange range) {
+        return range == ownRange;
+    }
+
+    /** Returns true if {@code key} alone proves that its routing bytes are in the own range, which must exist. */
+    boolean isInOwnRange(KeyPrefix key) {
+        int startOrder = key.compareToWords(startFirstWord, startSecondWord, startThirdWord);
+        return (startOrder > 0 || (startOrder == 0 && !key.isTruncated()))
+                && key.compareToWords(endFirstWord, endSecondWord, endThirdWord) < 0;
+    }
+
     void recordAppend(KeyRange extendedRange, long lastSequence, long nowNanos) {
         if (ownRange == null && !frozenEntries.isEmpty()) {
             fenceSupersededEntries(nowNanos);
         }
-        ownRange = extendedRange;
+        if (!hasOwnRange(extendedRange)) {
+            setOwnRange(extendedRange);
+        }
         ownLastSequence = Math.max(ownLastSequence, lastSequence);
         ownLastAppendNanos = nowNanos;
         maxStoredSequence = Math.max(maxStoredSequence, lastSequence);
@@ -175,6 +204,18 @@ public final class SegmentWriter {
             frozenEntries.removeIf(superseded);
             frozenEntries.add(new FrozenEntry(session, new KeyRange(start, last.end()), -1, nowNanos));
         }
+    }
+
+    private void setOwnRange(KeyRange range) {
+        ownRange = range;
+        KeyPrefix start = KeyPrefix.of(range.start());
+        startFirstWord = start.getFirstWord();
+        startSecondWord = start.getSecondWord();
+        startThirdWord = start.getThirdWord();
+        KeyPrefix end = KeyPrefix.of(Objects.requireNonNull(range.end()));
+        endFirstWord = end.getFirstWord();
+        endSecondWord = end.getSecondWord();
+        endThirdWord = end.getThirdWord();
     }
 
     private @Nullable FrozenEntry getOwnEntry() {
