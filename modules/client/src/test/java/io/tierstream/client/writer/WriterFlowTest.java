@@ -185,7 +185,7 @@ class WriterFlowTest {
     }
 
     @Test
-    void movesToTheNewOwnerOfAKilledNodeAndProbesItFirst() {
+    void movesToTheNewOwnerOfAKilledNodeAndResendsTheBacklogInOneRequest() {
         cluster.createStream("m");
         RecordingWriter writer = openConnectedWriter();
         fixture.nodes.get(0).kill();
@@ -198,7 +198,7 @@ class WriterFlowTest {
         cluster.moveContainer(0, 2);
 
         fixture.world.runUntil(writer::isFullyAcknowledged, Duration.ofMillis(60));
-        assertThat(cluster.appendRequestSizes).hasSize(2).first().matches(size -> size <= SegmentQueue.PROBE_BYTES);
+        assertThat(cluster.appendRequestSizes).singleElement().matches(size -> size > 499_000);
     }
 
     @Test
