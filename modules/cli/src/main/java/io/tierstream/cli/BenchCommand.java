@@ -18,6 +18,7 @@ import picocli.CommandLine.Command;
             BenchSlowObjectStoreCommand.class,
             BenchManyStreamsCommand.class,
             BenchReplayCommand.class,
+            BenchLongHistoryCommand.class,
             BenchChaosCommand.class,
             BenchSoakCommand.class,
         },

@@ -238,12 +238,7 @@ public final class NodeProcess implements AutoCloseable {
     }
 
     private ObjectStore openBucket(URI endpoint, String bucket) {
-        return resources.addResource(new S3ObjectStore(new S3Settings(
-                endpoint,
-                config.getValue(Settings.OBJECT_STORE_REGION),
-                bucket,
-                config.getValue(Settings.OBJECT_STORE_ACCESS_KEY_ID).orElseThrow(),
-                config.getValue(Settings.OBJECT_STORE_SECRET_ACCESS_KEY).orElseThrow())));
+        return resources.addResource(new S3ObjectStore(S3Settings.ofNode(config, endpoint, bucket)));
     }
 
     private @Nullable FileDisk openDisk() throws IOException {

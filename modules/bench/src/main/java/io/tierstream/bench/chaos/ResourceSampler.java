@@ -4,11 +4,10 @@ import io.tierstream.bench.BenchCluster;
 import io.tierstream.bench.FaultControl;
 import io.tierstream.bench.Report;
 import io.tierstream.bench.load.RunClock;
+import io.tierstream.bench.scenario.LiveHeap;
 import io.tierstream.protocol.model.ContainerStatus;
 import java.io.File;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -24,7 +23,6 @@ import java.util.regex.Pattern;
 /** Samples the memory and disk use of a local cluster, and reports their growth. Confined to one thread. */
 final class ResourceSampler {
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
-    private static final Pattern HISTOGRAM_TOTAL = Pattern.compile("(?m)^Total +\\d+ +(\\d+)");
     private static final Pattern RESIDENT_KIB = Pattern.compile("VmRSS:\\s+(\\d+)");
     private static final int MIN_SAMPLES_FOR_GROWTH = 4;
 
@@ -48,7 +46,7 @@ final class ResourceSampler {
         for (ProcessHandle node : cluster.getNodeProcesses()) {
             String status = Files.readString(Path.of("/proc", String.valueOf(node.pid()), "status"));
             sample.merge("resident_bytes", 1024 * parseNumber(RESIDENT_KIB, status), Long::sum);
-            sample.merge("live_heap_bytes", measureLiveHeap(node), Long::sum);
+            sample.merge("live_heap_bytes", LiveHeap.measureBytes(node), Long::sum);
         }
         for (int nodeId : control.getNodeIds()) {
             Path directory = control.getDataDirectory(nodeId);
@@ -107,16 +105,6 @@ final class ResourceSampler {
                 .mapToLong(Long::longValue)
                 .average()
                 .orElse(0);
-    }
-
-    private static long measureLiveHeap(ProcessHandle node) throws IOException {
-        String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
-        Process process = new ProcessBuilder(jcmd, String.valueOf(node.pid()), "GC.class_histogram")
-                .redirectErrorStream(true)
-                .start();
-        try (InputStream output = process.getInputStream()) {
-            return parseNumber(HISTOGRAM_TOTAL, new String(output.readAllBytes(), StandardCharsets.UTF_8));
-        }
     }
 
     private static long parseNumber(Pattern pattern, String text) throws IOException {

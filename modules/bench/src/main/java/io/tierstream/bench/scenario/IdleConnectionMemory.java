@@ -8,7 +8,6 @@ import io.tierstream.client.WriterOptions;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.StreamConfig;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -66,24 +65,12 @@ final class IdleConnectionMemory {
         long residentBytes = 0;
         long descriptorCount = 0;
         for (ProcessHandle node : cluster.getNodeProcesses()) {
-            liveHeapBytes += measureLiveHeap(node.pid());
+            liveHeapBytes += LiveHeap.measureBytes(node);
             residentBytes += ServerUsage.readStatusBytes(node.pid(), "VmRSS");
             try (Stream<Path> descriptors = Files.list(Path.of("/proc", String.valueOf(node.pid()), "fd"))) {
                 descriptorCount += descriptors.count();
             }
         }
         return new NodeMemory(liveHeapBytes, residentBytes, descriptorCount);
-    }
-
-    private static long measureLiveHeap(long pid) throws IOException, InterruptedException {
-        String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
-        Process process = new ProcessBuilder(jcmd, String.valueOf(pid), "GC.class_histogram")
-                .redirectErrorStream(true)
-                .start();
-        String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8).strip();
-        if (process.waitFor() != 0 || !output.lines().toList().getLast().startsWith("Total")) {
-            throw new IOException("jcmd failed for pid=%d: %s".formatted(pid, output));
-        }
-        return Long.parseLong(output.substring(output.lastIndexOf(' ') + 1));
     }
 }

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -179,6 +180,13 @@ public final class LocalCluster {
         writeConfiguration();
         launchNode(spec.nodeCount());
         return spec.nodeCount();
+    }
+
+    /** Adds a setting for every node, which takes effect with the next {@link #start}. */
+    public synchronized void addSetting(String name, String value) {
+        Map<String, String> overrides = new TreeMap<>(spec.overrides());
+        overrides.put(name, value);
+        spec = new ClusterSpec(spec.nodeCount(), spec.basePort(), spec.objectStoreDirectory(), overrides);
     }
 
     /** Ends all processes, and keeps the data. */

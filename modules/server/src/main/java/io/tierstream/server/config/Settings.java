@@ -195,7 +195,7 @@ public final class Settings {
 
     public static final Setting<Duration> DELETION_DELAY = define(
             "catalog.deletion-delay",
-            SettingType.ofDuration("0ms", "1d"),
+            SettingType.ofDuration("0s", "1d"),
             "5m",
             "An object is kept this long after its last reference, for SQL queries that have listed it.");
 

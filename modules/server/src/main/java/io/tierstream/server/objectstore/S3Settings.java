@@ -1,5 +1,7 @@
 package io.tierstream.server.objectstore;
 
+import io.tierstream.server.config.NodeConfig;
+import io.tierstream.server.config.Settings;
 import java.net.URI;
 import java.time.Duration;
 
@@ -59,5 +61,15 @@ public record S3Settings(
     @Override
     public String toString() {
         return "S3Settings[endpoint=%s, region=%s, bucket=%s]".formatted(endpoint, region, bucket);
+    }
+
+    /** Returns the settings of one of a node's buckets, with that node's region and credentials. */
+    public static S3Settings ofNode(NodeConfig config, URI endpoint, String bucket) {
+        return new S3Settings(
+                endpoint,
+                config.getValue(Settings.OBJECT_STORE_REGION),
+                bucket,
+                config.getValue(Settings.OBJECT_STORE_ACCESS_KEY_ID).orElseThrow(),
+                config.getValue(Settings.OBJECT_STORE_SECRET_ACCESS_KEY).orElseThrow());
     }
 }
