@@ -1,0 +1,69 @@
+# The Kafka listener
+
+Kafka's protocol assumes things that the native path does not: a batch is stored whole and at consecutive offsets, a
+producer's sequences have no gaps, the client chooses the partition, and offsets never restart. This records how each was met.
+The alternatives below were rejected by reasoning; none was built.
+
+## Offsets along a chain
+
+Either a successor's offsets start where its parent ended, or every segment starts at 0 and carries a base offset. The first
+changes every reader, the slice index and the chunk format. The second adds one number to the handoff and the checkpoint, so it
+was chosen. Summing the lengths of the chain would need no stored number, but retention removes the start of the chain.
+
+A Kafka producer can put any key in any partition (null keys, librdkafka's CRC32, custom partitioners). So routing bytes cannot
+come from the record: a store gives every event of a partition its segment's start (`KeyRouter.ofSegment`). The price is that
+`read --key` scans all partitions.
+
+## Produce to a partition
+
+The first plan was a native `StreamWriter` with caller-supplied sequences. It fails in three ways:
+
+- The writer cuts batches at request limits and probes with 4 KiB, so another writer's events can land inside a Kafka batch,
+  and `baseOffset + i` is then wrong.
+- Native deduplication allows gaps, because one writer owns its order. A Kafka producer does not: with batch 5 in flight to a
+  paused node, it sends batch 6 to the new leader. Storing 6 would turn the retry of 5 into a "duplicate".
+- Only the segment can answer a retry through another node with the original offset.
+
+So the check is in the segment, behind one request, `AppendToPartitions`. It writes the same blocks and writer entries as a
+native append. The native path pays one null check for each block. Batches without a producer id get the listener's own
+sequence, so that its retries after a move neither reorder nor repeat them.
+
+Batches are converted, not stored as received. A second block kind would save the conversion, but native readers, Parquet
+chunks and SQL would each need to understand it.
+
+## Produce by key
+
+Here a batch spans segments, and the greatest stored sequence says nothing about earlier ones. Accepting whatever comes first
+on a new node loses records in the case above. The listener therefore writes the producer's progress to a table before it
+acknowledges, which costs a second commit. A gap is reported only on progress that was read after the batch arrived: a stale
+`OUT_OF_ORDER_SEQUENCE_NUMBER` makes the Java client resend under a new epoch, which would store the batch twice.
+
+Producer ids were first the controller's session epochs. A cluster that is restored from its bucket counts those from 0 again,
+so an id now includes a hash of the cluster id.
+
+## Groups
+
+An internal offsets topic needs compaction, and its coordinator could not start while the bucket is down. Tables in a
+container's checkpoint need neither. Their cost is that every checkpoint of container 0 repeats them, hence the 32 MiB limit.
+Containers are added as the cluster grows, so spreading groups by hash needs a directory, which does not exist yet.
+
+## What went wrong
+
+- **A search by time found nothing in all but the last partition.** Its end cut was a `SegmentMap` of one segment, which
+  counts as current only if its range is unbounded. The test used a topic with one partition. A Flink job that started at a
+  timestamp showed it, by silently starting three of four partitions at their end. The tests now use several.
+- With `TRANSACTIONAL_ID_AUTHORIZATION_FAILED` the Java client drops the server's message. With `UNSUPPORTED_VERSION` it shows it.
+- An error in ListOffsets for a stream that is not partitioned would be retried by the Java consumer, so the error is in Fetch.
+
+## Runs by hand
+
+On a local cluster of three nodes, with programs from Maven Central and Debian.
+
+| Program | Run | Result |
+| --- | --- | --- |
+| `kafka-tools` 4.4.0 `TopicCommand` | create, list, describe, delete; `--alter --partitions` | Work; "The node does not support CREATE_PARTITIONS" |
+| `ConsumerGroupCommand`, `GetOffsetShell`, `ConsoleConsumer` | list, describe, state, reset offsets, delete | Work, with lag 0 after a full read |
+| `VerifiableProducer`, `VerifiableConsumer` | 50,000 records, 4 partitions | All acknowledged; committed offsets sum to 50,000 |
+| `ProducerPerformance`, `ConsumerPerformance` | 200,000 records of 1,000 bytes | All sent and consumed; the machine was too busy for a figure |
+| Flink 2.2.1, connector 5.0.0-2.2 | Bounded `KafkaSource` from a timestamp, parallelism 3, checkpoints, at-least-once `KafkaSink` | 50,000 distinct records read and written; offsets committed |
+| `kcat` 1.7.1, librdkafka 2.0.2 | `SASL_SSL`; 100,000 records to 2,000 partitions; a `cooperative-sticky` group; 20 concurrent readers of 100 MB of tiered records | Every record, for every reader |
