@@ -29,7 +29,7 @@ a shared machine, one run each. The dispatch p99 with latency alone was 8, 9 and
 - **Wrong guess: a rate from the container's equal share of free space is enough to catch up.** 26 segments on 12 containers put twice the
   mean on some. Their rate stayed near their offered load, and the blocked writers held back all others.
 - **The catch-up limit first grew by 10% a second, also in the pauses of a cap.** At 100,000 events/s without a failover, writers then caught
-  up at 450,000/s, and the dispatch p99 rose from 25 to 86 ms. It now grows by 3%, and starts again whenever space is short.
+  up at 450,000/s, and the dispatch p99 rose from 25 to 86 ms. It now grows by 3%, and starts again whenever space is short, which gave 223,000/s and 21 ms.
 - A container that has just failed over knows no earlier rate, so only the ramp of 50% a second limits its catch-up. That, and the
   restarted node's cold code, are in the 98 ms; they were not separated.
 - **The first outage phase was not an outage.** It lifted the cap and failed only new requests, so the uploads in progress completed.
