@@ -211,9 +211,9 @@ public final class Controller {
                 && state.getCluster().isGranted(containerId, ownerEpoch)) {
             return state.getCluster().getExtents(containerId, ownerEpoch);
         }
-        // A stale start sends a new reader to expired events, so only the loss of the quorum justifies one.
+        // A stale layout can name expired events or a deleted stream, so a follower gives one only without a quorum.
         if (request instanceof GetLayout(String name, boolean initial)
-                && (!initial || isQuorumLost())
+                && ((!initial && leader != null) || isQuorumLost())
                 && (leader != null
                         || (leaderNodeId == ConsensusLog.NO_LEADER
                                 && log.getAwaitedCondition().isEmpty()))) {

@@ -125,7 +125,7 @@ public sealed interface ControllerMessage extends Message {
     record Streams(List<StreamInfo> streams) implements ControllerMessage {}
 
     /**
-     * Asks for the segments of a stream. The result is {@link Layout}. A voter that knows no leader answers from its own
+     * Asks for the segments of a stream. The result is {@link Layout}. A voter without a quorum answers from its own
      * state if it has the stream: a stale layout is safe, since sealed segments name their successors.
      *
      * @param initial true for the segments at the start of the retained events, false for the latest ones
