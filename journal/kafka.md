@@ -67,3 +67,34 @@ On a local cluster of three nodes, with programs from Maven Central and Debian.
 | `ProducerPerformance`, `ConsumerPerformance` | 200,000 records of 1,000 bytes | All sent and consumed; the machine was too busy for a figure |
 | Flink 2.2.1, connector 5.0.0-2.2 | Bounded `KafkaSource` from a timestamp, parallelism 3, checkpoints, at-least-once `KafkaSink` | 50,000 distinct records read and written; offsets committed |
 | `kcat` 1.7.1, librdkafka 2.0.2 | `SASL_SSL`; 100,000 records to 2,000 partitions; a `cooperative-sticky` group; 20 concurrent readers of 100 MB of tiered records | Every record, for every reader |
+
+## Speed
+
+`bench ingest --target T --rate R --duration 10s`: 1 KiB records, three nodes with journals on one ext4 disk, the emulator on
+tmpfs, and everything on 16 of 32 cores. Builds kept the other cores and the same disk busy, less so in the later runs, so
+compare only neighbouring rows. Every run is listed, in order; none had a violation.
+
+| Target | Records/s | p50 ms | p99 ms | Server cores | Note |
+| --- | --- | --- | --- | --- | --- |
+| tierstream | 200,000 | 9.0 | 23.2 | 5.8 | First version |
+| tierstream | 400,000 | 14.8 | 69.6 | 7.8 | |
+| Kafka, fsync | 50,000 | 24.1 | 71.7 | 3.3 | |
+| Kafka | 300,000 | 6.8 | 43.0 | 7.2 | |
+| tierstream | 300,000 | 7.7 | 29.1 | 6.7 | |
+| tierstream | 200,000 | 6.1 | 14.8 | 5.1 | Fetched batches encoded into the frame; profiler attached |
+| Kafka | 200,000 | 6.0 | 30.1 | 6.1 | |
+| tierstream | 200,000 | 6.1 | 21.2 | 5.0 | `-Xms1g`: no gain |
+| Kafka, fsync | 25,000 | 19.1 | 35.8 | 3.2 | |
+| tierstream | 200,000 | 3.7 | 10.4 | 7.2 | `linger.ms=1` instead of 5 |
+| tierstream | 300,000 | 6.0 | 13.8 | 5.9 | From here, with the transport's new buffer pool and poll moderation |
+| Kafka | 300,000 | 6.0 | 29.1 | 6.1 | |
+| tierstream | 400,000 | 7.4 | 17.3 | 6.2 | |
+| Kafka, fsync | 50,000 | 18.9 | 54.8 | 3.2 | |
+| tierstream | 200,000 | 5.8 | 13.0 | 5.1 | |
+
+The gain of the encoding change cannot be separated from the machine's load. A profiling attempt at 30,000/s on the busy cores
+was starved (p99 2.7 s) and says nothing. At 200,000/s the listener's threads are 29% of a node's CPU samples: a sixth of that
+is `send`, and decoding produced batches and encoding responses are 7% each. The guess that the listener's heap garbage
+dominates was wrong; collector threads are under 1% of the samples.
+
+The listener's code is not part of a node's warm-up. In the first 10 s of the first run, p99 was 125-140 ms.
