@@ -39,6 +39,22 @@ class ChunkSizeTest {
         assertThat(measureStoredBytes(fixture)).isLessThan(1.03 * EVENT_COUNT * VALUE_BYTES);
     }
 
+    /** With 80 trucks, each one's previous report is within zstd's window in append order too, so clustering gains little. */
+    @ParameterizedTest
+    @CsvSource({"500, 0.6", "80, 1.05"})
+    void storesTelemetryWithinRatioOfItsValuesCompressedInAppendOrder(int truckCount, double maxRatio) {
+        var generator = new TelemetryGenerator(truckCount);
+        int[] trucks = random.ints(EVENT_COUNT, 0, truckCount).toArray();
+        var fixture = SliceFixture.create(
+                EVENT_COUNT,
+                index -> TelemetryGenerator.createKey(trucks[index]),
+                index -> generator.generateStatusReport(trucks[index]));
+        var values = new ByteArrayOutputStream();
+        fixture.events().forEach(event -> values.writeBytes(event.value().getArray()));
+
+        assertThat(measureStoredBytes(fixture)).isLessThan(maxRatio * Zstd.compress(values.toByteArray(), 1).length);
+    }
+
     /** A slice covers the part of the fleet that its segment does, and the baseline interleaves the whole fleet. */
     @ParameterizedTest
     @CsvSource({"8, true", "100, true", "100, false"})
