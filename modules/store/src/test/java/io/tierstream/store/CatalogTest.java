@@ -13,6 +13,7 @@ import io.tierstream.protocol.message.SegmentMessage.ChunkCursor;
 import io.tierstream.protocol.message.SegmentMessage.ChunkUrls;
 import io.tierstream.protocol.message.SegmentMessage.CreateSegments;
 import io.tierstream.protocol.message.SegmentMessage.ListChunks;
+import io.tierstream.protocol.message.SegmentMessage.SegmentTail;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.LineageMark;
@@ -23,6 +24,7 @@ import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.WriterSession;
 import io.tierstream.store.catalog.CatalogConfig;
 import io.tierstream.store.catalog.CatalogManifest;
+import io.tierstream.store.state.ContainerState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -199,6 +201,24 @@ class CatalogTest extends StoreFixture {
 
         assertThat(readSlices(0)).singleElement().extracting(Slice::eventCount).isEqualTo(5);
         assertThat(getKeys("data/")).hasSize(11).allMatch(key -> key.contains("compacted"));
+    }
+
+    /** A lineage mark takes its time from this bound, and a seek or truncation after that time skips the ancestors. */
+    @Test
+    void aRestoredSegmentWithoutTieredEventsStillBoundsTheAppendTimesOfItsAncestors() {
+        tierEvents(0, 4);
+        long parentTimeMicros = readSlices(0).getLast().lastAppendTimeMicros();
+        scale(List.of(ROOT), LEFT, RIGHT);
+        assertThat(connect().openWriter(SESSION).append(LEFT.segmentId(), "a:1"))
+                .isNull();
+        world.runFor(INTERVAL.multipliedBy(2));
+
+        var restored = new ContainerState();
+        restored.applyRecord(readManifest().createTieredCheckpoint(), 0, 0);
+
+        SegmentTail tail = restored.getSegment(LEFT.segmentId()).getTail();
+        assertThat(tail.endOffset()).isZero();
+        assertThat(tail.lastAppendTimeMicros()).isGreaterThanOrEqualTo(parentTimeMicros);
     }
 
     @Test

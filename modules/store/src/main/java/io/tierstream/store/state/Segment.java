@@ -236,7 +236,9 @@ public final class Segment {
             appendedBytes -= runs.stream().mapToLong(Run::getByteCount).sum();
             runs.clear();
             endOffset = tiered.endOffset();
-            lastAppendTimeMicros = Math.max(tiered.lastAppendTimeMicros(), 0);
+            if (endOffset > 0) { // Otherwise it must stay an upper bound on the append times of the ancestors.
+                lastAppendTimeMicros = tiered.lastAppendTimeMicros();
+            }
             status = successors.isEmpty() ? status : Status.ACTIVE;
             successors = List.of();
         }
