@@ -34,8 +34,11 @@ successors exist. The result is a layout that the stream really had, and an ordi
 
 Found while writing it:
 
-- A node whose view predates the restore still runs empty containers, to which every object is an orphan. The bucket opens for
-  a node only when its view has the restored epochs.
+- A node whose view predates the restore still runs empty containers, to which every object is an orphan. The bucket opens
+  only for a container with a restored epoch. Testing the node's view was not enough: an empty container's deletion passed if
+  the restore finished while it read the owner (`BucketGuardTest`).
+- A segment that lost all its events also lost its inherited append time. The next mark could then claim time 1, so that a seek
+  skipped the restored ancestors, and a truncation removed them. Such a segment now keeps its last append time.
 - The first restored stream's truncation raised the containers' "created below" id, after which a successor that was merely
   newer than a manifest looked deleted, and its stream would have been dropped. The walk uses the id from the manifest.
 - Marks have no epoch in their names, so those after the restored cut are deleted, and their uploads read the owner again.

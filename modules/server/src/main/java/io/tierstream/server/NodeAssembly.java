@@ -18,7 +18,7 @@ import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.ObjectStore;
 import io.tierstream.store.HistoryService;
 import io.tierstream.store.SegmentStore;
-import io.tierstream.store.restore.OwnedObjectStore;
+import io.tierstream.store.restore.BucketGuard;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -42,7 +42,7 @@ public final class NodeAssembly {
     private @Nullable NodeAgent agent;
     private @Nullable Controller controller;
     private @Nullable SegmentStore store;
-    private @Nullable OwnedObjectStore bucket;
+    private @Nullable BucketGuard bucket;
     private @Nullable LoopConfined<JournalReplica> replica;
     private @Nullable LoopConfined<HistoryService> history;
     private @Nullable HandoverMonitor handover;
@@ -153,13 +153,9 @@ public final class NodeAssembly {
                             loop, spec.self(), spec.journal(), disk, resources.registry(), this::dropJournalRole));
         }
         if (hasRole(Role.STORE)) {
-            var objectStore = new OwnedObjectStore(
-                    requireNonNull(resources.objectStore(), "the store role needs an object store"),
-                    controlLoop,
-                    spec.restoredClusterId(),
-                    listener::onRefused);
-            bucket = objectStore;
-            store = createStore(objectStore);
+            ObjectStore objectStore = requireNonNull(resources.objectStore(), "the store role needs an object store");
+            bucket = new BucketGuard(objectStore, controlLoop, spec.restoredClusterId(), listener::onRefused);
+            store = createStore(bucket);
             history = new LoopConfined<>(
                     createLoop("history"),
                     loop -> new HistoryService(loop, resources.registry(), objectStore, spec.history()));
@@ -174,7 +170,7 @@ public final class NodeAssembly {
         return resources.loopFactory().apply(name);
     }
 
-    private SegmentStore createStore(ObjectStore objectStore) {
+    private SegmentStore createStore(BucketGuard guard) {
         List<EventLoop> containerLoops = IntStream.range(0, spec.self().containerCapacity())
                 .mapToObj(index -> createLoop("container-" + index))
                 .toList();
@@ -184,7 +180,7 @@ public final class NodeAssembly {
                 containerLoops,
                 resources.registry(),
                 new ReplicatedLogFactory(spec.self(), spec.journal(), resources.registry()),
-                objectStore,
+                guard::openBucket,
                 resources.workers());
     }
 
@@ -220,12 +216,10 @@ public final class NodeAssembly {
                 replica.execute(journalReplica -> journalReplica.onViewChanged(view));
             }
             if (store != null) {
+                requireNonNull(bucket).onViewChanged(view);
                 store.onViewChanged(view);
             }
             listener.onViewChanged(view);
-            if (bucket != null) {
-                bucket.onViewChanged(view);
-            }
         }
 
         @Override

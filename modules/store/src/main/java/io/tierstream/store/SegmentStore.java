@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,11 +43,11 @@ public final class SegmentStore {
             List<EventLoop> containerLoops,
             ServiceRegistry registry,
             ContainerLog.Factory logFactory,
-            ObjectStore objectStore,
+            LongFunction<ObjectStore> objectStoreByEpoch,
             Executor workers) {
         this.self = self;
         this.loops = List.copyOf(containerLoops);
-        this.environment = new StoreEnvironment(config, registry, logFactory, objectStore, workers);
+        this.environment = new StoreEnvironment(config, registry, logFactory, objectStoreByEpoch, workers);
     }
 
     /** Applies a view that is newer than every earlier one. */

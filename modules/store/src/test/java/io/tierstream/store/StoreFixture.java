@@ -70,7 +70,7 @@ abstract class StoreFixture {
             List.of(node.createEventLoop()),
             node.getServiceRegistry(),
             journal,
-            bucket.createClient(node),
+            _ -> bucket.createClient(node),
             node.getWorkers());
     private long epoch;
 

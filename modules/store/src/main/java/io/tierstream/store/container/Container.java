@@ -77,10 +77,13 @@ public final class Container implements ContainerLog.Listener {
         this.startNanos = loop.getNanos();
         int containerId = ownership.containerId();
         this.objectKeys = new ObjectKeys(containerId, ownership.epoch());
-        this.target = new TieringTarget(environment.objectStore(), environment.workers(), objectKeys.getChunkPrefix());
+        this.target = new TieringTarget(
+                environment.objectStoreByEpoch().apply(ownership.epoch()),
+                environment.workers(),
+                objectKeys.getChunkPrefix());
         this.log = environment.logFactory().openLog(loop, containerId, ownership.epoch(), view, this);
         this.manifestLoader = new ManifestLoader(
-                loop, new BucketClient(loop, environment.objectStore(), environment.workers()), ownership, state);
+                loop, new BucketClient(loop, target.objectStore(), environment.workers()), ownership, state);
         this.budget = new ContainerBudget(config, log);
         this.registration =
                 environment.registry().register(Service.ofContainer(containerId), loop, this::acceptConnection);

@@ -5,11 +5,12 @@ import io.tierstream.protocol.runtime.ObjectStore;
 import io.tierstream.protocol.runtime.ServiceRegistry;
 import io.tierstream.store.StoreConfig;
 import java.util.concurrent.Executor;
+import java.util.function.LongFunction;
 
 /** What all containers of a node share. Every component is thread-safe. */
 public record StoreEnvironment(
         StoreConfig config,
         ServiceRegistry registry,
         ContainerLog.Factory logFactory,
-        ObjectStore objectStore,
+        LongFunction<ObjectStore> objectStoreByEpoch,
         Executor workers) {}

@@ -20,11 +20,11 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
- * A node's bucket, which it can change only while its cluster is the {@link BucketOwner}. The first cluster to use an
+ * Lets a node change its bucket only while its cluster is the {@link BucketOwner}. The first cluster to use an
  * unowned bucket claims it. Every deletion reads the owner again; uploads rely on the last reading, since the names of
  * a later owner's objects have greater epochs. Thread-safe.
  */
-public final class OwnedObjectStore implements ObjectStore {
+public final class BucketGuard {
     private static final long CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private static final long FIRST_CHECK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -36,19 +36,18 @@ public final class OwnedObjectStore implements ObjectStore {
     private final Consumer<TierstreamException> refusalHandler;
     private final AtomicReference<BucketOwner> knownOwner = new AtomicReference<>(BucketOwner.NONE);
     private volatile String clusterId = "";
-    private volatile long viewGeneration;
 
     // Confined to the loop.
     private boolean stopped;
     private boolean firstCheckPending = true;
 
     /**
-     * Wraps {@code bucket}. Nothing can be changed before {@link #onViewChanged}.
+     * Guards {@code bucket}. {@link #onViewChanged} must precede {@link #openBucket}.
      *
      * @param restoredClusterId another owner with which the node may keep running, or empty
      * @param refusalHandler is called once, on {@code loop}, when the bucket has any other owner
      */
-    public OwnedObjectStore(
+    public BucketGuard(
             ObjectStore bucket,
             EventLoop loop,
             String restoredClusterId,
@@ -61,14 +60,16 @@ public final class OwnedObjectStore implements ObjectStore {
 
     /** The first view starts the watching of the owner. Call it on the loop. */
     public void onViewChanged(ClusterView view) {
-        view.containers().stream()
-                .findFirst()
-                .ifPresent(container -> viewGeneration = Generations.getGeneration(container.epoch()));
         if (clusterId.isEmpty()) {
             clusterId = view.clusterId();
             loop.schedule(FIRST_CHECK_TIMEOUT_NANOS, () -> firstCheckPending = false);
             checkPeriodically();
         }
+    }
+
+    /** Returns the bucket for the container owner with {@code ownerEpoch}. */
+    public ObjectStore openBucket(long ownerEpoch) {
+        return new ContainerBucket(Generations.getGeneration(ownerEpoch));
     }
 
     /** Returns whether the bucket may yet be refused at start-up. An outage ends this wait too. Call it on the loop. */
@@ -79,68 +80,6 @@ public final class OwnedObjectStore implements ObjectStore {
     /** Call it on the loop. */
     public void stop() {
         stopped = true;
-    }
-
-    @Override
-    public CompletableFuture<Void> putObject(String key, ByteBuf content) {
-        return runUpload(key, content, () -> bucket.putObject(key, content));
-    }
-
-    @Override
-    public CompletableFuture<Boolean> createObject(String key, ByteBuf content) {
-        return key.startsWith(BucketOwner.PREFIX)
-                ? bucket.createObject(key, content)
-                : runUpload(key, content, () -> bucket.createObject(key, content));
-    }
-
-    @Override
-    public CompletableFuture<List<String>> deleteObjects(List<String> keys) {
-        return refreshOwner()
-                .thenCompose(owner -> allowsChanges(owner)
-                                || (owner.clusterId().equals(clusterId)
-                                        && keys.stream().allMatch(OwnedObjectStore::isLineageMark))
-                        ? bucket.deleteObjects(keys)
-                        : CompletableFuture.failedFuture(createRefusal(owner)));
-    }
-
-    @Override
-    public CompletableFuture<ByteBuf> getObject(String key) {
-        return bucket.getObject(key);
-    }
-
-    @Override
-    public CompletableFuture<ByteBuf> getRange(String key, long offset, int length) {
-        return bucket.getRange(key, offset, length);
-    }
-
-    @Override
-    public CompletableFuture<List<String>> listKeys(String prefix, String startAfter) {
-        return bucket.listKeys(prefix, startAfter);
-    }
-
-    @Override
-    public String getUrl(String key) {
-        return bucket.getUrl(key);
-    }
-
-    private <T> CompletableFuture<T> runUpload(String key, ByteBuf content, Supplier<CompletableFuture<T>> upload) {
-        if (allowsChanges(getKnownOwner()) && !isLineageMark(key)) {
-            return upload.get();
-        }
-        return refreshOwner()
-                .handle((owner, error) -> {
-                    if (error == null && allowsChanges(owner)) {
-                        return upload.get();
-                    }
-                    content.release();
-                    return CompletableFuture.<T>failedFuture(error == null ? createRefusal(owner) : error);
-                })
-                .thenCompose(Function.identity());
-    }
-
-    /** A node whose view predates a restore still runs empty containers, to which every object would be an orphan. */
-    private boolean allowsChanges(BucketOwner owner) {
-        return owner.allowsChangesBy(clusterId) && owner.generation() <= viewGeneration + 1;
     }
 
     /** The name of a mark has no epoch. A restore deletes those that follow its cut, which no data depends on. */
@@ -197,5 +136,75 @@ public final class OwnedObjectStore implements ObjectStore {
                             .formatted(url, owner.clusterId(), clusterId, owner.clusterId());
         }
         return new TierstreamException(ErrorCode.FOREIGN_BUCKET, message);
+    }
+
+    private final class ContainerBucket implements ObjectStore {
+        private final long generation;
+
+        ContainerBucket(long generation) {
+            this.generation = generation;
+        }
+
+        @Override
+        public CompletableFuture<Void> putObject(String key, ByteBuf content) {
+            return runUpload(key, content, () -> bucket.putObject(key, content));
+        }
+
+        @Override
+        public CompletableFuture<Boolean> createObject(String key, ByteBuf content) {
+            return key.startsWith(BucketOwner.PREFIX)
+                    ? bucket.createObject(key, content)
+                    : runUpload(key, content, () -> bucket.createObject(key, content));
+        }
+
+        @Override
+        public CompletableFuture<List<String>> deleteObjects(List<String> keys) {
+            return refreshOwner()
+                    .thenCompose(owner -> allowsChanges(owner)
+                                    || (owner.clusterId().equals(clusterId)
+                                            && keys.stream().allMatch(BucketGuard::isLineageMark))
+                            ? bucket.deleteObjects(keys)
+                            : CompletableFuture.failedFuture(createRefusal(owner)));
+        }
+
+        @Override
+        public CompletableFuture<ByteBuf> getObject(String key) {
+            return bucket.getObject(key);
+        }
+
+        @Override
+        public CompletableFuture<ByteBuf> getRange(String key, long offset, int length) {
+            return bucket.getRange(key, offset, length);
+        }
+
+        @Override
+        public CompletableFuture<List<String>> listKeys(String prefix, String startAfter) {
+            return bucket.listKeys(prefix, startAfter);
+        }
+
+        @Override
+        public String getUrl(String key) {
+            return bucket.getUrl(key);
+        }
+
+        private <T> CompletableFuture<T> runUpload(String key, ByteBuf content, Supplier<CompletableFuture<T>> upload) {
+            if (allowsChanges(getKnownOwner()) && !isLineageMark(key)) {
+                return upload.get();
+            }
+            return refreshOwner()
+                    .handle((owner, error) -> {
+                        if (error == null && allowsChanges(owner)) {
+                            return upload.get();
+                        }
+                        content.release();
+                        return CompletableFuture.<T>failedFuture(error == null ? createRefusal(owner) : error);
+                    })
+                    .thenCompose(Function.identity());
+        }
+
+        /** A container whose epoch predates a restore is empty, so every object would be an orphan to it. */
+        private boolean allowsChanges(BucketOwner owner) {
+            return owner.allowsChangesBy(clusterId) && owner.generation() <= generation + 1;
+        }
     }
 }
