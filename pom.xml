@@ -29,6 +29,7 @@
         <module>modules/controller</module>
         <module>modules/s3-emulator</module>
         <module>modules/text</module>
+        <module>modules/http</module>
         <module>modules/kafka</module>
         <module>modules/server</module>
         <module>modules/bench</module>
@@ -152,6 +153,11 @@
             <dependency>
                 <groupId>io.tierstream</groupId>
                 <artifactId>tierstream-text</artifactId>
+                <version>${project.version}</version>
+            </dependency>
+            <dependency>
+                <groupId>io.tierstream</groupId>
+                <artifactId>tierstream-http</artifactId>
                 <version>${project.version}</version>
             </dependency>
             <dependency>

@@ -36,6 +36,10 @@
         </dependency>
         <dependency>
             <groupId>io.tierstream</groupId>
+            <artifactId>tierstream-http</artifactId>
+        </dependency>
+        <dependency>
+            <groupId>io.tierstream</groupId>
             <artifactId>tierstream-kafka</artifactId>
         </dependency>
         <dependency>

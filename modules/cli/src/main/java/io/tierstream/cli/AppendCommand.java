@@ -7,14 +7,13 @@ import io.tierstream.client.TierstreamClient;
 import io.tierstream.client.WriterOptions;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.Limits;
+import io.tierstream.text.JsonReports;
 import io.tierstream.text.LineParser;
 import java.io.FileDescriptor;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -124,11 +123,7 @@ final class AppendCommand implements Callable<Integer> {
 
     private void printCounts(long eventCount, long duplicateCount) throws IOException {
         if (json) {
-            Map<String, Object> counts = new LinkedHashMap<>();
-            counts.put("acknowledged_count", eventCount);
-            counts.put("appended_count", eventCount - duplicateCount);
-            counts.put("duplicate_count", duplicateCount);
-            Output.printJson(counts);
+            Output.printJson(JsonReports.describeAppend(eventCount, duplicateCount));
         } else {
             String duplicates = writerId == null ? "" : "; %d duplicates were skipped".formatted(duplicateCount);
             System.out.printf("Appended %d events to %s%s.%n", eventCount - duplicateCount, streamName, duplicates);

@@ -9,10 +9,10 @@ import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ClusterView.Member;
 import io.tierstream.protocol.model.ClusterView.NodeState;
-import io.tierstream.protocol.model.ContainerStatus;
 import io.tierstream.protocol.model.NodeInfo.Role;
 import io.tierstream.server.config.NodeConfig;
 import io.tierstream.server.config.Settings;
+import io.tierstream.text.JsonReports;
 import io.tierstream.text.JsonText;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -40,6 +40,7 @@ final class ClusterReport {
     private record Node(
             int id,
             Address address,
+            @Nullable String httpUrl,
             List<Role> roles,
             String state,
             @Nullable Long pid,
@@ -58,11 +59,20 @@ final class ClusterReport {
     ClusterReport(ClusterTarget target, @Nullable ClusterView view, @Nullable ClusterStatus status) throws IOException {
         this.target = target;
         this.status = status != null && ClusterProbe.hasLeader(status) ? status : null;
-        awaited = status == null ? List.of() : listAwaited(status);
+        awaited = status == null ? List.of() : JsonReports.listAwaited(status);
         voterIds = view == null ? List.of() : view.voterIds();
         for (Member member : view == null ? List.<Member>of() : view.members()) {
             int id = member.node().nodeId();
-            nodes.put(id, new Node(id, member.node().address(), member.node().roles(), getState(member), null, null));
+            nodes.put(
+                    id,
+                    new Node(
+                            id,
+                            member.node().address(),
+                            member.node().httpUrl(),
+                            member.node().roles(),
+                            getState(member),
+                            null,
+                            null));
         }
         LocalCluster cluster = target.localCluster();
         kafkaEndpoints = cluster != null
@@ -142,6 +152,7 @@ final class ClusterReport {
         return new Node(
                 id,
                 config.getAdvertisedAddress(),
+                config.findHttpUrl(),
                 pid == null || member == null
                         ? config.getValue(Settings.ROLES)
                         : member.node().roles(),
@@ -163,7 +174,7 @@ final class ClusterReport {
         fields.put("roles", node.getRoleNames());
         fields.put("state", node.state);
         fields.put("data_directory", node.dataDirectory);
-        fields.put("http_url", null);
+        fields.put("http_url", node.httpUrl);
         fields.put("segment_count", countSegments(node));
         fields.put("untiered_bytes", status == null ? null : ClusterProbe.sumUntieredBytes(status, node.id));
         fields.put("controller_leader", isLeader(node));
@@ -200,24 +211,6 @@ final class ClusterReport {
         fields.put("pid", findPid(cluster.getObjectStore()));
         fields.put("data_directory", cluster.getObjectStoreDirectory().toString());
         return fields;
-    }
-
-    private static List<String> listAwaited(ClusterStatus status) {
-        List<String> descriptions = new ArrayList<>();
-        if (!status.awaited().isEmpty()) {
-            descriptions.add("controller: " + status.awaited());
-        }
-        for (ContainerStatus container : status.containers()) {
-            if (!container.awaited().isEmpty()) {
-                descriptions.add("container %d: %s".formatted(container.containerId(), container.awaited()));
-            }
-        }
-        for (Drain drain : status.drains()) {
-            if (!drain.awaited().isEmpty()) {
-                descriptions.add("the drain of node %d: %s".formatted(drain.nodeId(), drain.awaited()));
-            }
-        }
-        return descriptions;
     }
 
     private @Nullable Integer countSegments(Node node) {

@@ -90,6 +90,7 @@ final class ClusterStartCommand implements Callable<Integer> {
             System.out.println("The replication factor is 1: losing a node's disk loses its untiered events.");
         }
         System.out.println("Endpoints: " + cluster.getEndpoints());
+        System.out.println("Console and HTTP API: " + cluster.getNodeConfig(1).findHttpUrl());
         System.out.println("Kafka endpoints: " + cluster.getSpec().getKafkaEndpoints());
         if (spec.basePort() != ClusterSpec.DEFAULT_BASE_PORT) {
             System.out.printf(

@@ -72,15 +72,6 @@ final class StreamSettingOptions {
             throw Converters.createUsageError(
                     "--partitions=%d is outside the range [1, %d]".formatted(partitionCount, Partitions.MAX_COUNT));
         }
-        StreamUpdate update = createUpdate();
-        StreamConfig defaults = StreamConfig.DEFAULT;
-        return new StreamConfig(
-                routing,
-                requireNonNullElse(update.segmentTargetBytesPerSecond(), defaults.segmentTargetBytesPerSecond()),
-                requireNonNullElse(update.retentionMillis(), defaults.retentionMillis()),
-                requireNonNullElse(update.priority(), defaults.priority()),
-                requireNonNullElse(partitionCount, 0),
-                requireNonNullElse(retentionBytes, 0L),
-                requireNonNullElse(quotaBytesPerSecond, 0L));
+        return createUpdate().createConfig(routing, requireNonNullElse(partitionCount, 0));
     }
 }

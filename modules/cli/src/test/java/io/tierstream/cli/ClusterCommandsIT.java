@@ -177,7 +177,7 @@ class ClusterCommandsIT {
             assertThat(node.get("roles")).map(JsonNode::asText).containsExactly("controller", "journal", "store");
             assertThat(node.get("state").asText()).isEqualTo("up");
             assertThat(Path.of(node.get("data_directory").asText())).isDirectory();
-            assertThat(node.get("http_url").isNull()).isTrue();
+            assertThat(node.get("http_url").asText()).startsWith("http://127.0.0.1:");
         }
     }
 

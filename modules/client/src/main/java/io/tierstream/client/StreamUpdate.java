@@ -1,6 +1,10 @@
 package io.tierstream.client;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.tierstream.protocol.model.Priority;
+import io.tierstream.protocol.model.Routing;
+import io.tierstream.protocol.model.StreamConfig;
 import org.jspecify.annotations.Nullable;
 
 /** New values for the settings of a stream. A null component leaves its setting unchanged. */
@@ -14,5 +18,18 @@ public record StreamUpdate(
     public StreamUpdate(
             @Nullable Long segmentTargetBytesPerSecond, @Nullable Long retentionMillis, @Nullable Priority priority) {
         this(segmentTargetBytesPerSecond, retentionMillis, priority, null, null);
+    }
+
+    /** Returns the settings of a new stream: these values, and the defaults for the null ones. */
+    public StreamConfig createConfig(Routing routing, int partitionCount) {
+        StreamConfig defaults = StreamConfig.DEFAULT;
+        return new StreamConfig(
+                routing,
+                requireNonNullElse(segmentTargetBytesPerSecond, defaults.segmentTargetBytesPerSecond()),
+                requireNonNullElse(retentionMillis, defaults.retentionMillis()),
+                requireNonNullElse(priority, defaults.priority()),
+                partitionCount,
+                requireNonNullElse(retentionBytes, defaults.retentionBytes()),
+                requireNonNullElse(quotaBytesPerSecond, defaults.quotaBytesPerSecond()));
     }
 }

@@ -111,7 +111,8 @@ public final class NodeAgent {
                 self.zone(),
                 List.copyOf(roles),
                 self.containerCapacity(),
-                self.kafkaPort());
+                self.kafkaPort(),
+                self.httpUrl());
         loop.execute(this::sendHeartbeats);
     }
 

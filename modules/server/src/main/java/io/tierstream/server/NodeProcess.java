@@ -6,6 +6,8 @@ import io.netty.util.internal.PlatformDependent;
 import io.tierstream.controller.ControllerConfig;
 import io.tierstream.controller.ratis.RatisConfig;
 import io.tierstream.controller.ratis.RatisConsensus;
+import io.tierstream.http.HttpConfig;
+import io.tierstream.http.HttpListener;
 import io.tierstream.journal.disk.FileDisk;
 import io.tierstream.kafka.KafkaConfig;
 import io.tierstream.kafka.KafkaListener;
@@ -61,6 +63,7 @@ public final class NodeProcess implements AutoCloseable {
     private final NodeSecurity security;
     private final NodeAssembly assembly;
     private @Nullable KafkaListener kafkaListener;
+    private @Nullable HttpListener httpListener;
 
     private NodeProcess(NodeConfig config, Consumer<Throwable> fatalErrorHandler, ResourceStack resources)
             throws IOException, ExecutionException {
@@ -169,6 +172,19 @@ public final class NodeProcess implements AutoCloseable {
                     config.getValue(Settings.LISTEN_HOST),
                     config.getValue(Settings.LISTEN_PORT),
                     config.getValue(Settings.ADVERTISED_HOST));
+            if (self.httpUrl() != null) {
+                var httpConfig = new HttpConfig(
+                        self,
+                        config.getValue(Settings.LISTEN_HOST),
+                        config.getValue(Settings.HTTP_PORT),
+                        config.getValue(Settings.HTTP_LOOP_COUNT));
+                httpListener = new HttpListener(
+                        httpConfig,
+                        runtime::createLoop,
+                        server,
+                        security.createEdgeSecurity(),
+                        createDecoders("http", httpConfig.loopCount()));
+            }
             if (self.kafkaPort() > 0) {
                 kafkaListener = openKafkaListener(self, runtime, server);
             }
@@ -199,9 +215,13 @@ public final class NodeProcess implements AutoCloseable {
                 runtime::createLoop,
                 server,
                 security.createEdgeSecurity(),
-                resources.addResource(Executors.newFixedThreadPool(
-                        kafkaConfig.loopCount(),
-                        Thread.ofPlatform().name("kafka-decoder-", 0).daemon().factory())));
+                createDecoders("kafka", kafkaConfig.loopCount()));
+    }
+
+    private ExecutorService createDecoders(String listenerName, int threadCount) {
+        return resources.addResource(Executors.newFixedThreadPool(
+                threadCount,
+                Thread.ofPlatform().name(listenerName + "-decoder-", 0).daemon().factory()));
     }
 
     private @Nullable RatisConsensus openConsensus() throws IOException {
@@ -341,6 +361,9 @@ public final class NodeProcess implements AutoCloseable {
 
         @Override
         public void onViewChanged(ClusterView view) {
+            if (httpListener != null) {
+                httpListener.onViewChanged(view);
+            }
             if (kafkaListener != null) {
                 kafkaListener.onViewChanged(view);
             }

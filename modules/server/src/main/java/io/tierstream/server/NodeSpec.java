@@ -44,7 +44,8 @@ public record NodeSpec(
                 config.getValue(Settings.ZONE),
                 config.getValue(Settings.ROLES),
                 config.hasRole(Role.STORE) ? config.getValue(Settings.CONTAINER_LOOP_COUNT) : 0,
-                config.getValue(Settings.KAFKA_PORT));
+                config.getValue(Settings.KAFKA_PORT),
+                config.findHttpUrl());
         Map<Integer, ControllerConfig.Voter> votersById = new TreeMap<>();
         // Only the settings decide whether this node has the controller role.
         savedVoters.stream()

@@ -30,7 +30,7 @@ final class InProcessCluster implements AutoCloseable {
     private final int voterCount;
     private final S3Emulator emulator;
     private final URI emulatorUrl;
-    private final int firstPort = LoopbackPorts.reserveRange(2 * MAX_NODE_COUNT);
+    private final int firstPort = LoopbackPorts.reserveRange(3 * MAX_NODE_COUNT);
     private final Map<Integer, NodeProcess> nodes = new TreeMap<>();
     private final ResourceStack clients = new ResourceStack();
 
@@ -59,6 +59,10 @@ final class InProcessCluster implements AutoCloseable {
         return firstPort + MAX_NODE_COUNT + nodeId - 1;
     }
 
+    int getHttpPort(int nodeId) {
+        return getRaftPort(nodeId) + MAX_NODE_COUNT;
+    }
+
     Path getDataDirectory(int nodeId) {
         return directory.resolve("node-" + nodeId);
     }
@@ -72,6 +76,7 @@ final class InProcessCluster implements AutoCloseable {
                 IntStream.rangeClosed(1, voterCount)
                         .mapToObj(voterId -> voterId + "@" + HOST + ":" + getPort(voterId) + ":" + getRaftPort(voterId))
                         .collect(Collectors.joining(",")));
+        settings.put("http.port", String.valueOf(getHttpPort(nodeId)));
         settings.put("data.directory", getDataDirectory(nodeId).toString());
         settings.put("memory.budget", "256MiB");
         settings.put("journal.capacity", "128MiB");

@@ -2,11 +2,15 @@ package io.tierstream.text;
 
 import io.tierstream.client.GroupDescription;
 import io.tierstream.client.StreamDescription;
+import io.tierstream.protocol.message.ControllerMessage;
+import io.tierstream.protocol.message.ControllerMessage.ClusterStatus;
 import io.tierstream.protocol.message.GroupMessage.GroupSummary;
 import io.tierstream.protocol.message.GroupMessage.MemberInfo;
 import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.ContainerStatus;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.StreamInfo;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -110,5 +114,33 @@ public final class JsonReports {
         fields.put("lag_event_count", segment.lagEventCount());
         fields.put("member_id", segment.memberId());
         return fields;
+    }
+
+    /** Returns what the controller, containers and drains wait for. */
+    public static List<String> listAwaited(ClusterStatus status) {
+        List<String> descriptions = new ArrayList<>();
+        if (!status.awaited().isEmpty()) {
+            descriptions.add("controller: " + status.awaited());
+        }
+        for (ContainerStatus container : status.containers()) {
+            if (!container.awaited().isEmpty()) {
+                descriptions.add("container %d: %s".formatted(container.containerId(), container.awaited()));
+            }
+        }
+        for (ControllerMessage.Drain drain : status.drains()) {
+            if (!drain.awaited().isEmpty()) {
+                descriptions.add("the drain of node %d: %s".formatted(drain.nodeId(), drain.awaited()));
+            }
+        }
+        return descriptions;
+    }
+
+    /** {@code acknowledgedCount} includes the duplicates. */
+    public static Map<String, Object> describeAppend(long acknowledgedCount, long duplicateCount) {
+        Map<String, Object> counts = new LinkedHashMap<>();
+        counts.put("acknowledged_count", acknowledgedCount);
+        counts.put("appended_count", acknowledgedCount - duplicateCount);
+        counts.put("duplicate_count", duplicateCount);
+        return counts;
     }
 }

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The saved definition of a local cluster, from which its addresses and node settings follow.
  *
- * <p>Node ids start at 1. Node {@code n} serves on {@code basePort + 10 * (n - 1)}, and runs Raft and Kafka on the next two. The
+ * <p>Node ids start at 1. Node {@code n} serves on {@code basePort + 10 * (n - 1)}, and runs Raft, Kafka and HTTP on the next three. The
  * emulator listens on {@code basePort + 9}.
  *
  * @param objectStoreDirectory the emulator's data directory, or null for the default inside the cluster's directory
@@ -43,6 +43,7 @@ public record ClusterSpec(
     private static final int PORTS_PER_NODE = 10;
     private static final int RAFT_PORT_OFFSET = 1;
     private static final int KAFKA_PORT_OFFSET = 2;
+    private static final int HTTP_PORT_OFFSET = 3;
     private static final int OBJECT_STORE_PORT_OFFSET = 9;
     private static final int QUORUM_NODE_COUNT = 3;
     private static final String OVERRIDE_PREFIX = "set.";
@@ -52,6 +53,7 @@ public record ClusterSpec(
             Settings.LISTEN_HOST,
             Settings.LISTEN_PORT,
             Settings.KAFKA_PORT,
+            Settings.HTTP_PORT,
             Settings.ADVERTISED_HOST,
             Settings.SECURITY_DIRECTORY,
             Settings.DATA_DIRECTORY);
@@ -146,8 +148,8 @@ public record ClusterSpec(
     List<Integer> getNodePorts(int nodeId) {
         int port = getNodeAddress(nodeId).port();
         return hasControllerRole(nodeId)
-                ? List.of(port, port + RAFT_PORT_OFFSET, getKafkaPort(nodeId))
-                : List.of(port, getKafkaPort(nodeId));
+                ? List.of(port, port + RAFT_PORT_OFFSET, getKafkaPort(nodeId), port + HTTP_PORT_OFFSET)
+                : List.of(port, getKafkaPort(nodeId), port + HTTP_PORT_OFFSET);
     }
 
     /** Returns the number of voters, which is also the default replication factor. */

@@ -5,7 +5,9 @@ import io.tierstream.client.GroupStart;
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.protocol.message.GroupMessage.CreateGroup;
 import io.tierstream.protocol.message.GroupMessage.DeleteGroup;
+import io.tierstream.protocol.message.GroupMessage.DescribeGroup;
 import io.tierstream.protocol.message.GroupMessage.GroupKey;
+import io.tierstream.protocol.message.GroupMessage.GroupSnapshot;
 import io.tierstream.protocol.message.GroupMessage.GroupSummary;
 import io.tierstream.protocol.message.GroupMessage.Groups;
 import io.tierstream.protocol.message.GroupMessage.ResetGroup;
@@ -33,7 +35,13 @@ public final class GroupOperations {
     public CompletableFuture<GroupDescription> describeGroup(String streamName, String groupName) {
         return StreamGroups.locate(cluster, streamName)
                 .thenCompose(stream -> stream.fetchSnapshot(groupName))
-                .thenCompose(snapshot -> new LagCounter(cluster).describeGroup(snapshot));
+                .thenCompose(snapshot -> LagCounter.describeGroup(cluster, snapshot));
+    }
+
+    /** Describes a group whose coordinating container is known, without the controller. */
+    public CompletableFuture<GroupDescription> describeGroup(int containerId, GroupKey group) {
+        return cluster.callContainer(containerId, new DescribeGroup(group), GroupSnapshot.class)
+                .thenCompose(snapshot -> LagCounter.describeGroup(cluster, snapshot));
     }
 
     public CompletableFuture<Void> resetGroup(String streamName, String groupName, GroupStart start) {

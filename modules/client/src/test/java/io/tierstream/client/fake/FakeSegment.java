@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.event.EventBlock;
 import io.tierstream.protocol.message.SegmentMessage.SegmentTail;
+import io.tierstream.protocol.message.SegmentMessage.SegmentUsage;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.KeyRange;
@@ -115,6 +116,7 @@ public final class FakeSegment {
 
     SegmentTail getTail() {
         long lastTimeMicros = events.isEmpty() ? 0 : events.get(events.size() - 1).appendTimeMicros;
-        return new SegmentTail(info.segmentId(), events.size(), lastTimeMicros, successors, 0);
+        return new SegmentTail(
+                info.segmentId(), events.size(), lastTimeMicros, successors, 0, new SegmentUsage(0, 0, 0));
     }
 }

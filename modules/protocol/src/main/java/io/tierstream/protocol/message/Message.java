@@ -23,6 +23,7 @@ public sealed interface Message
                 RestoreMessage,
                 PartitionMessage,
                 TableMessage,
+                MetricsMessage,
                 SecurityMessage,
                 ControllerMessage {
     /** Releases the payload, if the message has one. */

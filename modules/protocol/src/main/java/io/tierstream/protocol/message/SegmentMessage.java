@@ -134,7 +134,15 @@ public sealed interface SegmentMessage extends Message {
      * @param baseOffset the partition offset of the segment's offset 0; 0 unless the stream is partitioned
      */
     record SegmentTail(
-            long segmentId, long endOffset, long lastAppendTimeMicros, List<SegmentInfo> successors, long baseOffset) {}
+            long segmentId,
+            long endOffset,
+            long lastAppendTimeMicros,
+            List<SegmentInfo> successors,
+            long baseOffset,
+            SegmentUsage usage) {}
+
+    /** The size of a segment's events, and how many are in object storage. The time has any value if none is. */
+    record SegmentUsage(long appendedBytes, long tieredEventCount, long lastTieredTimeMicros) {}
 
     /** Asks for this container's share of a stream's totals. The result is {@link StreamTotals}. */
     @TypeId(80)

@@ -9,6 +9,7 @@ import io.tierstream.protocol.message.ControllerMessage;
 import io.tierstream.protocol.message.GroupMessage;
 import io.tierstream.protocol.message.JournalMessage;
 import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.message.MetricsMessage;
 import io.tierstream.protocol.message.PartitionMessage;
 import io.tierstream.protocol.message.ReadMessage;
 import io.tierstream.protocol.message.RestoreMessage;
@@ -92,6 +93,7 @@ public final class AccessRules {
             ControllerMessage.BarrierCommitted.class,
             ControllerMessage.VoterState.class,
             PartitionMessage.PartitionResults.class,
+            MetricsMessage.ContainerMetrics.class,
             TableMessage.Table.class,
             TableMessage.TableUpdated.class,
             TableMessage.TableValues.class,
@@ -196,6 +198,7 @@ public final class AccessRules {
         // Administration of the cluster.
         for (Class<? extends Message> type : List.of(
                 ControllerMessage.GetClusterStatus.class,
+                MetricsMessage.GetContainerMetrics.class,
                 ControllerMessage.DeclareNodeLost.class,
                 ControllerMessage.SetNodeDraining.class,
                 ControllerMessage.RemoveNode.class,

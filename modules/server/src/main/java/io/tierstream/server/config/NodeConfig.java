@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The validated values of all {@link Settings} for one node. Immutable.
@@ -96,6 +97,13 @@ public final class NodeConfig {
 
     public boolean hasRole(Role role) {
         return getValue(Settings.ROLES).contains(role);
+    }
+
+    /** Returns the base URL of the HTTP listener, or null if it is disabled. */
+    public @Nullable String findHttpUrl() {
+        int port = getValue(Settings.HTTP_PORT);
+        String scheme = getValue(Settings.SECURITY_DIRECTORY).isPresent() ? "https://" : "http://";
+        return port == 0 ? null : scheme + new Address(getValue(Settings.ADVERTISED_HOST), port);
     }
 
     public Address getAdvertisedAddress() {

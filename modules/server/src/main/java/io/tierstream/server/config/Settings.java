@@ -149,6 +149,20 @@ public final class Settings {
             config -> (int) Math.round(Math.sqrt(CORE_COUNT / 2.0)),
             "The threads that host containers. Fewer threads form larger journal entries.");
 
+    public static final Setting<Integer> HTTP_PORT = defineDerived(
+            "http.port",
+            SettingType.ofInteger(0, 65_535),
+            "`listen.port` + 3",
+            config -> config.getValue(LISTEN_PORT) > 65_532 ? 0 : config.getValue(LISTEN_PORT) + 3,
+            "The port for the HTTP API, metrics and the console, on `listen.host`. 0 disables the listener.");
+
+    public static final Setting<Integer> HTTP_LOOP_COUNT = defineDerived(
+            "http.loop-count",
+            SettingType.ofInteger(1, 256),
+            "`store.loop-count`",
+            config -> config.getValue(CONTAINER_LOOP_COUNT),
+            "The threads that serve HTTP connections.");
+
     public static final Setting<Integer> KAFKA_PORT = define(
             "kafka.port",
             SettingType.ofInteger(0, 65_535),

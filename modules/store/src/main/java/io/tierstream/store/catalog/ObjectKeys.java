@@ -27,7 +27,7 @@ public final class ObjectKeys {
         return MANIFEST_PREFIX + containerId + "/";
     }
 
-    int getContainerId() {
+    public int getContainerId() {
         return containerId;
     }
 

@@ -6,6 +6,7 @@ import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.Message.Request;
 import io.tierstream.protocol.message.Message.Response;
 import io.tierstream.protocol.message.Message.Success;
+import io.tierstream.protocol.message.MetricsMessage.GetContainerMetrics;
 import io.tierstream.protocol.message.PartitionMessage.AppendToPartitions;
 import io.tierstream.protocol.message.RestoreMessage;
 import io.tierstream.protocol.message.RetentionMessage.ExpireStream;
@@ -66,6 +67,7 @@ final class ContainerServices {
             new Failure(ErrorCode.THROTTLED, "the journal is full until tiering to the object store catches up");
 
     private final ContainerContext context;
+    private final int containerId;
     private final Catalog catalog;
     private final LoadMeter loadMeter;
     private final AppendService appendService;
@@ -81,6 +83,7 @@ final class ContainerServices {
 
     ContainerServices(ContainerContext context, TieringTarget target, ObjectKeys keys, String clusterId) {
         this.context = context;
+        this.containerId = keys.getContainerId();
         this.catalog = new Catalog(context, target.objectStore(), target.workers(), keys);
         this.loadMeter = new LoadMeter(context.loop());
         this.appendService = new AppendService(context, loadMeter);
@@ -150,6 +153,9 @@ final class ContainerServices {
         Consumer<TierstreamException> errorSender = error -> sender.accept(Failure.of(error));
         if (request.body() instanceof ListChunks listing) {
             Tasks.handleOutcome(context.loop(), catalog.listChunks(listing), sender::accept, errorSender);
+        } else if (request.body() instanceof GetContainerMetrics(int maxGroupCount)) {
+            createSender(connection, request)
+                    .accept(MetricsQuery.collectMetrics(context, containerId, appendService.isPacing(), maxGroupCount));
         } else if (request.body() instanceof RestoreMessage step) {
             Tasks.handleOutcome(context.loop(), restore.executeRequest(step), sender, errorSender);
         } else {

@@ -69,6 +69,10 @@ public final class GroupCatalog {
         return groupsByStream.containsKey(streamId);
     }
 
+    public Stream<GroupKey> streamKeys() {
+        return streamGroups().map(GroupState::getKey);
+    }
+
     long getGeneration() {
         return generation;
     }

@@ -39,6 +39,7 @@ public final class LogWriter {
     private final EntryBuilder builder;
     private final Deque<CommitTask> commitTasks = new ArrayDeque<>();
     private final IntArrayFIFOQueue uncommittedEntrySizes = new IntArrayFIFOQueue();
+    private final CommitMeter commitMeter = new CommitMeter();
     private final Runnable flushTask = this::runScheduledFlush;
     private long openIndex;
     private long committedIndex;
@@ -83,6 +84,10 @@ public final class LogWriter {
     /** Returns the index that {@link #getCommittedIndex} must reach for every change so far to be committed. */
     public long getEndIndex() {
         return builder.isStarted() ? openIndex + 1 : openIndex;
+    }
+
+    public CommitMeter getCommitMeter() {
+        return commitMeter;
     }
 
     public long getUncommittedBytes() {
@@ -134,6 +139,7 @@ public final class LogWriter {
                 events.lastSequence(),
                 session.getNumber());
         output.writeBytes(events.buffer(), events.recordsIndex(), events.recordBytes());
+        commitMeter.recordBlock(openIndex, events.eventCount(), events.recordBytes(), nowNanos);
         state.applyBlock(segment, events.writer(), events.extendedRange(), output, blockIndex, openIndex, nowNanos);
         scheduleFlush();
     }
@@ -182,6 +188,7 @@ public final class LogWriter {
     }
 
     public void onCommitted(long endIndex) {
+        commitMeter.recordCommit(endIndex, loop.getNanos());
         for (; committedIndex < endIndex; committedIndex++) {
             uncommittedEntryBytes -= uncommittedEntrySizes.dequeueInt();
         }

@@ -3,6 +3,7 @@ package io.tierstream.store.state;
 import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.event.EventBlock;
 import io.tierstream.protocol.message.SegmentMessage.SegmentTail;
+import io.tierstream.protocol.message.SegmentMessage.SegmentUsage;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.KeyRouter;
@@ -114,7 +115,16 @@ public final class Segment {
     }
 
     public SegmentTail getTail() {
-        return new SegmentTail(getId(), endOffset, lastAppendTimeMicros, successors, getBaseOffset());
+        return new SegmentTail(
+                getId(),
+                endOffset,
+                lastAppendTimeMicros,
+                successors,
+                getBaseOffset(),
+                new SegmentUsage(
+                        getAppendedBytes(),
+                        getTieredPrefix().endOffset(),
+                        getTieredPrefix().lastAppendTimeMicros()));
     }
 
     public long getEndOffset() {

@@ -1,0 +1,372 @@
+package io.tierstream.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tierstream.cli.cluster.ClusterSpec;
+import io.tierstream.cli.cluster.LocalCluster;
+import io.tierstream.cli.cluster.Polling;
+import io.tierstream.cli.cluster.TemporaryCluster;
+import io.tierstream.client.ClientOptions;
+import io.tierstream.client.Credentials;
+import io.tierstream.client.TierstreamClient;
+import io.tierstream.http.Route;
+import io.tierstream.protocol.security.Permission;
+import io.tierstream.protocol.security.Right;
+import io.tierstream.protocol.security.Token;
+import java.io.BufferedReader;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URLEncoder;
+import java.net.http.HttpClient;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.Timeout;
+
+/** The HTTP API, metrics and the console on a secured cluster of three processes. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+@Timeout(300)
+class HttpIT {
+    private static final Duration TIMEOUT = Duration.ofMinutes(2);
+    private static final Path ROOT_DIRECTORY = Path.of("../..");
+    private static final Pattern METRIC_NAME = Pattern.compile("tierstream_[a-z_]+");
+
+    private static TemporaryCluster temporaryCluster;
+    private static LocalCluster cluster;
+    private static TierstreamClient client;
+    private static final List<HttpCaller> NODES = new ArrayList<>();
+    private static HttpCaller http;
+
+    @BeforeAll
+    static void startCluster() throws Exception {
+        temporaryCluster =
+                TemporaryCluster.start(3, ClusterSpec.parseOverrides(List.of("journal.capacity=512MiB"), true));
+        cluster = temporaryCluster.getCluster();
+        Credentials credentials = cluster.findAdminCredentials();
+        client = TierstreamClient.connect(cluster.getEndpoints(), ClientOptions.DEFAULT.withCredentials(credentials));
+        HttpClient httpClient = HttpCaller.createClient(credentials.caFile());
+        for (int nodeId : cluster.getSpec().getNodeIds()) {
+            NODES.add(new HttpCaller(
+                    httpClient,
+                    cluster.getNodeConfig(nodeId).findHttpUrl(),
+                    credentials.token().formatWithSecret()));
+        }
+        http = NODES.getFirst();
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        if (client != null) {
+            client.close();
+        }
+        if (temporaryCluster != null) {
+            temporaryCluster.close();
+        }
+    }
+
+    @Test
+    void appendsLinesAsPeopleSaveThemAndStopsAtAnInvalidOne() throws IOException {
+        http.fetchText("PUT /v1/streams/lines", "");
+        String target = "POST /v1/streams/lines/events?key_field=a.b&writer_id=w&sequence_field=n";
+        String first = "{\"a\":{\"b\":7.0},\"n\":1}";
+        String second = "{\"a\":{\"b\":7},\"n\":2,\"text\":\"é\"}";
+        var refusal = http.sendRequest(target, "\uFEFF" + first + "\r\n\r\n{\"n\":2}\r\n" + second);
+        assertThat(refusal.statusCode()).isEqualTo(400);
+        assertThat(refusal.body())
+                .contains("line 3: key_field 'a.b' is missing", "\"acknowledged_count\":1", "\"line\":3");
+        assertThat(NODES.get(1).fetchText(target, first + "\n" + second))
+                .contains("\"appended_count\":1,\"duplicate_count\":1");
+        assertThat(http.sendRequest(target, second + "\n" + first).body())
+                .contains("line 2: sequence=1 must be greater");
+        assertThat(http.fetchText("GET /v1/streams/lines/events?key=7&format=value", "")
+                        .lines())
+                .containsExactly(first, second);
+    }
+
+    @Test
+    void administersStreamsAndAppendsToARecreatedOne() throws IOException {
+        for (int round = 0; round < 4; round++) {
+            assertThat(http.fetchText("PUT /v1/streams/s", "{\"split_at\":[\"m\"],\"priority\":\"low\"}"))
+                    .contains("\"active_segment_count\":2", "\"low\"");
+            http.fetchText("POST /v1/streams/s/events?key=k", "round " + round);
+            assertThat(http.fetchJson("GET /v1/streams/s/events", "")
+                            .get("value")
+                            .asText())
+                    .isEqualTo("round " + round);
+            http.fetchText("DELETE /v1/streams/s", "");
+        }
+        assertThat(http.sendRequest("POST /v1/streams/s/events?key=k", "x").statusCode())
+                .isEqualTo(404);
+        http.fetchText("PUT /v1/streams/s", "");
+        http.fetchText("POST /v1/streams/s/events?key=k", "a\nb");
+        assertThat(http.fetchText("PATCH /v1/streams/s", "{\"retention_ms\":86400000}"))
+                .contains("\"retention_ms\":86400000");
+        http.fetchText("PUT /v1/streams/s/groups/g", "{\"from\":\"start\"}");
+        assertThat(http.fetchText("GET /v1/streams/s/groups/g", "")).contains("\"lag_event_count\":2");
+        http.fetchText("DELETE /v1/streams/s/groups/g", "");
+        assertThat(http.fetchJson("GET /v1/streams/s/groups", "").get("groups")).isEmpty();
+        http.fetchText("POST /v1/streams/s/flush", "");
+        assertThat(http.fetchText("GET /v1/streams/s/files", "")).contains("s3://");
+        assertThat(http.fetchText("GET /v1/streams/s/segments", "")).contains("\"tiered_event_count\":2");
+        http.fetchText("POST /v1/streams/s/truncate", "{\"before\":\"now\"}");
+        assertThat(http.fetchText("GET /v1/streams/s/events", "")).isEmpty();
+    }
+
+    @Test
+    void refusesMissingWrongRevokedAndUnderPrivilegedTokensOnEveryRoute() throws IOException {
+        http.fetchText("PUT /v1/streams/private", "");
+        http.fetchText("POST /v1/streams/private/events?key=k", "secret");
+        Token revoked = createToken(Right.ADMIN, "");
+        try (BufferedReader follower =
+                http.withToken(revoked.formatWithSecret()).openLines("/v1/streams/private/events?from=tail&follow")) {
+            client.getAdmin().revokeToken(revoked.tokenId());
+            assertThatThrownBy(() -> follower.lines().toList()).isInstanceOf(UncheckedIOException.class);
+        }
+        for (String token : Arrays.asList(
+                null, "text", new Token(0, Token.generateSecret()).formatWithSecret(), revoked.formatWithSecret())) {
+            assertOnlyAllowed(token, 401, Set.of());
+        }
+        String outsider = createToken(Right.ADMIN, "public").formatWithSecret();
+        assertOnlyAllowed(outsider, 403, Set.of(Route.LIST_STREAMS));
+        assertThat(http.withToken(outsider).fetchJson("GET /v1/streams", "").get("streams"))
+                .isEmpty();
+        assertOnlyAllowed(
+                createToken(Right.APPEND, "private").formatWithSecret(),
+                403,
+                Set.of(Route.LIST_STREAMS, Route.APPEND_EVENTS));
+        assertOnlyAllowed(
+                createToken(Right.READ, "private").formatWithSecret(),
+                403,
+                Set.of(
+                        Route.LIST_STREAMS,
+                        Route.READ_EVENTS,
+                        Route.DESCRIBE_STREAM,
+                        Route.LIST_FILES,
+                        Route.LIST_SEGMENTS,
+                        Route.LIST_GROUPS,
+                        Route.RESET_GROUP,
+                        Route.DESCRIBE_GROUP,
+                        Route.DELETE_GROUP));
+    }
+
+    @Test
+    void holdsBackAnUnreadResponseWithoutLosingEvents() throws IOException {
+        http.fetchText("PUT /v1/streams/large", "");
+        List<String> lines = IntStream.range(0, 60_000)
+                .mapToObj(index -> index + "x".repeat(1000))
+                .toList();
+        try (BufferedReader follower = http.openLines("/v1/streams/large/events?follow&format=value&limit=60000")) {
+            http.fetchText("POST /v1/streams/large/events?key=k", String.join("\n", lines));
+            http.fetchText("POST /v1/streams/large/flush", "");
+            assertThat(follower.lines().toList().equals(lines)).isTrue();
+        }
+    }
+
+    @Test
+    void exportsTheDocumentedMetrics() throws IOException {
+        http.fetchText("PUT /v1/streams/measured", "");
+        http.fetchText("PUT /v1/streams/measured/groups/g", "{\"from\":\"start\"}");
+        http.fetchText("POST /v1/streams/measured/events?key=k", "a\nb\nc");
+        var text = new StringBuilder();
+        for (HttpCaller node : NODES) {
+            assertThat(Polling.waitUntil(
+                            () -> node.withToken(null)
+                                            .sendRequest("GET /readyz", "")
+                                            .statusCode()
+                                    == 200,
+                            TIMEOUT))
+                    .isTrue();
+            text.append(node.fetchText("GET /metrics", ""));
+        }
+        assertThat(text)
+                .containsPattern("tierstream_group_lag_events\\{group=\"[^\"]*/g\",stream=\"measured\"} 3.0")
+                .containsPattern("tierstream_appended_events_total\\S+ [1-9]");
+        Set<String> names = findMetricNames(text.toString().replaceAll("_(bucket|count|sum)\\{", "{"));
+        assertThat(findMetricNames(Files.readString(ROOT_DIRECTORY.resolve("docs/monitoring.md"))))
+                .isEqualTo(names);
+        assertThat(findMetricNames(text.toString()))
+                .containsAll(findMetricNames(Files.readString(ROOT_DIRECTORY.resolve("docs/alerts.yml"))));
+    }
+
+    @Test
+    void showsAStreamInChromium() throws IOException {
+        Optional<Path> chromium = Stream.of(System.getenv("PATH").split(File.pathSeparator, -1))
+                .map(directory -> Path.of(directory, "chromium"))
+                .filter(Files::isExecutable)
+                .findFirst();
+        assumeTrue(
+                chromium.isPresent() && Files.isDirectory(ROOT_DIRECTORY.resolve("modules/http/node_modules")),
+                "needs chromium on PATH, and `npm ci` in modules/http");
+        http.fetchText("PUT /v1/streams/console", "");
+        http.fetchText("PUT /v1/streams/console/groups/audit", "{\"from\":\"start\"}");
+        String markup = "<img src=x onerror=alert(1)>";
+        http.fetchText("POST /v1/streams/console/events?key=" + URLEncoder.encode(markup, UTF_8), markup);
+        http.fetchText("POST /v1/streams/console/scale", "{\"split_at\":[\"<b>boundary</b>\"]}");
+        http.fetchText("POST /v1/streams/console/events?key=a", "after the split");
+        http.fetchText("POST /v1/streams/console/scale", "{\"merge_at\":[\"<b>boundary</b>\"]}");
+        http.fetchText("POST /v1/streams/console/events?key=z", "after the merge");
+        var result = CommandRunner.waitForResult(new ProcessBuilder(
+                        "node",
+                        ROOT_DIRECTORY
+                                .resolve("modules/http/src/test/js/check-console.js")
+                                .toString(),
+                        http.url(),
+                        chromium.get().toString(),
+                        cluster.getAuthority().getAdminTokenFile().toString(),
+                        "target/console.png")
+                .start());
+        assertThat(result.exitStatus()).as(result.errors()).isZero();
+    }
+
+    /** Runs last, since it leaves a node down. */
+    @Test
+    @Order(Integer.MAX_VALUE)
+    void storesAndDeliversEachEventOnceWhileItsNodeIsKilled() throws Exception {
+        int writerCount = 4;
+        int requestCount = 40;
+        int lineCount = 250;
+        http.fetchText("PUT /v1/streams/fault", "{\"split_at\":[\"1\",\"2\",\"3\"]}");
+        Map<String, Integer> nextIndexByKey = new HashMap<>();
+        try (var threads = Executors.newVirtualThreadPerTaskExecutor();
+                BufferedReader follower = http.openLines("/v1/streams/fault/events?follow&cuts")) {
+            List<Future<?>> writers = new ArrayList<>();
+            for (int writerIndex = 0; writerIndex < writerCount; writerIndex++) {
+                String target =
+                        "POST /v1/streams/fault/events?key=%1$d&writer_id=%1$d&sequence_field=n".formatted(writerIndex);
+                writers.add(threads.submit(() -> {
+                    for (int start = 0; start < requestCount * lineCount; start += lineCount) {
+                        appendUntilAcknowledged(
+                                target,
+                                IntStream.range(start, start + lineCount)
+                                        .mapToObj("{\"n\":%d}\n"::formatted)
+                                        .collect(Collectors.joining()));
+                    }
+                    return null;
+                }));
+            }
+            // A consumer that processes the events before a cut only when that cut arrives.
+            List<JsonNode> events = new ArrayList<>();
+            String cut = "start";
+            int receivedCount = 0;
+            try {
+                for (String line = follower.readLine(); ; line = follower.readLine()) {
+                    JsonNode object = CommandRunner.parseJson(line);
+                    if (object.has("cut")) {
+                        cut = object.get("cut").asText();
+                        events.forEach(event -> checkNextEvent(nextIndexByKey, event));
+                        events.clear();
+                    } else {
+                        events.add(object);
+                        if (++receivedCount == writerCount * requestCount * lineCount / 2) {
+                            cluster.getNode(1).kill();
+                        }
+                    }
+                }
+            } catch (IOException expected) {
+                assertThat(cluster.getNode(1).isRunning()).isFalse();
+            }
+            for (Future<?> writer : writers) {
+                writer.get();
+            }
+            NODES.get(2)
+                    .fetchText("GET /v1/streams/fault/events?from=" + cut, "")
+                    .lines()
+                    .forEach(line -> checkNextEvent(nextIndexByKey, CommandRunner.parseJson(line)));
+        }
+        assertThat(nextIndexByKey.values()).hasSize(writerCount).containsOnly(requestCount * lineCount);
+        assertThat(Polling.waitUntil(
+                        () -> NODES.get(1)
+                                .fetchText("GET /metrics", "")
+                                .contains("tierstream_nodes{state=\"down\"} 1.0"),
+                        TIMEOUT))
+                .isTrue();
+    }
+
+    private static void checkNextEvent(Map<String, Integer> nextIndexByKey, JsonNode event) {
+        int expectedIndex = nextIndexByKey.merge(event.get("key").asText(), 1, Integer::sum) - 1;
+        assertThat(event.get("value").asText()).isEqualTo("{\"n\":%d}".formatted(expectedIndex));
+    }
+
+    /** Uses the first node that answers. */
+    private static void appendUntilAcknowledged(String target, String body) throws IOException {
+        try {
+            http.fetchText(target, body);
+        } catch (IOException nodeFailure) {
+            NODES.get(1).fetchText(target, body);
+        }
+    }
+
+    private static Token createToken(Right right, String prefix) throws IOException {
+        Token token = client.getAdmin().createToken("user", List.of(new Permission(right, prefix)));
+        for (HttpCaller node : NODES) {
+            assertThat(Polling.waitUntil(
+                            () -> node.withToken(token.formatWithSecret())
+                                            .sendRequest("GET /v1/streams", "")
+                                            .statusCode()
+                                    == 200,
+                            TIMEOUT))
+                    .isTrue();
+        }
+        return token;
+    }
+
+    private static void assertOnlyAllowed(String token, int refusalStatus, Set<Route> allowedRoutes)
+            throws IOException {
+        for (Route route : Route.values()) {
+            String path = route.getPathTemplate()
+                    .replace("{stream}", "private")
+                    .replace("{group}", "g")
+                    .replace("{file}", "main.js");
+            String body = switch (route) {
+                case SCALE_STREAM -> "{\"split_at\":[\"m\"]}";
+                case TRUNCATE_STREAM -> "{\"before\":\"now\"}";
+                case RESET_GROUP -> "{\"from\":\"start\"}";
+                default -> route.getMethod().equals("GET") ? "" : "{}";
+            };
+            var response = http.withToken(token)
+                    .sendRequest(route.getMethod() + " " + path + (route == Route.APPEND_EVENTS ? "?key=k" : ""), body);
+            Set<Integer> expected = !route.isPublic() && !allowedRoutes.contains(route)
+                    ? Set.of(refusalStatus)
+                    : route == Route.DESCRIBE_GROUP
+                            ? Set.of(404)
+                            : route == Route.GET_READINESS ? Set.of(200, 503) : Set.of(200);
+            assertThat(response.statusCode())
+                    .as("%s: %s", route, response.body())
+                    .isIn(expected);
+        }
+    }
+
+    private static Set<String> findMetricNames(String text) {
+        return METRIC_NAME
+                .matcher(text)
+                .results()
+                .map(MatchResult::group)
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+}

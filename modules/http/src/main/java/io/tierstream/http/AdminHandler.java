@@ -1,0 +1,175 @@
+package io.tierstream.http;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.tierstream.client.StreamUpdate;
+import io.tierstream.client.admin.AdminOperations;
+import io.tierstream.client.cluster.ClusterClient;
+import io.tierstream.client.group.GroupOperations;
+import io.tierstream.protocol.message.ControllerMessage.Layout;
+import io.tierstream.protocol.message.ControllerMessage.ListStreams;
+import io.tierstream.protocol.message.ControllerMessage.Streams;
+import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.Partitions;
+import io.tierstream.protocol.model.Priority;
+import io.tierstream.protocol.model.Routing;
+import io.tierstream.protocol.model.StreamConfig;
+import io.tierstream.text.JsonReports;
+import java.io.ByteArrayOutputStream;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/** Serves the routes whose request and response are one JSON object each. */
+final class AdminHandler implements RequestHandler {
+    private static final int MAX_BODY_BYTES = 1 << 20;
+    private static final List<String> UPDATE_FIELDS =
+            List.of("segment_target_bytes_per_s", "retention_ms", "retention_bytes", "quota_bytes_per_s", "priority");
+    private static final List<String> CREATE_FIELDS = Stream.concat(
+                    Stream.of("routing", "partition_count", "split_at"), UPDATE_FIELDS.stream())
+            .toList();
+
+    private final Exchange exchange;
+    private final Route route;
+    private final Parameters parameters;
+    private final ClusterClient cluster;
+    private final AdminOperations admin;
+    private final GroupOperations groups;
+    private final ByteArrayOutputStream body = new ByteArrayOutputStream();
+
+    AdminHandler(Exchange exchange, Route route, Parameters parameters) {
+        this.exchange = exchange;
+        this.route = route;
+        this.parameters = parameters;
+        this.cluster = exchange.getClients().getCluster();
+        this.admin = new AdminOperations(cluster);
+        this.groups = new GroupOperations(cluster, exchange.getLoop().getDecoders());
+    }
+
+    void start() {
+        exchange.setHandler(this);
+        exchange.resumeInput();
+    }
+
+    @Override
+    public void onContent(ByteBuf content, boolean last) {
+        if (body.size() + content.readableBytes() > MAX_BODY_BYTES) {
+            exchange.refuse(
+                    HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE,
+                    "the body exceeds the limit of %d bytes".formatted(MAX_BODY_BYTES));
+            return;
+        }
+        MemoryBudget budget = exchange.getLoop().getInputBudget();
+        budget.addBytes(content.readableBytes());
+        body.writeBytes(ByteBufUtil.getBytes(content));
+        if (last) {
+            HttpResponseStatus status =
+                    route == Route.CREATE_STREAM ? HttpResponseStatus.CREATED : HttpResponseStatus.OK;
+            exchange.awaitResult(executeRequest(), fields -> exchange.sendJson(status, fields));
+        } else {
+            budget.checkLimit();
+        }
+    }
+
+    @Override
+    public void onClosed() {
+        exchange.getLoop().getInputBudget().addBytes(-body.size());
+    }
+
+    private CompletableFuture<Map<String, Object>> executeRequest() {
+        return switch (route) {
+            case DESCRIBE_CLUSTER -> admin.getClusterStatus().thenApply(ClusterReports::describeCluster);
+            case GET_CLUSTER_LOAD -> ClusterReports.fetchLoad(cluster);
+            case LIST_STREAMS ->
+                cluster.callController(
+                                new ListStreams(requireNonNullElse(parameters.findText("after"), "")), Streams.class)
+                        .thenApply(page -> Map.of(
+                                "streams",
+                                page.streams().stream()
+                                        .map(JsonReports::describeSettings)
+                                        .toList()));
+            default -> executeStreamRequest(parameters.getStreamName());
+        };
+    }
+
+    private CompletableFuture<Map<String, Object>> executeStreamRequest(String name) {
+        return switch (route) {
+            case CREATE_STREAM -> {
+                JsonBody json = parseBody(CREATE_FIELDS);
+                yield describeLayout(admin.createStream(name, parseConfig(json), json.getKeys("split_at")));
+            }
+            case DESCRIBE_STREAM -> admin.describeStream(name).thenApply(JsonReports::describeStream);
+            case UPDATE_STREAM -> describeLayout(admin.updateStream(name, parseUpdate(parseBody(UPDATE_FIELDS))));
+            case DELETE_STREAM -> describeSuccess(admin.deleteStream(name));
+            case SCALE_STREAM -> {
+                JsonBody json = parseBody(List.of("split_at", "merge_at"));
+                yield describeLayout(admin.scaleStream(name, json.getKeys("split_at"), json.getKeys("merge_at")));
+            }
+            case FLUSH_STREAM -> describeSuccess(admin.flushStream(name));
+            case TRUNCATE_STREAM ->
+                describeSuccess(admin.truncateStream(
+                        name, parseBody(List.of("before")).getValue("before", Parameters::parseTime)));
+            case LIST_FILES ->
+                admin.listChunkUrls(
+                                name,
+                                requireNonNullElse(parameters.findKey("key_prefix"), Bytes.EMPTY),
+                                parameters.findTime("from"),
+                                parameters.findTime("to"))
+                        .thenApply(urls -> Map.of("files", urls));
+            case LIST_SEGMENTS -> LineageReport.fetchLineage(cluster, name, parameters.findTime("from"));
+            case LIST_GROUPS -> groups.listGroups(name).thenApply(JsonReports::describeGroups);
+            case DESCRIBE_GROUP ->
+                groups.describeGroup(name, parameters.getPathVariable("group")).thenApply(JsonReports::describeGroup);
+            case RESET_GROUP ->
+                describeSuccess(groups.resetGroup(
+                        name,
+                        parameters.getPathVariable("group"),
+                        parseBody(List.of("from")).getValue("from", Parameters::parseStart)));
+            case DELETE_GROUP -> describeSuccess(groups.deleteGroup(name, parameters.getPathVariable("group")));
+            default -> throw new IllegalStateException("route=%s has no handler".formatted(route));
+        };
+    }
+
+    private JsonBody parseBody(List<String> fieldNames) {
+        return new JsonBody(body.toByteArray(), fieldNames);
+    }
+
+    private static StreamUpdate parseUpdate(JsonBody json) {
+        return new StreamUpdate(
+                json.findInteger("segment_target_bytes_per_s", 1, Long.MAX_VALUE),
+                json.findInteger("retention_ms", 0, TimeUnit.NANOSECONDS.toMillis(Long.MAX_VALUE)),
+                json.findValue("priority", Parameters.createConstantParser(Priority.class)),
+                json.findInteger("retention_bytes", 0, Long.MAX_VALUE),
+                json.findInteger("quota_bytes_per_s", 0, Long.MAX_VALUE));
+    }
+
+    private static StreamConfig parseConfig(JsonBody json) {
+        Routing routing = requireNonNullElse(
+                json.findValue("routing", Parameters.createConstantParser(Routing.class)),
+                StreamConfig.DEFAULT.routing());
+        long partitionCount = requireNonNullElse(json.findInteger("partition_count", 0, Partitions.MAX_COUNT), 0L);
+        if ((routing == Routing.PARTITIONED) != (partitionCount > 0)) {
+            throw HttpErrors.createInvalid(
+                    "routing=partitioned and a positive partition_count must be passed together");
+        }
+        return parseUpdate(json).createConfig(routing, (int) partitionCount);
+    }
+
+    private static CompletableFuture<Map<String, Object>> describeLayout(CompletableFuture<Layout> result) {
+        return result.thenApply(layout -> {
+            Map<String, Object> fields = JsonReports.describeSettings(layout.stream());
+            fields.put("epoch", layout.epoch());
+            fields.put("active_segment_count", layout.segments().size());
+            return fields;
+        });
+    }
+
+    private static CompletableFuture<Map<String, Object>> describeSuccess(CompletableFuture<Void> result) {
+        return result.thenApply(_ -> Map.of());
+    }
+}

@@ -1,0 +1,50 @@
+package io.tierstream.http;
+
+import io.tierstream.protocol.model.ClusterView;
+import io.tierstream.protocol.netty.NettyServer;
+import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.protocol.security.EdgeSecurity;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+
+/**
+ * A node's port for the HTTP API, metrics and the console. It translates requests for the client's state machines, and
+ * keeps nothing that a crash could lose. Thread-safe; it closes with its runtime.
+ */
+public final class HttpListener {
+    private final List<HttpLoop> loops = new ArrayList<>();
+    private final NodeMonitor monitor;
+
+    /**
+     * Binds the port.
+     *
+     * @param decoders decode tiered slices
+     */
+    public HttpListener(
+            HttpConfig config,
+            Function<String, EventLoop> loopFactory,
+            NettyServer server,
+            EdgeSecurity security,
+            Executor decoders)
+            throws IOException {
+        for (int index = 0; index < config.loopCount(); index++) {
+            loops.add(new HttpLoop(config, loopFactory.apply("http-" + index), decoders));
+        }
+        monitor = new NodeMonitor(config.self(), loops.getFirst().getEventLoop(), decoders);
+        var router = new Router(config, security, monitor);
+        server.listenEdge(
+                config.listenHost(),
+                config.port(),
+                loops.stream().map(HttpLoop::getEventLoop).toList(),
+                (channel, loopIndex) ->
+                        new HttpConnection(loops.get(loopIndex), channel, router).install(security.getTlsContext()));
+    }
+
+    public void onViewChanged(ClusterView view) {
+        loops.forEach(loop -> loop.getEventLoop().execute(() -> loop.setView(view)));
+        monitor.onViewChanged(view);
+    }
+}

@@ -1,0 +1,72 @@
+package io.tierstream.http;
+
+import io.tierstream.protocol.model.ClusterView;
+import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.protocol.security.EdgeSession;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** What the HTTP connections of one event loop share. Confined to that loop. */
+final class HttpLoop {
+    private static final long SWEEP_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(10);
+
+    private final HttpConfig config;
+    private final EventLoop loop;
+    private final Executor decoders;
+    private final MemoryBudget inputBudget;
+    private final MemoryBudget outputBudget;
+    private final Map<Long, TokenClients> clientsByToken = new HashMap<>();
+    private @Nullable ClusterView view;
+
+    HttpLoop(HttpConfig config, EventLoop loop, Executor decoders) {
+        this.config = config;
+        this.loop = loop;
+        this.decoders = decoders;
+        long budgetBytes = Runtime.getRuntime().maxMemory() / 16 / config.loopCount();
+        this.inputBudget = new MemoryBudget("request bodies", budgetBytes);
+        this.outputBudget = new MemoryBudget("unread responses", budgetBytes);
+        loop.execute(this::sweepClients);
+    }
+
+    EventLoop getEventLoop() {
+        return loop;
+    }
+
+    Executor getDecoders() {
+        return decoders;
+    }
+
+    MemoryBudget getInputBudget() {
+        return inputBudget;
+    }
+
+    MemoryBudget getOutputBudget() {
+        return outputBudget;
+    }
+
+    void setView(ClusterView newView) {
+        view = newView;
+        clientsByToken
+                .values()
+                .forEach(clients -> clients.getCluster().getViewTracker().offerView(newView));
+    }
+
+    /** Returns the clients that act with the rights of {@code session}. */
+    TokenClients getClients(EdgeSession session) {
+        return clientsByToken.computeIfAbsent(session.getTokenId(), _ -> {
+            var clients = new TokenClients(session, loop, config.self().address());
+            if (view != null) {
+                clients.getCluster().getViewTracker().offerView(view);
+            }
+            return clients;
+        });
+    }
+
+    private void sweepClients() {
+        clientsByToken.values().removeIf(TokenClients::sweepWriters);
+        loop.schedule(SWEEP_INTERVAL_NANOS, this::sweepClients);
+    }
+}

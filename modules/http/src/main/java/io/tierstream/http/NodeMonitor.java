@@ -1,0 +1,170 @@
+package io.tierstream.http;
+
+import io.tierstream.client.GroupDescription;
+import io.tierstream.client.admin.AdminOperations;
+import io.tierstream.client.cluster.ClusterClient;
+import io.tierstream.client.cluster.Futures;
+import io.tierstream.client.group.GroupOperations;
+import io.tierstream.protocol.message.MetricsMessage.ContainerMetrics;
+import io.tierstream.protocol.message.MetricsMessage.GetContainerMetrics;
+import io.tierstream.protocol.message.MetricsMessage.GroupName;
+import io.tierstream.protocol.message.SegmentMessage.GetStreamTotals;
+import io.tierstream.protocol.message.SegmentMessage.StreamTotals;
+import io.tierstream.protocol.model.ClusterView;
+import io.tierstream.protocol.model.ClusterView.Member;
+import io.tierstream.protocol.model.ClusterView.Ownership;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.NodeInfo;
+import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.text.JsonText;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects this node's metrics and readiness on demand, with the node's own rights. Requests share a result for a second,
+ * so their rate does not decide the load on the cluster. Thread-safe; it works on one loop.
+ */
+final class NodeMonitor {
+    private static final int MAX_GROUP_COUNT = 1000;
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
+    private static final long RESULT_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** Leaves out the groups whose lineage takes too long to follow, so that a scrape ends within its usual 10 s. */
+    private static final long GROUP_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    private static final long NO_STREAM = -1;
+
+    private final NodeInfo self;
+    private final EventLoop loop;
+    private final Executor decoders;
+    private final SharedResult<byte[]> metrics = new SharedResult<>(this::fetchMetrics);
+    private final SharedResult<List<StreamTotals>> readiness = new SharedResult<>(this::confirmContainers);
+    private @Nullable ClusterClient cluster;
+    private ClusterView view = new ClusterView("", -1, List.of(), List.of(), List.of());
+
+    NodeMonitor(NodeInfo self, EventLoop loop, Executor decoders) {
+        this.self = self;
+        this.loop = loop;
+        this.decoders = decoders;
+    }
+
+    void onViewChanged(ClusterView newView) {
+        loop.execute(() -> view = newView);
+    }
+
+    /** Returns the metrics in the Prometheus text format. */
+    CompletableFuture<byte[]> collectMetrics() {
+        return metrics.getResult();
+    }
+
+    /** Fails unless the node is up in its view, and a journal majority confirms its ownership of each of its containers. */
+    CompletableFuture<List<StreamTotals>> checkReadiness() {
+        return readiness.getResult();
+    }
+
+    private ClusterClient getCluster() {
+        if (cluster == null) {
+            cluster = new ClusterClient(loop, List.of(self.address()), REQUEST_TIMEOUT);
+        }
+        cluster.getViewTracker().offerView(view);
+        return cluster;
+    }
+
+    private List<Integer> listOwnContainers() {
+        return view.containers().stream()
+                .filter(ownership ->
+                        ownership.nodeId() == self.nodeId() && ownership.incarnation() == self.incarnation())
+                .map(Ownership::containerId)
+                .toList();
+    }
+
+    private CompletableFuture<List<StreamTotals>> confirmContainers() {
+        Member member = view.findMember(self.nodeId());
+        String state = member == null || member.node().incarnation() != self.incarnation()
+                ? "joining"
+                : JsonText.formatConstant(member.state());
+        if (!state.equals("up")) {
+            throw new TierstreamException(ErrorCode.UNAVAILABLE, "the node has state=" + state);
+        }
+        return Futures.collectResults(listOwnContainers().stream()
+                .map(containerId -> getCluster()
+                        .callContainer(containerId, new GetStreamTotals(NO_STREAM), StreamTotals.class)
+                        .exceptionally(_ -> {
+                            throw new TierstreamException(
+                                    ErrorCode.UNAVAILABLE,
+                                    "containerId=%d is recovering or has no journal majority".formatted(containerId));
+                        }))
+                .toList());
+    }
+
+    private CompletableFuture<byte[]> fetchMetrics() {
+        var report = new MetricsReport();
+        report.addProcess();
+        List<CompletableFuture<Void>> parts = new ArrayList<>();
+        if (self.roles().contains(NodeInfo.Role.CONTROLLER)) {
+            parts.add(new AdminOperations(getCluster()).getClusterStatus().handle((status, _) -> {
+                report.addCluster(status);
+                return null;
+            }));
+        }
+        List<Integer> containerIds = listOwnContainers();
+        for (int containerId : containerIds) {
+            parts.add(getCluster()
+                    .callContainer(
+                            containerId,
+                            new GetContainerMetrics(MAX_GROUP_COUNT / containerIds.size()),
+                            ContainerMetrics.class)
+                    .handle((result, _) -> {
+                        report.addContainer(containerId, result);
+                        return result == null
+                                ? CompletableFuture.<Void>completedFuture(null)
+                                : fetchGroupLags(result, report);
+                    })
+                    .thenCompose(lags -> lags));
+        }
+        return Futures.collectResults(parts).thenApply(_ -> report.formatText());
+    }
+
+    private CompletableFuture<Void> fetchGroupLags(ContainerMetrics container, MetricsReport report) {
+        var groups = new GroupOperations(getCluster(), decoders);
+        Map<GroupName, GroupDescription> descriptions = new LinkedHashMap<>();
+        var completion = new CompletableFuture<Void>();
+        loop.schedule(GROUP_TIMEOUT_NANOS, () -> completion.complete(null));
+        Futures.collectResults(container.groups().stream()
+                        .map(group -> groups.describeGroup(container.containerId(), group.key())
+                                .thenAccept(description -> descriptions.put(group, description)))
+                        .toList())
+                .whenComplete((_, _) -> completion.complete(null));
+        return completion.thenRun(() -> report.addGroups(container, descriptions));
+    }
+
+    private final class SharedResult<T> {
+        private final Supplier<CompletableFuture<T>> source;
+        private @Nullable CompletableFuture<T> result;
+
+        SharedResult(Supplier<CompletableFuture<T>> source) {
+            this.source = source;
+        }
+
+        CompletableFuture<T> getResult() {
+            return CompletableFuture.completedFuture(this).thenComposeAsync(SharedResult::reuseOrFetch, loop);
+        }
+
+        private CompletableFuture<T> reuseOrFetch() {
+            if (result == null) {
+                result = source.get();
+                result.whenComplete((_, _) -> loop.schedule(RESULT_LIFETIME_NANOS, () -> result = null));
+            }
+            return result;
+        }
+    }
+}

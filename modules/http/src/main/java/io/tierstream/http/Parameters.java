@@ -1,0 +1,124 @@
+package io.tierstream.http;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tierstream.client.GroupStart;
+import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.Limits;
+import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.text.JsonText;
+import io.tierstream.text.TimeParser;
+import java.time.Clock;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The path variables and query parameters of a request. Every error names the parameter. */
+final class Parameters {
+    private final Map<String, String> values;
+
+    Parameters(Route route, Map<String, String> pathVariables, Map<String, List<String>> query) {
+        values = new HashMap<>(pathVariables);
+        query.forEach((name, texts) -> {
+            if (!route.getQueryNames().contains(name)) {
+                throw HttpErrors.createInvalid(
+                        "parameter '%s' is not one of %s".formatted(name, route.getQueryNames()));
+            }
+            if (texts.size() > 1) {
+                throw HttpErrors.createInvalid(
+                        "parameter '%s' occurs %d times; the limit is 1".formatted(name, texts.size()));
+            }
+            values.put(name, texts.getFirst());
+        });
+    }
+
+    String getPathVariable(String name) {
+        return requireNonNull(values.get(name));
+    }
+
+    String getStreamName() {
+        return getPathVariable("stream");
+    }
+
+    @Nullable
+    String findText(String name) {
+        return values.get(name);
+    }
+
+    <T> @Nullable T findValue(String name, Function<String, T> parser) {
+        String text = values.get(name);
+        return text == null ? null : parseValue(name, text, parser);
+    }
+
+    @Nullable
+    Bytes findKey(String name) {
+        Bytes key = findValue(name, Bytes::ofUtf8);
+        if (key != null && key.getLength() > Limits.MAX_KEY_BYTES) {
+            throw HttpErrors.createInvalid(
+                    "%s has %d bytes; the limit is %d".formatted(name, key.getLength(), Limits.MAX_KEY_BYTES));
+        }
+        return key;
+    }
+
+    @Nullable
+    Instant findTime(String name) {
+        return findValue(name, Parameters::parseTime);
+    }
+
+    /** A parameter without a value is true. */
+    boolean getFlag(String name) {
+        String text = values.getOrDefault(name, "false");
+        return switch (text.toLowerCase(Locale.ROOT)) {
+            case "", "true" -> true;
+            case "false" -> false;
+            default -> throw HttpErrors.createInvalid("%s='%s' must be true or false".formatted(name, text));
+        };
+    }
+
+    /** Applies a parser that throws {@link IllegalArgumentException}. */
+    static <T> T parseValue(String name, String text, Function<String, T> parser) {
+        try {
+            return parser.apply(text);
+        } catch (NumberFormatException exception) {
+            throw HttpErrors.createInvalid("%s='%s' is not a valid number".formatted(name, text));
+        } catch (IllegalArgumentException exception) {
+            throw HttpErrors.createInvalid("%s: %s".formatted(name, exception.getMessage()));
+        }
+    }
+
+    /** A time without an offset is UTC, so that all nodes agree. */
+    static Instant parseTime(String text) {
+        return new TimeParser(Clock.systemUTC()).parseTime(text);
+    }
+
+    /** Parses {@code start}, {@code tail}, a cut or a time. */
+    static GroupStart parseStart(String text) {
+        if (GroupStart.Cut.hasTextPrefix(text)) {
+            try {
+                return GroupStart.Cut.decodeText(text);
+            } catch (TierstreamException exception) {
+                throw new IllegalArgumentException("the cut is invalid: " + exception.getMessage(), exception);
+            }
+        }
+        return switch (text.toLowerCase(Locale.ROOT)) {
+            case "start" -> GroupStart.Boundary.START;
+            case "tail" -> GroupStart.Boundary.TAIL;
+            default -> new GroupStart.Time(parseTime(text));
+        };
+    }
+
+    static <E extends Enum<E>> Function<String, E> createConstantParser(Class<E> type) {
+        List<E> constants = List.of(type.getEnumConstants());
+        return text -> constants.stream()
+                .filter(constant -> constant.name().equalsIgnoreCase(text))
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException("'%s' is not one of %s"
+                        .formatted(
+                                text,
+                                constants.stream().map(JsonText::formatConstant).toList())));
+    }
+}

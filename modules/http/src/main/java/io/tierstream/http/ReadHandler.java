@@ -1,0 +1,240 @@
+package io.tierstream.http;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufOutputStream;
+import io.tierstream.client.GroupStart;
+import io.tierstream.client.ReaderOptions;
+import io.tierstream.client.reader.EventBatch;
+import io.tierstream.client.reader.StreamReader;
+import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.protocol.runtime.Timer;
+import io.tierstream.protocol.security.Right;
+import io.tierstream.text.EventPrinter;
+import io.tierstream.text.JsonReports;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Streams events as lines. A batch is released to the reader only when it has been written to a socket that is below its
+ * water mark, so the reader's flow control follows the client.
+ */
+final class ReadHandler implements RequestHandler, StreamReader.Listener {
+    static final String JSON_LINES_TYPE = "application/x-ndjson";
+
+    private static final int PART_BYTES = 128 << 10;
+    private static final long BUFFER_BYTES = 32 << 20;
+    private static final long SMALL_BUFFER_BYTES = 1 << 20;
+    private static final long MAX_LIMIT_WITH_SMALL_BUFFER = 1000;
+    private static final long CUT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private final Exchange exchange;
+    private final EventLoop loop;
+    private final MemoryBudget budget;
+    private final String streamName;
+    private final ReaderOptions options;
+    private final EventPrinter.Format format;
+    private final boolean sendsCuts;
+    private final Deque<EventBatch> batches = new ArrayDeque<>();
+    private @Nullable StreamReader reader;
+    private @Nullable Timer cutTimer;
+    private GroupStart.@Nullable Cut sentCut;
+    private long remainingEventCount;
+    private long queuedBytes;
+
+    /** The index of the next event in the first batch. */
+    private int eventIndex;
+
+    private boolean cutDue = true;
+    private boolean writeScheduled;
+    private boolean ended;
+    private @Nullable TierstreamException failure;
+
+    ReadHandler(Exchange exchange, Parameters parameters) {
+        this.exchange = exchange;
+        this.loop = exchange.getLoop().getEventLoop();
+        this.budget = exchange.getLoop().getOutputBudget();
+        this.streamName = parameters.getStreamName();
+        this.format = requireNonNullElse(
+                parameters.findValue("format", Parameters.createConstantParser(EventPrinter.Format.class)),
+                EventPrinter.Format.JSON);
+        this.sendsCuts = parameters.getFlag("cuts");
+        Long limit = parameters.findValue("limit", Long::valueOf);
+        if (limit != null && limit < 1) {
+            throw HttpErrors.createInvalid("limit=%d must be at least 1".formatted(limit));
+        }
+        if (sendsCuts && (limit != null || format != EventPrinter.Format.JSON)) {
+            throw HttpErrors.createInvalid("cuts=true needs format=json and no limit");
+        }
+        this.remainingEventCount = requireNonNullElse(limit, Long.MAX_VALUE);
+        boolean small = remainingEventCount <= MAX_LIMIT_WITH_SMALL_BUFFER || budget.isAboveTarget();
+        this.options = parseOptions(parameters).withBufferBytes(small ? SMALL_BUFFER_BYTES : BUFFER_BYTES);
+    }
+
+    void start() {
+        exchange.checkRight(Right.READ, streamName);
+        budget.checkLimit();
+        exchange.setHandler(this);
+        CompletableFuture<StreamReader> opening = StreamReader.open(
+                        exchange.getClients().getCluster(), exchange.getLoop().getDecoders(), streamName, options, this)
+                .thenApply(opened -> {
+                    reader = opened;
+                    if (exchange.isFinished()) {
+                        opened.close();
+                    }
+                    return opened;
+                });
+        exchange.awaitResult(opening, _ -> writeOutput());
+    }
+
+    @Override
+    public void onEvents(EventBatch batch) {
+        batches.add(batch);
+        chargeBytes(batch.byteCount());
+        scheduleWrite();
+    }
+
+    @Override
+    public void onEnd() {
+        ended = true;
+        scheduleWrite();
+    }
+
+    @Override
+    public void onFailure(TierstreamException error) {
+        failure = error;
+        scheduleWrite();
+    }
+
+    @Override
+    public void onWritable() {
+        writeOutput();
+    }
+
+    @Override
+    public void onClosed() {
+        if (reader != null) {
+            reader.close();
+        }
+        if (cutTimer != null) {
+            cutTimer.cancel();
+        }
+        batches.clear();
+        chargeBytes(-queuedBytes);
+    }
+
+    private static ReaderOptions parseOptions(Parameters parameters) {
+        GroupStart start =
+                requireNonNullElse(parameters.findValue("from", Parameters::parseStart), GroupStart.Boundary.START);
+        ReaderOptions defaults = ReaderOptions.DEFAULT.withFollow(parameters.getFlag("follow"));
+        ReaderOptions options = switch (start) {
+            case GroupStart.Boundary boundary ->
+                boundary == GroupStart.Boundary.TAIL ? defaults.withFromTail() : defaults;
+            case GroupStart.Time(Instant time) -> defaults.withFromTime(time);
+            case GroupStart.Cut cut -> defaults.withFromCut(cut);
+        };
+        Instant toTime = parameters.findTime("to");
+        Double speed = parameters.findValue("speed", Double::valueOf);
+        Bytes key = parameters.findKey("key");
+        Bytes keyPrefix = parameters.findKey("key_prefix");
+        if (key != null && keyPrefix != null) {
+            throw HttpErrors.createInvalid("pass at most one of key and key_prefix");
+        }
+        options = toTime == null ? options : options.withToTime(toTime);
+        options = speed == null ? options : options.withSpeed(speed);
+        return key == null ? options.withKeyPrefix(requireNonNullElse(keyPrefix, Bytes.EMPTY)) : options.withKey(key);
+    }
+
+    private void chargeBytes(long byteCount) {
+        queuedBytes += byteCount;
+        budget.addBytes(byteCount);
+    }
+
+    private void scheduleWrite() {
+        if (!writeScheduled) {
+            writeScheduled = true;
+            loop.execute(() -> {
+                writeScheduled = false;
+                exchange.runStep(this::writeOutput);
+            });
+        }
+    }
+
+    /** Writes one part, so that the loop's other connections are served in between. */
+    private void writeOutput() {
+        if (reader == null) {
+            return;
+        }
+        if (!exchange.isWritable()) {
+            if (queuedBytes > SMALL_BUFFER_BYTES) {
+                budget.checkLimit();
+            }
+            return;
+        }
+        if (failure != null && batches.isEmpty()) {
+            throw failure;
+        }
+        // A bounded read keeps its status back until it has a result, so that an early error gets its own.
+        if (!exchange.isStreaming() && (options.follow() || ended || !batches.isEmpty())) {
+            exchange.startStreaming(format == EventPrinter.Format.JSON ? JSON_LINES_TYPE : "text/plain; charset=utf-8");
+        }
+        if (exchange.isStreaming() && sendsCuts && eventIndex == 0 && (cutDue || (ended && batches.isEmpty()))) {
+            sendCut(reader.getCut());
+        }
+        if (remainingEventCount == 0 || (ended && batches.isEmpty())) {
+            exchange.endResponse();
+        } else if (!batches.isEmpty()) {
+            exchange.sendPart(encodePart());
+            scheduleWrite();
+        }
+    }
+
+    private void sendCut(GroupStart.Cut cut) {
+        if (!cut.equals(sentCut)) {
+            sentCut = cut;
+            exchange.sendJsonPart(Map.of(JsonReports.CUT_FIELD, cut.encodeText()));
+        }
+        if (cutDue) {
+            cutDue = false;
+            cutTimer = loop.schedule(CUT_INTERVAL_NANOS, () -> {
+                cutDue = true;
+                scheduleWrite();
+            });
+        }
+    }
+
+    private ByteBuf encodePart() {
+        ByteBuf part = loop.getAllocator().buffer(Math.clamp(2 * queuedBytes, 1, 2 * PART_BYTES));
+        try {
+            var printer = new EventPrinter(new ByteBufOutputStream(part), format);
+            while (!batches.isEmpty() && remainingEventCount > 0 && part.readableBytes() < PART_BYTES) {
+                EventBatch batch = batches.element();
+                printer.printEvent(batch.events().get(eventIndex++));
+                remainingEventCount--;
+                if (eventIndex == batch.events().size()) {
+                    eventIndex = 0;
+                    chargeBytes(-batches.remove().byteCount());
+                    batch.releaseAction().run();
+                    if (sendsCuts && cutDue) {
+                        break; // A cut is exact only between batches.
+                    }
+                }
+            }
+            printer.flush();
+            return part;
+        } catch (IOException exception) {
+            part.release();
+            throw new UncheckedIOException(exception);
+        }
+    }
+}

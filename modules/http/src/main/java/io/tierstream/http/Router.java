@@ -1,0 +1,95 @@
+package io.tierstream.http;
+
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.tierstream.protocol.security.EdgeSecurity;
+import io.tierstream.protocol.security.Right;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the route of a request, authenticates it, and starts its handler. Thread-safe. */
+final class Router {
+    private static final String BEARER_PREFIX = "Bearer ";
+    private static final List<Route> ROUTES = List.of(Route.values());
+
+    private final EdgeSecurity security;
+    private final NodeMonitor monitor;
+    private final @Nullable OriginGuard originGuard;
+
+    Router(HttpConfig config, EdgeSecurity security, NodeMonitor monitor) {
+        this.security = security;
+        this.monitor = monitor;
+        this.originGuard = security.getTlsContext() == null ? new OriginGuard(config) : null;
+    }
+
+    void dispatchRequest(HttpRequest request, Exchange exchange) {
+        var uri = QueryStringDecoder.builder().semicolonIsNormalChar(true).build(request.uri());
+        String[] segments = uri.rawPath().split("/", -1);
+        List<String> allowedMethods = new ArrayList<>();
+        for (Route route : ROUTES) {
+            Map<String, String> variables = route.matchPath(segments);
+            if (variables == null) {
+                continue;
+            }
+            if (route.getMethod().equals(request.method().name())) {
+                admitRequest(route, request.headers(), exchange);
+                startHandler(route, new Parameters(route, variables, uri.parameters()), exchange);
+                return;
+            }
+            allowedMethods.add(route.getMethod());
+        }
+        if (allowedMethods.isEmpty()) {
+            exchange.refuse(HttpResponseStatus.NOT_FOUND, "path='%s' is not in /openapi.yaml".formatted(uri.rawPath()));
+        } else {
+            exchange.getResponseHeaders().set(HttpHeaderNames.ALLOW, String.join(", ", allowedMethods));
+            exchange.refuse(
+                    HttpResponseStatus.METHOD_NOT_ALLOWED,
+                    "method=%s is not one of %s".formatted(request.method(), allowedMethods));
+        }
+    }
+
+    private void admitRequest(Route route, HttpHeaders headers, Exchange exchange) {
+        if (originGuard != null) {
+            originGuard.checkRequest(headers, route);
+        }
+        if (!route.isPublic()) {
+            String authorization = headers.get(HttpHeaderNames.AUTHORIZATION, "");
+            boolean hasToken = authorization.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length());
+            exchange.setSession(
+                    security.authenticate(hasToken ? authorization.substring(BEARER_PREFIX.length()) : null));
+        }
+        if (!headers.get(HttpHeaderNames.CONTENT_ENCODING, "identity").equalsIgnoreCase("identity")) {
+            throw HttpErrors.createInvalid(
+                    "Content-Encoding='%s' must be identity".formatted(headers.get(HttpHeaderNames.CONTENT_ENCODING)));
+        }
+    }
+
+    private void startHandler(Route route, Parameters parameters, Exchange exchange) {
+        switch (route) {
+            case APPEND_EVENTS -> new AppendHandler(exchange, parameters).start();
+            case READ_EVENTS -> new ReadHandler(exchange, parameters).start();
+            case GET_METRICS -> {
+                exchange.checkRight(Right.READ, "");
+                exchange.awaitResult(
+                        monitor.collectMetrics(),
+                        text -> exchange.sendBytes(
+                                HttpResponseStatus.OK, PrometheusTextFormatWriter.CONTENT_TYPE, text));
+            }
+            case GET_HEALTH -> exchange.sendJson(HttpResponseStatus.OK, Map.of("status", "alive"));
+            case GET_READINESS ->
+                exchange.awaitResult(
+                        monitor.checkReadiness(),
+                        _ -> exchange.sendJson(HttpResponseStatus.OK, Map.of("status", "ready")));
+            case GET_OPENAPI -> StaticFiles.sendFile(exchange, "openapi.yaml");
+            case GET_CONSOLE -> StaticFiles.sendFile(exchange, "console/index.html");
+            case GET_CONSOLE_FILE -> StaticFiles.sendFile(exchange, "console/" + parameters.getPathVariable("file"));
+            default -> new AdminHandler(exchange, route, parameters).start();
+        }
+    }
+}

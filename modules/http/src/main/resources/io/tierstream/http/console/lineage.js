@@ -1,0 +1,171 @@
+// Draws segments as rectangles: keys from top to bottom, with equal space for each boundary, and time from left to right.
+
+import { createSvg, getElement } from "./dom.js";
+import { formatBytes, formatCount, truncateText } from "./format.js";
+
+/**
+ * @typedef {{id: number, start: string, end: string | null, event_count: number, appended_bytes: number,
+ *   last_append_time: string | null, tiered_event_count: number, last_tiered_time: string | null,
+ *   successor_ids: number[]}} Segment
+ * @typedef {{time: string, complete: boolean, segments: Segment[]}} Lineage
+ * @typedef {{segment: Segment, parents: Segment[], startTime: number, endTime: number, byteRate: number}} Lifetime
+ */
+
+const HEIGHT = 300;
+const LEFT = 150;
+const TOP = 8;
+const BOTTOM = HEIGHT - 20;
+const LABEL_HEIGHT = 14;
+const MIN_MARKED_HEIGHT = 6;
+
+/**
+ * @param {Lineage} lineage
+ * @param {number} firstEventTime stands for the start of segments without a listed parent
+ * @param {number} periodMillis
+ */
+export function showLineage(lineage, firstEventTime, periodMillis) {
+  const parent = getElement("lineage");
+  const width = parent.clientWidth;
+  const endTime = Date.parse(lineage.time);
+  const allLifetimes = computeLifetimes(lineage.segments, firstEventTime, endTime);
+  const startTime = Math.min(endTime - 1000, Math.max(firstEventTime, endTime - periodMillis));
+  const lifetimes = allLifetimes.filter((lifetime) => lifetime.endTime >= startTime);
+  const boundaries = sortBoundaries(lifetimes.flatMap(({ segment }) => [segment.start, segment.end ?? ""]));
+  const rowHeight = (BOTTOM - TOP) / boundaries.length;
+  const yByBoundary = new Map(boundaries.map((boundary, index) => [boundary, TOP + index * rowHeight]));
+  const maxByteRate = Math.max(1, ...lifetimes.map((lifetime) => lifetime.byteRate));
+
+  /** @param {number} time */
+  const getX = (time) => LEFT + (Math.max(0, time - startTime) / (endTime - startTime)) * (width - LEFT);
+  const svg = createSvg("svg", {
+    viewBox: `0 0 ${width} ${HEIGHT}`,
+    role: "img",
+    "aria-label": "segments by key and time",
+  });
+  const marks = createSvg("g", {});
+  for (const lifetime of lifetimes) {
+    const { segment } = lifetime;
+    const y = yByBoundary.get(segment.start) ?? TOP;
+    const height = (segment.end === null ? BOTTOM : (yByBoundary.get(segment.end) ?? BOTTOM)) - y;
+    const x = getX(lifetime.startTime);
+    const endX = Math.max(x, getX(lifetime.endTime));
+    const tieredX = Math.min(endX, Math.max(x, getX(findTieredTime(lifetime))));
+    const opacity = 0.14 + 0.86 * Math.sqrt(lifetime.byteRate / maxByteRate);
+    svg.append(
+      createSvg("rect", { class: "tiered", x, y, width: tieredX - x, height, opacity }),
+      createSvg("rect", { class: "untiered", x: tieredX, y, width: endX - tieredX, height, opacity }),
+      createSvg(
+        "rect",
+        { class: "outline", x, y, width: endX - x, height },
+        createSvg("title", {}, describeLifetime(lifetime)),
+      ),
+    );
+    if (lifetime.startTime >= startTime && height >= MIN_MARKED_HEIGHT) {
+      marks.append(...createMarks(lifetime, x, y, height));
+    }
+  }
+  const labelInterval = Math.ceil(LABEL_HEIGHT / rowHeight);
+  for (const [boundary, y] of [...yByBoundary].filter((_, index) => index % labelInterval === 0)) {
+    svg.append(
+      createSvg("text", { x: LEFT - 8, y: y + 4, "text-anchor": "end" }, truncateText(boundary, 22) || "(first key)"),
+    );
+  }
+  for (const [index, anchor] of ["start", "middle", "middle", "middle", "end"].entries()) {
+    const time = new Date(startTime + (index / 4) * (endTime - startTime));
+    const label = endTime - startTime > 86_400_000 ? time.toLocaleString() : time.toLocaleTimeString();
+    svg.append(createSvg("text", { x: getX(time.getTime()), y: HEIGHT - 4, "text-anchor": anchor }, label));
+  }
+  svg.append(marks);
+  parent.replaceChildren(svg);
+  getElement("lineage-note").textContent = lineage.complete
+    ? `darkest: ${formatBytes(maxByteRate)}/s`
+    : "The newest segments are missing; choose a shorter period.";
+}
+
+/**
+ * A segment starts with the last append to any of its parents. Parents have smaller ids than their successors.
+ *
+ * @param {Segment[]} segments
+ * @param {number} firstEventTime
+ * @param {number} nowTime
+ */
+function computeLifetimes(segments, firstEventTime, nowTime) {
+  /** @type {Map<number, Lifetime>} */
+  const lifetimes = new Map(
+    segments
+      .toSorted((left, right) => left.id - right.id)
+      .map((segment) => [
+        segment.id,
+        { segment, parents: [], startTime: firstEventTime, endTime: nowTime, byteRate: 0 },
+      ]),
+  );
+  /** @param {Segment} segment */
+  const getSuccessors = (segment) => segment.successor_ids.flatMap((id) => lifetimes.get(id) ?? []);
+  for (const { segment, startTime } of lifetimes.values()) {
+    const lastTime = segment.last_append_time === null ? startTime : Date.parse(segment.last_append_time);
+    for (const successor of getSuccessors(segment)) {
+      successor.parents.push(segment);
+      successor.startTime = Math.max(successor.startTime, startTime, lastTime);
+    }
+  }
+  for (const lifetime of lifetimes.values()) {
+    const { segment } = lifetime;
+    if (segment.successor_ids.length > 0) {
+      const lastTime = Date.parse(segment.last_append_time ?? "") || lifetime.startTime;
+      lifetime.endTime = Math.max(lastTime, ...getSuccessors(segment).map((successor) => successor.startTime));
+    }
+    lifetime.byteRate = segment.appended_bytes / Math.max(1, (lifetime.endTime - lifetime.startTime) / 1000);
+  }
+  return [...lifetimes.values()];
+}
+
+/**
+ * Returns the distinct boundaries in the order of their bytes.
+ *
+ * @param {string[]} boundaries with \xNN escapes
+ */
+function sortBoundaries(boundaries) {
+  /** @param {string} boundary */
+  const decodeBoundary = (boundary) =>
+    boundary.replace(/\\x(..)/g, (_, digits) => String.fromCharCode(Number.parseInt(digits, 16)));
+  return [...new Set(["", ...boundaries])].sort((left, right) =>
+    decodeBoundary(left) < decodeBoundary(right) ? -1 : 1,
+  );
+}
+
+/** @param {Lifetime} lifetime */
+function findTieredTime({ segment, startTime, endTime }) {
+  if (segment.tiered_event_count === segment.event_count) {
+    return endTime;
+  }
+  return segment.last_tiered_time === null ? startTime : Date.parse(segment.last_tiered_time);
+}
+
+/**
+ * Marks a boundary that the segment adds, and a segment that joins several parents.
+ *
+ * @param {Lifetime} lifetime
+ * @param {number} x
+ * @param {number} y
+ * @param {number} height
+ */
+function createMarks({ segment, parents }, x, y, height) {
+  const marks = [];
+  if (parents.length > 0 && parents.every((parent) => parent.start !== segment.start)) {
+    marks.push(createSvg("path", { class: "split", d: `M${x},${y - 4} l7,4 l-7,4 z` }));
+  }
+  if (parents.length > 1) {
+    marks.push(createSvg("path", { class: "merge", d: `M${x},${y + height / 2 - 5} l5,5 l-5,5 l-5,-5 z` }));
+  }
+  return marks;
+}
+
+/** @param {Lifetime} lifetime */
+function describeLifetime({ segment, byteRate }) {
+  return [
+    `Segment ${segment.id}, ${segment.successor_ids.length > 0 ? "sealed" : "active"}`,
+    `${segment.start || "(first key)"} to ${segment.end ?? "(last key)"}`,
+    `${formatCount(segment.event_count)} events, ${formatCount(segment.tiered_event_count)} in object storage`,
+    `${formatBytes(segment.appended_bytes)}, on average ${formatBytes(byteRate)}/s`,
+  ].join("\n");
+}

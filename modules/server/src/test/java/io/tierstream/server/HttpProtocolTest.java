@@ -1,0 +1,168 @@
+package io.tierstream.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierstream.client.Admin;
+import io.tierstream.http.Route;
+import io.tierstream.protocol.model.StreamConfig;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What the HTTP port of an unsecured node does with raw bytes. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@Timeout(120)
+class HttpProtocolTest {
+    private InProcessCluster cluster;
+    private Admin admin;
+
+    @BeforeAll
+    void startCluster(@TempDir Path directory) throws IOException {
+        cluster = new InProcessCluster(directory, 1);
+        cluster.startNode(1);
+        admin = cluster.connectClient(1).getAdmin();
+        admin.createStream("s", StreamConfig.DEFAULT, List.of());
+    }
+
+    @AfterAll
+    void stopCluster() {
+        cluster.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "Host: rebound.example:80",
+                "Host: localhost.example",
+                "Host: localhost\r\nOrigin: http://page.example",
+                "Host: localhost:1\r\nOrigin: http://localhost:2",
+                "Host: localhost\r\nOrigin: null",
+                "Host: localhost\r\nSec-Fetch-Site: cross-site",
+                "Host: localhost\r\nSec-Fetch-Site: same-site"
+            })
+    void refusesForeignPagesOnEveryRoute(String headers) throws IOException {
+        for (Route route : Route.values()) {
+            if (!route.isPublic()) {
+                String path = route.getPathTemplate().replaceAll("\\{\\w+}", "s");
+                assertThat(exchangeText(route.getMethod() + " " + path + " HTTP/1.1\r\n" + headers
+                                + "\r\nConnection: close\r\n\r\n"))
+                        .startsWith("HTTP/1.1 403")
+                        .doesNotContainIgnoringCase("access-control-allow");
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "Host: 127.0.0.1:1",
+                "Host: [::1]:1",
+                "Host: LocalHost:1\r\nOrigin: http://localhost:1\r\nSec-Fetch-Site: same-origin"
+            })
+    void servesProgramsAndItsOwnPages(String headers) throws IOException {
+        assertThat(exchangeText("GET /v1/streams HTTP/1.1\r\n" + headers + "\r\nConnection: close\r\n\r\n"))
+                .startsWith("HTTP/1.1 200");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            GET /absent                             |                     | 404 | path='/absent'
+            GET /console/..%2FRoute.class           |                     | 404 | does not exist
+            POST /v1/streams                        |                     | 405 | allow: GET
+            GET /v1/streams/%zz                     |                     | 400 | zz
+            GET /v1/streams/absent/events           |                     | 404 | stream_not_found
+            GET /v1/streams/s/events?form=tail      |                     | 400 | parameter 'form'
+            GET /v1/streams/s/events?to=1m&to=2m    |                     | 400 | occurs 2 times
+            GET /v1/streams/s/events?from=yesterday |                     | 400 | from: 'yesterday'
+            GET /v1/streams/s/events?from=cut1-AA   |                     | 400 | the cut is invalid
+            GET /v1/streams/s/events?limit=x        |                     | 400 | limit='x'
+            GET /v1/streams/s/events?speed=NaN      |                     | 400 | speed
+            POST /v1/streams/s/events               | a                   | 400 | key_field
+            POST /v1/streams/absent/events?key=k    | a                   | 404 | stream_not_found
+            PUT /v1/streams/s                       |                     | 409 | stream_exists
+            PUT /v1/streams/t                       | {"retention": 1}    | 400 | field 'retention'
+            PUT /v1/streams/t                       | {"retention_ms":-1} | 400 | retention_ms=-1
+            PUT /v1/streams/t                       | {"routing":"x"}     | 400 | routing: 'x'
+            PUT /v1/streams/t                       | {                   | 400 | not valid JSON
+            POST /v1/streams/s/truncate             | {}                  | 400 | 'before' is missing
+            """)
+    void namesTheCauseOfAnError(String target, String body, int status, String expected) throws IOException {
+        assertThat(exchangeText(formatRequest(target, requireNonNullElse(body, ""), "close")))
+                .startsWith("HTTP/1.1 " + status)
+                .contains(expected);
+    }
+
+    @Test
+    void refusesMalformedAndOversizedInput() throws IOException {
+        assertThat(exchangeText("not http\r\n\r\n")).startsWith("HTTP/1.1 400");
+        assertThat(exchangeText("GET / HTTP/1.1\r\nX: " + "x".repeat(20_000) + "\r\n\r\n"))
+                .contains("16384");
+        assertThat(exchangeText("POST /v1/streams/s/events?key=k HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\nzz\r\n"))
+                .startsWith("HTTP/1.1 400");
+        assertThat(exchangeText(formatRequest("PUT /v1/streams/t", " ".repeat(2 << 20), "close")))
+                .startsWith("HTTP/1.1 413");
+        assertThat(exchangeText(formatRequest("POST /v1/streams/s/events?key=k", "x".repeat(9 << 20), "close")))
+                .contains("line 1: its length exceeds");
+    }
+
+    @Test
+    void answersPipelinedRequestsInOrder() throws IOException {
+        assertThat(exchangeText(formatRequest("PUT /v1/streams/pipelined", "", "keep-alive")
+                        + formatRequest("POST /v1/streams/pipelined/events?key=k", "first\nsecond", "keep-alive")
+                        + formatRequest("GET /v1/streams/pipelined/events?format=value", "", "close")))
+                .containsSubsequence("HTTP/1.1 201", "\"appended_count\":2", "first\nsecond\n")
+                .endsWith("0\r\n\r\n");
+    }
+
+    @Test
+    void storesNoPartialLineOfAnInterruptedBody() throws IOException {
+        admin.createStream("interrupted", StreamConfig.DEFAULT, List.of());
+        try (Socket follower =
+                connectSocket("GET /v1/streams/interrupted/events?follow&limit=2&format=value HTTP/1.0\r\n\r\n")) {
+            var lines = new BufferedReader(new InputStreamReader(follower.getInputStream(), UTF_8));
+            try (Socket _ = connectSocket(
+                    "POST /v1/streams/interrupted/events?key=k HTTP/1.1\r\nContent-Length: 99\r\n\r\nwhole\npart")) {
+                assertThat(lines.lines()
+                                .dropWhile(line -> !line.isEmpty())
+                                .skip(1)
+                                .findFirst())
+                        .contains("whole");
+            }
+            exchangeText(formatRequest("POST /v1/streams/interrupted/events?key=k", "next", "close"));
+            assertThat(lines.readLine()).isEqualTo("next");
+        }
+    }
+
+    private static String formatRequest(String target, String body, String connection) {
+        return "%s HTTP/1.1\r\nHost: localhost\r\nConnection: %s\r\nContent-Length: %d\r\n\r\n%s"
+                .formatted(target, connection, body.length(), body);
+    }
+
+    private Socket connectSocket(String request) throws IOException {
+        var socket = new Socket(InetAddress.getLoopbackAddress(), cluster.getHttpPort(1));
+        socket.setSoTimeout(60_000);
+        socket.getOutputStream().write(request.getBytes(UTF_8));
+        return socket;
+    }
+
+    private String exchangeText(String request) throws IOException {
+        try (Socket socket = connectSocket(request)) {
+            return new String(socket.getInputStream().readAllBytes(), UTF_8);
+        }
+    }
+}
