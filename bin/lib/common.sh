@@ -15,11 +15,17 @@ exit_with_error() {
     exit 1
 }
 
+# A release archive has its jars in lib/, and needs neither Maven nor a compiler.
+is_release() {
+    [[ -e $root_directory/lib/tierstream-cli.jar ]]
+}
+
 # Reads the release file of the JDK, which is much faster than starting java.
 is_supported_jdk() {
     local pattern='JAVA_VERSION="([0-9]+)'
-    [[ -x $1/bin/javac && -r $1/release && $(<"$1/release") =~ $pattern ]] &&
-        ((BASH_REMATCH[1] >= required_java_version))
+    [[ -x $1/bin/java && -r $1/release && $(<"$1/release") =~ $pattern ]] &&
+        ((BASH_REMATCH[1] >= required_java_version)) &&
+        { is_release || [[ -x $1/bin/javac ]]; }
 }
 
 # Exports JAVA_HOME as the first supported JDK. Returns 1 if there is none.

@@ -8,7 +8,10 @@ import io.tierstream.bench.payload.PayloadFormat;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 
-@Command(name = "chaos", description = "Inject random faults, and check every guarantee.")
+@Command(
+        name = "chaos",
+        description = "Inject random faults, and check every guarantee.",
+        footer = {"%nExample:", "  tierstream bench chaos --duration 30m --nodes 5"})
 final class BenchChaosCommand extends ScenarioCommand {
     BenchChaosCommand() {
         rate = ChaosScenario.DEFAULT_RATE;

@@ -10,7 +10,8 @@ import picocli.CommandLine.Command;
 
 @Command(
         name = "direct-writers",
-        description = "One connection for each of --keys, without client batching. Ignores --writers.")
+        description = "One connection for each of --keys, without client batching. Ignores --writers.",
+        footer = {"%nExample:", "  tierstream bench direct-writers --rate 50000 --keys 10000"})
 final class BenchDirectWritersCommand extends ThroughputCommand {
     BenchDirectWritersCommand() {
         writerCount = 1;

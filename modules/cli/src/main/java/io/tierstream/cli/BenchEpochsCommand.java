@@ -8,7 +8,10 @@ import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-@Command(name = "epochs", description = "Split and merge one stream many times.")
+@Command(
+        name = "epochs",
+        description = "Split and merge one stream many times.",
+        footer = {"%nExample:", "  tierstream bench epochs --rate 10000"})
 final class BenchEpochsCommand extends ScenarioCommand {
     @Option(names = "--epochs", paramLabel = "N", description = "How many to run. Default: 100000.")
     int epochCount = EpochsScenario.DEFAULT_EPOCH_COUNT;

@@ -11,7 +11,10 @@ import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-@Command(name = "failover", description = "Kill and pause nodes under ingest and history scans.")
+@Command(
+        name = "failover",
+        description = "Kill and pause nodes under ingest and history scans.",
+        footer = {"%nExample:", "  tierstream bench failover --faults kill,pause"})
 final class BenchFailoverCommand extends ScenarioCommand {
     @Option(
             names = "--faults",

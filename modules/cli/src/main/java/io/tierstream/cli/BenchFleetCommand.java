@@ -10,7 +10,10 @@ import java.time.Duration;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-@Command(name = "fleet", description = "Ingest with two tail consumers, a dispatch stream and a cold replay.")
+@Command(
+        name = "fleet",
+        description = "Ingest with two tail consumers, a dispatch stream and a cold replay.",
+        footer = {"%nExample:", "  tierstream bench fleet --rate 200000 --put-latency 300ms --kill-node"})
 final class BenchFleetCommand extends ThroughputCommand {
     @Option(names = "--put-latency", paramLabel = "DURATION", description = "Delay every object write. Default: 0s.")
     Duration putLatency = Duration.ZERO;

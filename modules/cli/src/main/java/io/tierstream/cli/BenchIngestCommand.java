@@ -16,7 +16,10 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-@Command(name = "ingest", description = "Steady keyed ingest with one tail consumer.")
+@Command(
+        name = "ingest",
+        description = "Steady keyed ingest with one tail consumer.",
+        footer = {"%nExample:", "  tierstream bench ingest --rate 100000 --duration 60s"})
 final class BenchIngestCommand extends ThroughputCommand {
     private static final int PARTITION_COUNT = 12;
 

@@ -12,7 +12,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "long-history", description = "Seek in a generated index of years at peak rate.")
+@Command(
+        name = "long-history",
+        description = "Seek in a generated index of years at peak rate.",
+        footer = {"%nExample:", "  tierstream bench long-history --json"})
 final class BenchLongHistoryCommand implements Callable<Integer> {
     private static final Duration MIN_HISTORY = Duration.ofSeconds(1);
     private static final Duration MAX_HISTORY = Duration.ofDays(20 * 365);

@@ -10,7 +10,8 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "many-streams",
-        description = "Write each key to a stream of its own, and create more meanwhile. --writers does not apply.")
+        description = "Write each key to a stream of its own, and create more meanwhile. --writers does not apply.",
+        footer = {"%nExample:", "  tierstream bench many-streams --keys 10000 --rate 20000"})
 final class BenchManyStreamsCommand extends ScenarioCommand {
     @Option(
             names = "--creation-rate",

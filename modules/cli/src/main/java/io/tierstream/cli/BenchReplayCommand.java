@@ -13,12 +13,13 @@ import picocli.CommandLine.Option;
 @Command(
         name = "replay",
         description =
-                "Replay regions from cold storage beside live ingest. The history is the warm-up, 60s by default.")
+                "Replay regions from cold storage beside live ingest. The history is the warm-up, 60s by default.",
+        footer = {"%nExample:", "  tierstream bench replay --rate 50000 --get-latency 30ms"})
 final class BenchReplayCommand extends ScenarioCommand {
     @Option(
             names = "--get-latency",
             paramLabel = "DURATION",
-            description = "The delay of every read of the object store. Default: 30ms.")
+            description = "The delay of every read of the object store, without --endpoints. Default: 30ms.")
     Duration getLatency = Duration.ofMillis(30);
 
     BenchReplayCommand() {

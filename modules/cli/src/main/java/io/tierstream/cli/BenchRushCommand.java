@@ -9,7 +9,10 @@ import java.time.Duration;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-@Command(name = "rush", description = "Grow the load of three key ranges tenfold.")
+@Command(
+        name = "rush",
+        description = "Grow the load of three key ranges tenfold.",
+        footer = {"%nExample:", "  tierstream bench rush --rate 20000"})
 final class BenchRushCommand extends ScenarioCommand {
     @Option(
             names = "--segment-target",

@@ -7,7 +7,10 @@ import io.tierstream.bench.scenario.ScaleOutScenario;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 
-@Command(name = "scale-out", description = "Add a node under steady ingest.")
+@Command(
+        name = "scale-out",
+        description = "Add a node under steady ingest.",
+        footer = {"%nExample:", "  tierstream bench scale-out --rate 50000"})
 final class BenchScaleOutCommand extends ScenarioCommand {
 
     @Override

@@ -10,7 +10,8 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "slow-object-store",
-        description = "Slow, cap, stop and restore the object store. --duration applies to the first two phases each.")
+        description = "Slow, cap, stop and restore the object store. --duration applies to the first two phases each.",
+        footer = {"%nExample:", "  tierstream bench slow-object-store --rate 50000"})
 final class BenchSlowObjectStoreCommand extends ScenarioCommand {
     @Option(
             names = "--dispatch-rate",

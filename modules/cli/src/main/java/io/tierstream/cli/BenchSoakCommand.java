@@ -11,7 +11,8 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "soak",
-        description = "Run with short retention, compaction, scaling and node kills; report growth and orphans.")
+        description = "Run with short retention, compaction, scaling and node kills; report growth and orphans.",
+        footer = {"%nExample:", "  tierstream bench soak --duration 1h --json"})
 final class BenchSoakCommand extends ScenarioCommand {
     @Option(names = "--retention", paramLabel = "DURATION", description = "Default: 2m.")
     Duration retention = Duration.ofMinutes(2);

@@ -22,7 +22,10 @@ import picocli.CommandLine.Parameters;
         synopsisSubcommandLabel = "COMMAND",
         subcommands = {ClusterStartCommand.class, ClusterStatusCommand.class, ClusterDrainCommand.class})
 final class ClusterCommand {
-    @Command(name = "stop", description = "Stop the processes of a local cluster, and keep its data.")
+    @Command(
+            name = "stop",
+            description = "Stop the processes of a local cluster, and keep its data.",
+            footer = {"%nExample:", "  tierstream cluster stop --dir .tierstream"})
     void stopCluster(@Mixin DirectoryOption directory) throws IOException {
         LocalCluster cluster = directory.openCluster();
         cluster.stop();

@@ -14,7 +14,8 @@ import picocli.CommandLine.Option;
         description = {
             "Show a split, tiering, a node failure and a verified replay on a temporary cluster.",
             "The cluster uses free ports, and is deleted afterwards."
-        })
+        },
+        footer = {"%nExample:", "  tierstream demo"})
 final class DemoCommand implements Callable<Integer> {
     private static final int MIN_RATE = 1000;
     private static final int MAX_DEFAULT_RATE = 10_000;

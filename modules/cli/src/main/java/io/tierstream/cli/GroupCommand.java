@@ -23,7 +23,10 @@ final class GroupCommand {
     private static final String GROUP_HELP = "The name of the reader group.";
     private static final String JSON_HELP = "Print one JSON object.";
 
-    @Command(name = "list", description = "List the reader groups of a stream.")
+    @Command(
+            name = "list",
+            description = "List the reader groups of a stream.",
+            footer = {"%nExample:", "  tierstream group list fleet"})
     void listGroups(
             @Parameters(paramLabel = "STREAM", description = StreamCommand.NAME_HELP) String streamName,
             @Option(names = "--json", description = JSON_HELP) boolean json,
@@ -85,7 +88,10 @@ final class GroupCommand {
         GroupReport.printDescription(description, json);
     }
 
-    @Command(name = "delete", description = "Delete a reader group and its positions. Running members fail.")
+    @Command(
+            name = "delete",
+            description = "Delete a reader group and its positions. Running members fail.",
+            footer = {"%nExample:", "  tierstream group delete fleet dispatch"})
     void deleteGroup(
             @Parameters(paramLabel = "STREAM", description = StreamCommand.NAME_HELP) String streamName,
             @Parameters(paramLabel = "GROUP", description = GROUP_HELP) String groupName,

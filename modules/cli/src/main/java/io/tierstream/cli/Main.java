@@ -11,9 +11,11 @@ import java.nio.file.FileSystemException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.IVersionProvider;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
@@ -29,6 +31,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
 @Command(
         name = "tierstream",
         description = "A distributed stream store that tiers to Parquet in object storage.",
+        versionProvider = Main.VersionProvider.class,
         synopsisSubcommandLabel = "COMMAND",
         footer = {
             "%nExamples:",
@@ -51,7 +54,8 @@ public final class Main {
             SecurityCommand.class,
             NodeCommand.class,
             ObjectStoreCommand.class,
-            BenchCommand.class);
+            BenchCommand.class,
+            CompletionCommand.class);
 
     @Option(
             names = {"-h", "--help"},
@@ -59,6 +63,18 @@ public final class Main {
             scope = ScopeType.INHERIT,
             description = "Print this help.")
     boolean helpRequested;
+
+    @Option(names = "--version", versionHelp = true, description = "Print the version.")
+    boolean versionRequested;
+
+    static final class VersionProvider implements IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            String version =
+                    Objects.requireNonNullElse(Main.class.getPackage().getImplementationVersion(), "(not packaged)");
+            return new String[] {"tierstream " + version};
+        }
+    }
 
     public static void main(String[] arguments) {
         System.exit(createCommandLine(arguments).execute(arguments));
@@ -71,7 +87,9 @@ public final class Main {
                         && type.getAnnotation(Command.class).name().equals(arguments[0]))
                 .toList();
         var commandLine = new CommandLine(new Main());
-        (namedCommands.isEmpty() ? COMMANDS : namedCommands).forEach(commandLine::addSubcommand);
+        if (!List.of(arguments).equals(List.of("--version"))) {
+            (namedCommands.isEmpty() ? COMMANDS : namedCommands).forEach(commandLine::addSubcommand);
+        }
         return commandLine
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false) // A key can start with '@'.

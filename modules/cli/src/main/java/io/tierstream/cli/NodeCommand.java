@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -21,24 +22,40 @@ import picocli.CommandLine.Option;
         name = "node",
         description = "Run one node in the foreground, until SIGTERM.",
         footer = {
-            "%nThe settings are listed in docs/configuration.md.",
-            "%nExample:",
+            "%nTIERSTREAM_SET_JOURNAL_CAPACITY sets journal.capacity. Such a variable overrides the file, and --set both.",
+            "%nExamples:",
+            "  tierstream node --config node.properties --check",
             "  tierstream node --config /etc/tierstream/node.properties --set journal.capacity=64GiB"
         })
 final class NodeCommand implements Callable<Integer> {
-    @Option(names = "--config", paramLabel = "FILE", required = true, description = "A properties file of settings.")
+    @Option(names = "--config", paramLabel = "FILE", description = "A properties file of settings.")
+    @Nullable
     Path configFile;
 
-    @Option(names = "--set", paramLabel = "KEY=VALUE", description = "Override a setting of the file.")
+    @Option(names = "--set", paramLabel = "KEY=VALUE", description = "Give one setting.")
     List<String> overrides = new ArrayList<>();
+
+    @Option(names = "--check", description = "Validate the settings, and exit without opening a port or a directory.")
+    boolean checkOnly;
+
+    @Option(names = "--list-settings", description = "Print every setting with its type and default, and exit.")
+    boolean listSettings;
 
     @Mixin
     ParentOption parent;
 
     @Override
     public Integer call() throws IOException {
+        if (listSettings) {
+            System.out.print(Settings.formatReference());
+            return ExitCode.OK;
+        }
         parent.haltOnParentExit();
-        NodeConfig config = NodeConfig.load(configFile, overrides);
+        NodeConfig config = NodeConfig.load(configFile, System.getenv(), overrides);
+        if (checkOnly) {
+            System.out.printf("The settings of node %d are valid.%n", config.getValue(Settings.NODE_ID));
+            return ExitCode.OK;
+        }
         CompletableFuture<?> warmUp = config.hasRole(NodeInfo.Role.STORE) && config.getValue(Settings.WARM_UP)
                 ? NodeWarmUp.startInBackground()
                 : CompletableFuture.completedFuture(null);

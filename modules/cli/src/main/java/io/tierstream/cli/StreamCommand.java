@@ -66,7 +66,10 @@ final class StreamCommand {
         printLayout("Created", connection.callAdmin(admin -> admin.createStream(name, config, getKeys(splitKeys))));
     }
 
-    @Command(name = "list", description = "List the streams and their settings.")
+    @Command(
+            name = "list",
+            description = "List the streams and their settings.",
+            footer = {"%nExample:", "  tierstream stream list --json"})
     void listStreams(
             @Option(names = "--json", description = "Print one JSON object.") boolean json,
             @Mixin ConnectionOptions connection)
@@ -132,7 +135,10 @@ final class StreamCommand {
         System.out.printf("Truncated stream %s before %s.%n", name, beforeTime);
     }
 
-    @Command(name = "delete", description = "Delete a stream with its events and reader groups. This cannot be undone.")
+    @Command(
+            name = "delete",
+            description = "Delete a stream with its events and reader groups. This cannot be undone.",
+            footer = {"%nExample:", "  tierstream stream delete fleet"})
     void deleteStream(
             @Parameters(paramLabel = "NAME", description = NAME_HELP) String name,
             @Mixin ConnectionOptions connection) {
@@ -186,7 +192,10 @@ final class StreamCommand {
         printLayout("Moved", connection.callAdmin(admin -> admin.movePartitions(name, partitions)));
     }
 
-    @Command(name = "flush", description = "Return when every event acknowledged so far is in object storage.")
+    @Command(
+            name = "flush",
+            description = "Return when every event acknowledged so far is in object storage.",
+            footer = {"%nExample:", "  tierstream stream flush fleet"})
     void flushStream(
             @Parameters(paramLabel = "NAME", description = NAME_HELP) String name,
             @Mixin ConnectionOptions connection) {

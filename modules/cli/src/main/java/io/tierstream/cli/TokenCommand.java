@@ -60,7 +60,10 @@ final class TokenCommand {
         System.err.printf("Created token %d for principal %s.%n", token.tokenId(), principal);
     }
 
-    @Command(name = "list", description = "List the valid tokens, without their secrets.")
+    @Command(
+            name = "list",
+            description = "List the valid tokens, without their secrets.",
+            footer = {"%nExample:", "  tierstream token list --json"})
     void listTokens(
             @Option(names = "--json", description = "Print one JSON object.") boolean json,
             @Mixin ConnectionOptions connection)
@@ -87,7 +90,10 @@ final class TokenCommand {
         Output.printTable(rows);
     }
 
-    @Command(name = "revoke", description = "Revoke a token, and close its connections.")
+    @Command(
+            name = "revoke",
+            description = "Revoke a token, and close its connections.",
+            footer = {"%nExample:", "  tierstream token revoke 3"})
     void revokeToken(
             @Parameters(paramLabel = "ID", description = "The id that `token list` shows.") long tokenId,
             @Mixin ConnectionOptions connection) {

@@ -8,6 +8,9 @@ import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -73,5 +76,32 @@ class UsageErrorTest {
         assertThat(command.getUsageMessage()).contains("--help");
         assertThat(command.getCommandSpec().usageMessage().description()).isNotEmpty();
         command.getSubcommands().values().forEach(UsageErrorTest::assertHelpIsAvailable);
+    }
+
+    @Test
+    void helpOfEveryCommandHasAnExampleThatParses() {
+        var softly = new SoftAssertions();
+        assertExamplesParse(Main.createCommandLine(), softly);
+        softly.assertAll();
+    }
+
+    private static void assertExamplesParse(CommandLine command, SoftAssertions softly) {
+        List<String> examples = Arrays.stream(
+                        command.getCommandSpec().usageMessage().footer())
+                .filter(line -> line.matches(" {2}(.* (\\||&&) )?tierstream .*"))
+                .map(line -> line.replaceFirst(".*?tierstream ", "").replaceFirst(" +[>|#].*", ""))
+                .toList();
+        if (command.getSubcommands().isEmpty()) {
+            softly.assertThat(examples)
+                    .as(command.getCommandSpec().qualifiedName())
+                    .isNotEmpty();
+        }
+        for (String example : examples) {
+            String[] arguments = example.replaceAll("['\"]", "").split(" +");
+            softly.assertThatCode(() -> Main.createCommandLine(arguments).parseArgs(arguments))
+                    .as(example)
+                    .doesNotThrowAnyException();
+        }
+        command.getSubcommands().values().forEach(subcommand -> assertExamplesParse(subcommand, softly));
     }
 }

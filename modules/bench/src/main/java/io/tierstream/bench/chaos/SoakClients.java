@@ -1,5 +1,6 @@
 package io.tierstream.bench.chaos;
 
+import io.tierstream.bench.BenchCluster;
 import io.tierstream.bench.BenchOptions;
 import io.tierstream.bench.Report;
 import io.tierstream.bench.check.HistoryChecker;
@@ -61,11 +62,11 @@ final class SoakClients implements AutoCloseable {
     private final NavigableMap<Long, Long> eventCountsByTime = new ConcurrentSkipListMap<>();
 
     /** Creates the streams, restarts {@code clock}, and starts all clients. */
-    SoakClients(BenchOptions options, Duration retention, String endpoints, RunClock clock, RunLog log) {
+    SoakClients(BenchOptions options, Duration retention, BenchCluster cluster, RunClock clock, RunLog log) {
         this.options = options;
         this.retention = retention;
         this.log = log;
-        client = TierstreamClient.connect(endpoints);
+        client = TierstreamClient.connect(cluster.getEndpoints(), cluster.getClientOptions());
         long segmentTarget = 1 + options.rate() * options.estimateValueBytes() / EXPECTED_SEGMENT_COUNT;
         client.getAdmin()
                 .createStream(

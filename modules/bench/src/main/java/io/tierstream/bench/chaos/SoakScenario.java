@@ -66,8 +66,7 @@ public final class SoakScenario {
                 launcher.launchCluster(SETTINGS, Math.min(retainedBytes, options.estimateAppendedBytes()))) {
             FaultControl control = cluster.getFaultControl("bench soak");
             scenario.report.put("journal_storage", cluster.describeStorage());
-            try (var clients =
-                    new SoakClients(options, retention, cluster.getEndpoints(), scenario.clock, scenario.log)) {
+            try (var clients = new SoakClients(options, retention, cluster, scenario.clock, scenario.log)) {
                 scenario.checkCluster(
                         clients, control, new ResourceSampler(cluster, control, scenario.clock, scenario.log));
             }

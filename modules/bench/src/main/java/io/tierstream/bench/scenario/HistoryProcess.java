@@ -3,7 +3,6 @@ package io.tierstream.bench.scenario;
 import io.tierstream.bench.BenchCluster;
 import io.tierstream.bench.BenchOptions;
 import io.tierstream.bench.Report;
-import io.tierstream.client.Credentials;
 import java.io.IOException;
 import java.io.OutputStream;
 
@@ -41,13 +40,8 @@ final class HistoryProcess implements AutoCloseable {
     /** Tiers what has been appended so far, and starts the readers, which together read {@code eventsPerSecond}. */
     void start(int readerCount, long eventsPerSecond) throws IOException, InterruptedException {
         TieredHistory history = TieredHistory.captureHistory(run, options.keyCount());
-        Credentials credentials = cluster.getClientOptions().credentials();
         var plan = new HistoryScans.Plan(
-                cluster.getEndpoints(),
-                credentials == null
-                        ? null
-                        : new HistoryScans.EncodedCredentials(
-                                credentials.caFile().toString(), credentials.token()),
+                ClusterAccess.of(cluster),
                 run.getStreamName(),
                 options.payloadFormat(),
                 options.seed(),

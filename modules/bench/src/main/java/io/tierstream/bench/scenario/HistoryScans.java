@@ -6,12 +6,9 @@ import io.tierstream.bench.check.HistoryChecker;
 import io.tierstream.bench.load.KeySpace;
 import io.tierstream.bench.payload.PayloadFormat;
 import io.tierstream.client.ClientOptions;
-import io.tierstream.client.Credentials;
 import io.tierstream.client.ReaderOptions;
 import io.tierstream.client.TierstreamClient;
 import io.tierstream.protocol.model.TierstreamException;
-import io.tierstream.protocol.security.Token;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -21,7 +18,6 @@ import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntPredicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Paced readers that each scan one region of a run's tiered history, again and again, and check every pass. A failed
@@ -53,8 +49,7 @@ final class HistoryScans implements AutoCloseable {
      * {@code allowedCounts}.
      */
     record Plan(
-            String endpoints,
-            @Nullable EncodedCredentials credentials,
+            ClusterAccess access,
             String streamName,
             PayloadFormat payloadFormat,
             long seed,
@@ -64,8 +59,6 @@ final class HistoryScans implements AutoCloseable {
             long endTimeMillis,
             List<Integer> requiredCounts,
             List<Integer> allowedCounts) {}
-
-    record EncodedCredentials(String caFile, Token token) {}
 
     record Outcome(
             int readerCount,
@@ -79,16 +72,8 @@ final class HistoryScans implements AutoCloseable {
         this.plan = plan;
         this.keySpace = new KeySpace(plan.requiredCounts.size(), Double.parseDouble(plan.skew), plan.seed);
         int threadCount = Math.max(1, Runtime.getRuntime().availableProcessors() / 8);
-        EncodedCredentials credentials = plan.credentials;
-        this.client = TierstreamClient.connect(
-                plan.endpoints,
-                ClientOptions.DEFAULT
-                        .withCredentials(
-                                credentials == null
-                                        ? null
-                                        : new Credentials(Path.of(credentials.caFile), credentials.token))
-                        .withRequestTimeout(REQUEST_TIMEOUT)
-                        .withThreadCount(threadCount));
+        this.client = plan.access.connectClient(
+                ClientOptions.DEFAULT.withRequestTimeout(REQUEST_TIMEOUT).withThreadCount(threadCount));
     }
 
     void start() throws InterruptedException {

@@ -6,6 +6,7 @@ import io.tierstream.bench.BenchOptions;
 import io.tierstream.bench.FaultControl;
 import io.tierstream.bench.Report;
 import io.tierstream.bench.load.KeySpace;
+import io.tierstream.client.ClientOptions;
 import io.tierstream.client.Event;
 import io.tierstream.client.EventReader;
 import io.tierstream.client.ReaderOptions;
@@ -21,6 +22,7 @@ import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
 /** The reads of {@link ReplayScenario}, which a {@link ReplayProcess} performs. They add to the run's report. */
 final class RegionReplays implements AutoCloseable {
@@ -37,7 +39,7 @@ final class RegionReplays implements AutoCloseable {
     private final KeySpace keySpace;
     private final LoadRun run;
     private final Report report;
-    private final String endpoints;
+    private final ClusterAccess access;
     private final Process process;
 
     RegionReplays(BenchOptions options, KeySpace keySpace, BenchCluster cluster, LoadRun run) throws IOException {
@@ -45,13 +47,17 @@ final class RegionReplays implements AutoCloseable {
         this.keySpace = keySpace;
         this.run = run;
         this.report = run.getReport();
-        this.endpoints = cluster.getEndpoints();
+        this.access = ClusterAccess.of(cluster);
         this.process = ChildJvm.startProcess(ReplayProcess.class);
-        ChildJvm.writeRecord(process.getOutputStream(), String.class, endpoints);
+        ChildJvm.writeRecord(process.getOutputStream(), ClusterAccess.class, access);
     }
 
-    /** Tiers the history, and reads it until the run's clock shows {@code end}. It replays at least one region. */
-    void measureUntil(Duration end, FaultControl faults) throws IOException, InterruptedException {
+    /**
+     * Tiers the history, and reads it until the run's clock shows {@code end}. It replays at least one region.
+     *
+     * @param faults counts the fetched bytes; null for a cluster that the user runs
+     */
+    void measureUntil(Duration end, @Nullable FaultControl faults) throws IOException, InterruptedException {
         TieredHistory history = TieredHistory.captureHistory(run, keySpace.getKeyCount());
         StreamDescription stream = run.getAdmin().describeStream(run.getStreamName());
         double tieredFraction = 1 - (double) stream.untieredBytes() / stream.appendedBytes();
@@ -75,11 +81,11 @@ final class RegionReplays implements AutoCloseable {
         long totalEventCount = 0;
         long totalNanos = 0;
         do {
-            long fetchedBytes = faults.getObjectStoreCounters().getBytes();
+            long fetchedBytes = getFetchedBytes(faults);
             ReplayProcess.Outcome outcome = performRead(passRates.size() % KeySpace.REGION_COUNT, 0);
             long eventCount = outcome.eventCount();
             long elapsedNanos = outcome.elapsedNanos();
-            fetchedBytes = faults.getObjectStoreCounters().getBytes() - fetchedBytes;
+            fetchedBytes = getFetchedBytes(faults) - fetchedBytes;
             passRates.add(Math.round(eventCount * valueBytesPerEvent * 1e9 / elapsedNanos));
             fetchRatios.accept(fetchedBytes / (eventCount * storedBytesPerEvent));
             totalEventCount += eventCount;
@@ -90,8 +96,10 @@ final class RegionReplays implements AutoCloseable {
         report.put("replay_bytes_per_pass", Math.round(totalEventCount * valueBytesPerEvent / passRates.size()));
         report.put("replay_bytes_per_s", Math.round(totalEventCount * valueBytesPerEvent * 1e9 / totalNanos));
         report.put("pass_bytes_per_s", passRates);
-        report.putDecimal("fetched_per_stored_byte", fetchRatios.getAverage());
-        report.putDecimal("max_fetched_per_stored_byte", fetchRatios.getMax());
+        if (faults != null) {
+            report.putDecimal("fetched_per_stored_byte", fetchRatios.getAverage());
+            report.putDecimal("max_fetched_per_stored_byte", fetchRatios.getMax());
+        }
         report.putDecimal("stored_bytes_per_event", storedBytesPerEvent);
         run.getGenerator().awaitCompletion();
         report.putDecimal(
@@ -101,6 +109,10 @@ final class RegionReplays implements AutoCloseable {
     @Override
     public void close() {
         process.destroyForcibly().onExit().join();
+    }
+
+    private static long getFetchedBytes(@Nullable FaultControl faults) throws IOException {
+        return faults == null ? 0 : faults.getObjectStoreCounters().getBytes();
     }
 
     /** Times the first event of a region from times in the later half of the history, after the stream has split. */
@@ -130,7 +142,7 @@ final class RegionReplays implements AutoCloseable {
                 .withFromTime(history.endTime().minus(interval))
                 .withToTime(history.endTime());
         List<Event> events = new ArrayList<>();
-        try (TierstreamClient client = TierstreamClient.connect(endpoints);
+        try (TierstreamClient client = access.connectClient(ClientOptions.DEFAULT);
                 EventReader reader = client.createReader(run.getStreamName(), sample)) {
             while (!reader.isEndOfStream()) {
                 events.addAll(reader.poll(POLL_TIMEOUT));

@@ -5,6 +5,7 @@ import io.tierstream.bench.check.CheckedReader;
 import io.tierstream.bench.check.HistoryChecker;
 import io.tierstream.bench.load.KeySpace;
 import io.tierstream.bench.payload.PayloadFormat;
+import io.tierstream.client.ClientOptions;
 import io.tierstream.client.Event;
 import io.tierstream.client.EventReader;
 import io.tierstream.client.ReaderOptions;
@@ -17,7 +18,7 @@ import java.util.List;
 import java.util.function.IntPredicate;
 
 /**
- * The reader process of {@link ReplayScenario}: one client with default options. It reads its endpoints and a {@link Plan}
+ * The reader process of {@link ReplayScenario}: one client with default options. It reads a {@link ClusterAccess} and a {@link Plan}
  * from its standard input, and then answers each {@link Read} with an {@link Outcome} until that input ends.
  */
 final class ReplayProcess {
@@ -48,7 +49,8 @@ final class ReplayProcess {
     }
 
     static void main() throws IOException, InterruptedException {
-        try (TierstreamClient client = TierstreamClient.connect(ChildJvm.readRecord(System.in, String.class))) {
+        try (TierstreamClient client =
+                ChildJvm.readRecord(System.in, ClusterAccess.class).connectClient(ClientOptions.DEFAULT)) {
             var process = new ReplayProcess(client, ChildJvm.readRecord(System.in, Plan.class));
             while (true) {
                 Read read = ChildJvm.readRecord(System.in, Read.class);

@@ -22,7 +22,7 @@ public final class ReplayScenario {
 
     private ReplayScenario() {}
 
-    /** {@code getLatency} delays every read of the object store. */
+    /** {@code getLatency} delays every read of the object store, on a cluster that is started for the run. */
     public static Report runScenario(BenchOptions options, Duration getLatency, BenchCluster.Launcher launcher)
             throws IOException, InterruptedException {
         BenchOptions.checkRange("warm-up in seconds", options.warmup().toSeconds(), 4, 3600);
@@ -35,9 +35,11 @@ public final class ReplayScenario {
                         launcher.launchCluster(Map.of("history.cache", "false"), options.estimateAppendedBytes());
                 var run = new LoadRun(options, cluster, workload);
                 var replays = new RegionReplays(options, keySpace, cluster, run)) {
-            FaultControl faults = cluster.getFaultControl("replay");
-            faults.setObjectStoreFaults(new ObjectStoreFaults(Duration.ZERO, getLatency, 0, 0));
-            run.getReport().put("get_latency_ms", getLatency.toMillis());
+            FaultControl faults = cluster.findFaultControl().orElse(null);
+            if (faults != null) {
+                faults.setObjectStoreFaults(new ObjectStoreFaults(Duration.ZERO, getLatency, 0, 0));
+                run.getReport().put("get_latency_ms", getLatency.toMillis());
+            }
             run.start();
             run.getClock().sleepUntil(options.warmup().minus(TieredHistory.CAPTURE_DURATION));
             replays.measureUntil(options.warmup().plus(options.duration()), faults);

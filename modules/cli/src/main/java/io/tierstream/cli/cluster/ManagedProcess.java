@@ -3,6 +3,7 @@ package io.tierstream.cli.cluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tierstream.protocol.netty.LoopbackPorts;
+import io.tierstream.server.config.NodeConfig;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -149,8 +150,10 @@ public final class ManagedProcess {
         Files.createDirectories(pidFile.getParent());
         Files.createDirectories(logFile.getParent());
         logStartOffset = Files.exists(logFile) ? Files.size(logFile) : 0;
-        Process process = new ProcessBuilder(command)
-                .redirectInput(new File("/dev/null"))
+        var builder = new ProcessBuilder(command);
+        // Settings that are meant for another node would override the files of the local cluster.
+        builder.environment().keySet().removeIf(name -> name.startsWith(NodeConfig.VARIABLE_PREFIX));
+        Process process = builder.redirectInput(new File("/dev/null"))
                 .redirectOutput(Redirect.appendTo(logFile.toFile()))
                 .redirectErrorStream(true)
                 .start();

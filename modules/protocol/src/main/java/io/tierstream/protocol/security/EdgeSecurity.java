@@ -30,7 +30,7 @@ public final class EdgeSecurity {
     /**
      * Verifies a client's token. While security is disabled, it accepts any text and null.
      *
-     * @throws TierstreamException {@code UNAUTHENTICATED}, or {@code UNAVAILABLE} for a token that this node has not learned yet
+     * @throws io.tierstream.protocol.model.TierstreamException {@code UNAUTHENTICATED}, or {@code UNAVAILABLE} for a token that this node has not learned yet
      */
     public EdgeSession authenticate(@Nullable String tokenText) {
         AccessControl control = accessControl;

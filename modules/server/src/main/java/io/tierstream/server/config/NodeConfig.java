@@ -27,7 +27,11 @@ import org.jspecify.annotations.Nullable;
  * a {@link TierstreamException} of code {@code INVALID_ARGUMENT} that names the setting.
  */
 public final class NodeConfig {
+    /** The prefix of the environment variables that hold settings. */
+    public static final String VARIABLE_PREFIX = "TIERSTREAM_SET_";
+
     private static final String BYTE_ORDER_MARK = "\uFEFF";
+    private static final String LIST_HINT = "`tierstream node --list-settings` prints all";
 
     private final Map<String, Object> valuesByName = new HashMap<>();
 
@@ -35,7 +39,7 @@ public final class NodeConfig {
         List<String> names = Settings.getAll().stream().map(Setting::name).toList();
         for (String name : textsByName.keySet()) {
             if (!names.contains(name)) {
-                throw createRefusal("setting '%s' is unknown; the settings are %s", name, String.join(", ", names));
+                throw createRefusal("setting '%s' is unknown; %s", name, suggestNames(name, names));
             }
         }
         for (Setting<?> setting : Settings.getAll()) {
@@ -52,9 +56,10 @@ public final class NodeConfig {
         return new NodeConfig(normalizeSettings(settings));
     }
 
-    /** Validates the settings of {@code file}, of which {@code overrides} (each {@code KEY=VALUE}) replace some. */
-    public static NodeConfig load(Path file, List<String> overrides) {
-        Map<String, String> settings = readSettings(file);
+    /** Validates the settings of three sources, of which a later one takes precedence. An override is {@code KEY=VALUE}. */
+    public static NodeConfig load(@Nullable Path file, Map<String, String> environment, List<String> overrides) {
+        Map<String, String> settings = file == null ? new TreeMap<>() : readSettings(file);
+        settings.putAll(parseEnvironment(environment));
         settings.putAll(parseOverrides(overrides));
         return of(settings);
     }
@@ -116,6 +121,32 @@ public final class NodeConfig {
         return getValue(Settings.VOTERS).stream()
                 .filter(voter -> voter.nodeId() == nodeId)
                 .findFirst();
+    }
+
+    private static Map<String, String> parseEnvironment(Map<String, String> environment) {
+        Map<String, String> namesByVariable = new HashMap<>();
+        for (Setting<?> setting : Settings.getAll()) {
+            String suffix = setting.name().toUpperCase(Locale.ROOT).replaceAll("[.-]", "_");
+            namesByVariable.put(VARIABLE_PREFIX + suffix, setting.name());
+        }
+        Map<String, String> settings = new TreeMap<>();
+        environment.forEach((variable, text) -> {
+            String name = namesByVariable.get(variable);
+            if (name != null) {
+                settings.put(name, text);
+            } else if (variable.startsWith(VARIABLE_PREFIX)) {
+                throw createRefusal("environment variable %s names no setting; %s", variable, LIST_HINT);
+            }
+        });
+        return settings;
+    }
+
+    /** Names the settings that have the same first component as {@code unknownName}. */
+    private static String suggestNames(String unknownName, List<String> names) {
+        String prefix = unknownName.split("[._]", 2)[0] + ".";
+        List<String> similarNames =
+                names.stream().filter(name -> name.startsWith(prefix)).toList();
+        return similarNames.isEmpty() ? LIST_HINT : "similar settings are " + String.join(", ", similarNames);
     }
 
     private Object resolveValue(Setting<?> setting, String text) {

@@ -268,6 +268,20 @@ public final class Settings {
         return Collections.unmodifiableList(TABLE);
     }
 
+    /** Returns the reference of all settings as a Markdown table. */
+    public static String formatReference() {
+        var table = new StringBuilder("| Name | Type | Default | Description |\n| --- | --- | --- | --- |\n");
+        for (Setting<?> setting : TABLE) {
+            table.append("| `%s` | %s | %s | %s |\n"
+                    .formatted(
+                            setting.name(),
+                            setting.type().description(),
+                            setting.defaultDescription(),
+                            setting.description()));
+        }
+        return table.toString();
+    }
+
     private static boolean isLoopback(String host) {
         InetAddress address = NetUtil.createInetAddressFromIpAddressString(host);
         return address == null ? host.equals("localhost") : address.isLoopbackAddress();

@@ -11,7 +11,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.Collectors;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,6 +51,27 @@ class NodeConfigTest {
         assertThat(config.getAdvertisedAddress()).isEqualTo(new Address("127.0.0.1", 9000));
         assertThat(config.getValue(Settings.ROLES)).containsExactly(Role.JOURNAL, Role.STORE);
         assertThat(config.getValue(Settings.ZONE)).isEqualTo("node-4");
+    }
+
+    @Test
+    void environmentReplacesTheFileAndAnOverrideReplacesTheEnvironment() throws IOException {
+        Path file = Files.writeString(directory.resolve("node.properties"), MINIMAL_FILE + "node.zone=file");
+        Map<String, String> environment = Map.of(
+                "TIERSTREAM_SET_NODE_ZONE", "environment",
+                "TIERSTREAM_SET_OBJECT_STORE_BUCKET", " other ",
+                "TIERSTREAM_ENDPOINTS", "a:7400");
+
+        NodeConfig config = NodeConfig.load(file, environment, List.of("node.zone=flag"));
+
+        assertThat(config.getValue(Settings.ZONE)).isEqualTo("flag");
+        assertThat(config.getValue(Settings.OBJECT_STORE_BUCKET)).hasValue("other");
+    }
+
+    @Test
+    void refusesAnUnknownVariableWithoutItsValue() {
+        assertThatThrownBy(() -> NodeConfig.load(null, Map.of("TIERSTREAM_SET_SECRET_KEY", "hunter2"), List.of()))
+                .hasMessageContaining("TIERSTREAM_SET_SECRET_KEY names no setting")
+                .hasMessageNotContaining("hunter2");
     }
 
     @Test
@@ -98,25 +119,17 @@ class NodeConfigTest {
     @Test
     void namesAFileThatIsAbsentOrNotUtf8() throws IOException {
         Path file = directory.resolve("node.properties");
-        assertThatThrownBy(() -> NodeConfig.load(file, List.of()))
+        assertThatThrownBy(() -> NodeConfig.load(file, Map.of(), List.of()))
                 .hasMessageContainingAll(file.toString(), "not exist");
 
         Files.writeString(file, MINIMAL_FILE, StandardCharsets.UTF_16);
-        assertThatThrownBy(() -> NodeConfig.load(file, List.of())).hasMessageContainingAll(file.toString(), "UTF-8");
+        assertThatThrownBy(() -> NodeConfig.load(file, Map.of(), List.of()))
+                .hasMessageContainingAll(file.toString(), "UTF-8");
     }
 
     @Test
     void documentationHasExactlyTheRowsOfTheSettingsTable() throws IOException {
-        String expectedRows = Settings.getAll().stream()
-                .map(setting -> "| `%s` | %s | %s | %s |\n"
-                        .formatted(
-                                setting.name(),
-                                setting.type().description(),
-                                setting.defaultDescription(),
-                                setting.description()))
-                .collect(Collectors.joining());
-
-        assertThat(Files.readString(DOCUMENTATION)).contains("| --- |\n" + expectedRows + "\n");
+        assertThat(Files.readString(DOCUMENTATION)).contains(Settings.formatReference() + "\n");
     }
 
     @Test
@@ -125,9 +138,11 @@ class NodeConfigTest {
                 Files.readString(DOCUMENTATION).split("```properties\n")[1].split("```")[0];
 
         assertThat(loadConfig(example).findVoter()).isPresent();
+        assertThat(Path.of("../../packaging/node.properties")).content().endsWith(example);
     }
 
     private NodeConfig loadConfig(String text, String... overrides) throws IOException {
-        return NodeConfig.load(Files.writeString(directory.resolve("node.properties"), text), List.of(overrides));
+        return NodeConfig.load(
+                Files.writeString(directory.resolve("node.properties"), text), Map.of(), List.of(overrides));
     }
 }
