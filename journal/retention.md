@@ -11,6 +11,9 @@
 A time is only safe if no later event is stamped before it. Each poll therefore makes the previous poll's cluster time a logged
 lower bound in every container, and a stream is truncated only below the bounds that its containers have confirmed.
 
+The first median covered only the stores that owned containers, and took each one's latest container clock. Two fast clocks of
+five then decided once two other stores were down, and a single failover undid the limit on forward jumps (`RetentionClockTest`).
+
 Size samples in the controller were the first idea for size limits. They cannot trim a stream that gets its limit later, or a
 burst between two samples. Containers keep a histogram of at most 64 intervals for each stream instead.
 

@@ -34,6 +34,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
+import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 
 /** The durable state of all containers. It asserts the order of the scaling steps, and reports a configurable load. */
@@ -53,6 +54,11 @@ final class FakeContainers {
     Predicate<Message> refusedRequests = _ -> false;
 
     IntFunction<LoadReport> loadReporter = this::createReport;
+
+    IntToLongFunction clockMicrosByContainer = _ -> 1;
+
+    /** The latest time that the controller has made a lower bound on append times. */
+    long maxClusterTimeMicros;
 
     int checkpointCount;
 
@@ -131,8 +137,9 @@ final class FakeContainers {
             case GetLoad _ -> {
                 return loadReporter.apply(containerId);
             }
-            case GetRetentionReport _ -> {
-                return new RetentionReport(1, List.of());
+            case GetRetentionReport poll -> {
+                maxClusterTimeMicros = Math.max(maxClusterTimeMicros, poll.minAppendTimeMicros());
+                return new RetentionReport(clockMicrosByContainer.applyAsLong(containerId), List.of());
             }
             case GetSegmentTails _ -> {
                 return new SegmentTails(List.of());

@@ -11,8 +11,11 @@ import io.tierstream.protocol.message.RetentionMessage.FoundLineageMark;
 import io.tierstream.protocol.message.RetentionMessage.GetRetentionReport;
 import io.tierstream.protocol.message.RetentionMessage.RetentionReport;
 import io.tierstream.protocol.message.RetentionMessage.StoredInterval;
+import io.tierstream.protocol.model.ClusterView.Member;
+import io.tierstream.protocol.model.ClusterView.NodeState;
 import io.tierstream.protocol.model.ClusterView.Ownership;
 import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.NodeInfo.Role;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.TierstreamException;
@@ -159,13 +162,23 @@ public final class RetentionManager {
         }
     }
 
-    /** Takes the latest time that the clocks of a majority of the stores have reached. */
+    /**
+     * Takes the latest time that the clocks of a majority of the stores have reached. A store without a report counts as 0.
+     * Its earliest container clock counts, since a container that has just started has followed any forward jump.
+     */
     private void updateClusterTime(List<Ownership> owners, Map<Integer, Message> results) {
         Map<Integer, Long> clocksByNode = new HashMap<>();
         for (Ownership owner : owners) {
-            long clockMicros =
-                    results.get(owner.containerId()) instanceof RetentionReport report ? report.clockMicros() : 0;
-            clocksByNode.merge(owner.nodeId(), clockMicros, Math::max);
+            if (results.get(owner.containerId()) instanceof RetentionReport report) {
+                clocksByNode.merge(owner.nodeId(), report.clockMicros(), Math::min);
+            }
+        }
+        owners.forEach(owner -> clocksByNode.putIfAbsent(owner.nodeId(), 0L));
+        for (Member member : state.getView().members()) {
+            if (member.node().roles().contains(Role.STORE)
+                    && (member.state() == NodeState.UP || member.state() == NodeState.DOWN)) {
+                clocksByNode.putIfAbsent(member.node().nodeId(), 0L);
+            }
         }
         List<Long> clocks = clocksByNode.values().stream().sorted().toList();
         clusterTimeMicros = clocks.get((clocks.size() - 1) / 2);
