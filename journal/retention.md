@@ -43,7 +43,8 @@ Found while writing it:
 - A segment that lost all its events also lost its inherited append time. The next mark could then claim time 1, so that a seek
   skipped the restored ancestors, and a truncation removed them. Such a segment now keeps its last append time.
 - The first restored stream's truncation raised the containers' "created below" id, after which a successor that was merely
-  newer than a manifest looked deleted, and its stream would have been dropped. The walk uses the id from the manifest.
+  newer than a manifest looked deleted, and its stream would have been dropped. The walk uses the id from the manifest,
+  and only for segments of that id's generation: a second restore can meet manifests from before and after the first.
 - Marks have no epoch in their names, so those after the restored cut are deleted, and their uploads read the owner again.
 - With manifests every 30 s, a restore right after `stream flush` lost flushed events. A flush now writes them.
 - `cluster start` on a foreign bucket succeeded, because the first owner check failed while the emulator was starting, and the

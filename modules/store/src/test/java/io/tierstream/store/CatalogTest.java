@@ -8,13 +8,16 @@ import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.Message.Success;
 import io.tierstream.protocol.message.ReadMessage.SegmentEnd;
 import io.tierstream.protocol.message.ReadMessage.TieredSlices;
+import io.tierstream.protocol.message.RestoreMessage.FindSegmentTails;
 import io.tierstream.protocol.message.RetentionMessage.ExpireStream;
 import io.tierstream.protocol.message.SegmentMessage.ChunkCursor;
 import io.tierstream.protocol.message.SegmentMessage.ChunkUrls;
 import io.tierstream.protocol.message.SegmentMessage.CreateSegments;
 import io.tierstream.protocol.message.SegmentMessage.ListChunks;
 import io.tierstream.protocol.message.SegmentMessage.SegmentTail;
+import io.tierstream.protocol.message.SegmentMessage.SegmentTails;
 import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.Generations;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.LineageMark;
 import io.tierstream.protocol.model.SegmentInfo;
@@ -219,6 +222,25 @@ class CatalogTest extends StoreFixture {
         SegmentTail tail = restored.getSegment(LEFT.segmentId()).getTail();
         assertThat(tail.endOffset()).isZero();
         assertThat(tail.lastAppendTimeMicros()).isGreaterThanOrEqualTo(parentTimeMicros);
+    }
+
+    /** Another container's manifest can predate the first restore, and name a successor that this one never had. */
+    @Test
+    void aSecondRestoreDoesNotTakeAnAbsentSegmentOfTheFirstClusterForADeletion() {
+        tierEvents(0, 4);
+        startRestoredEpoch(1);
+        long removedId = Generations.getFirstId(1);
+        var start = new LineageMark(1, List.of(ROOT_SEGMENT));
+        assertThat(awaitResult(new ExpireStream(STREAM.streamId(), start, removedId + 1)))
+                .isEqualTo(new Success());
+        flushStream();
+        startRestoredEpoch(3);
+
+        assertThat(awaitResult(new FindSegmentTails(STREAM.streamId(), List.of(LEFT.segmentId()))))
+                .isEqualTo(new SegmentTails(List.of()));
+        assertThat(awaitResult(new FindSegmentTails(STREAM.streamId(), List.of(removedId))))
+                .isInstanceOfSatisfying(
+                        Failure.class, failure -> assertThat(failure.code()).isEqualTo(ErrorCode.DATA_EXPIRED));
     }
 
     @Test

@@ -55,6 +55,11 @@ final class InMemoryJournal implements ContainerLog.Factory {
         entries.subList(committedIndex + keptCount, entries.size()).clear();
     }
 
+    void discardAllEntries() {
+        entries.clear();
+        truncationIndex = 0;
+    }
+
     int getUncommittedCount() {
         return entries.size() - committedIndex;
     }

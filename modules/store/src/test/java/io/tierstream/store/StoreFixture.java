@@ -18,6 +18,7 @@ import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ClusterView.Member;
 import io.tierstream.protocol.model.ClusterView.NodeState;
 import io.tierstream.protocol.model.ClusterView.Ownership;
+import io.tierstream.protocol.model.Generations;
 import io.tierstream.protocol.model.Handoff;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.NodeInfo;
@@ -102,6 +103,16 @@ abstract class StoreFixture {
                 List.of(new Member(self, NodeState.UP)),
                 List.of(new Ownership(0, epoch, self.nodeId(), self.incarnation()))));
         world.runFor(Duration.ofMillis(50));
+    }
+
+    /** Replaces the container by one with an empty journal, which loads the newest manifest. */
+    void startRestoredEpoch(long generation) {
+        journal.fenceOwner();
+        world.runFor(Duration.ofMillis(50));
+        journal.discardAllEntries();
+        epoch = Generations.getFirstId(generation);
+        startNextEpoch();
+        world.runFor(Duration.ofSeconds(1));
     }
 
     TestConnection connect() {

@@ -188,14 +188,13 @@ public final class RestoreService {
 
     private CompletableFuture<Message> findTails(long streamId, List<Long> segmentIds) {
         List<Long> discardedIds = state.getRetention().getDiscardedSegmentIds(streamId);
-        long createdBelowId = state.getRetention().getRestorePoint().createdBelowSegmentId();
         return Tasks.mapInParallel(
                         segmentIds.stream()
                                 .filter(id -> !discardedIds.contains(id))
                                 .toList(),
                         segmentId -> catalog.loadSegment(segmentId).thenApply(found -> {
                             if (found.map(segment -> state.isRemoved(segmentId, segment))
-                                    .orElse(segmentId < createdBelowId)) {
+                                    .orElse(wasCreated(segmentId))) {
                                 throw RetentionState.createRemovedException(segmentId);
                             }
                             return found;
@@ -205,6 +204,13 @@ public final class RestoreService {
                         .filter(segment -> segment.getStatus() != Segment.Status.PENDING)
                         .map(Segment::getTail)
                         .toList()));
+    }
+
+    /** The bound proves nothing about an earlier generation, whose last segments an earlier restore may have lost. */
+    private boolean wasCreated(long segmentId) {
+        long createdBelowId = state.getRetention().getRestorePoint().createdBelowSegmentId();
+        return segmentId < createdBelowId
+                && Generations.getGeneration(segmentId) == Generations.getGeneration(createdBelowId);
     }
 
     private Success discardSegments(DiscardSegments request) {
