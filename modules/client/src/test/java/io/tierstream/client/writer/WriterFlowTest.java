@@ -202,6 +202,21 @@ class WriterFlowTest {
     }
 
     @Test
+    void probesTheSameOwnerAfterALostConnection() {
+        cluster.createStream();
+        RecordingWriter writer = openConnectedWriter();
+        cluster.silentContainerIds.add(0);
+        appendKilobytes(writer, "a", 500);
+        fixture.runForMillis(100);
+        cluster.appendRequestSizes.clear();
+
+        fixture.world.getNetwork().resetConnections(fixture.nodes.get(0).getAddress());
+        fixture.runForMillis(1000);
+
+        assertThat(cluster.appendRequestSizes).singleElement().matches(size -> size <= SegmentQueue.PROBE_BYTES);
+    }
+
+    @Test
     void leavesAPausedOwnerThatIsItsOnlyEndpointWithoutAControllerQuorum() {
         cluster.createStream();
         RecordingWriter writer = openConnectedWriter();
