@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.Message.Success;
+import io.tierstream.protocol.message.RetentionMessage.ExpireStream;
 import io.tierstream.protocol.message.RetentionMessage.GetRetentionReport;
 import io.tierstream.protocol.message.RetentionMessage.RetentionReport;
 import io.tierstream.protocol.message.SegmentMessage.ActivateSegment;
@@ -134,6 +135,7 @@ final class FakeContainers {
                 streamsByContainer.computeIfPresent(
                         containerId, (_, known) -> stream.configVersion() > known.configVersion() ? stream : known);
             case WriteCheckpoint _ -> checkpointCount++;
+            case ExpireStream _ -> {}
             case GetLoad _ -> {
                 return loadReporter.apply(containerId);
             }

@@ -23,6 +23,8 @@ import io.tierstream.protocol.message.ControllerMessage.UpdateExtents;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.Message.Success;
+import io.tierstream.protocol.message.RetentionMessage.DeleteStream;
+import io.tierstream.protocol.message.RetentionMessage.ExpireStream;
 import io.tierstream.protocol.message.SegmentMessage.ActivateSegment;
 import io.tierstream.protocol.message.SegmentMessage.CreateSegments;
 import io.tierstream.protocol.message.SegmentMessage.GetLoad;
@@ -67,6 +69,26 @@ class RequestTest {
 
         assertThat(cluster.callController(request)).isEqualTo(layout);
         assertFailure(new CreateStream(8, "fleet", StreamConfig.DEFAULT, List.of()), ErrorCode.STREAM_EXISTS, "fleet");
+    }
+
+    @Test
+    void reusesNameOnlyAfterContainersHaveDroppedTheDeletedStream() {
+        long streamId = cluster.createStream("fleet").stream().streamId();
+        cluster.containers.refusedRequests = request -> request instanceof ExpireStream;
+        CompletableFuture<Message> deletion = cluster.sendRequest(new DeleteStream("fleet", streamId));
+        cluster.world.runFor(Duration.ofSeconds(1));
+        CompletableFuture<Message> creation =
+                cluster.sendRequest(new CreateStream(7, "fleet", StreamConfig.DEFAULT, List.of()));
+        cluster.world.runFor(Duration.ofSeconds(1));
+        cluster.getLeader().process.kill();
+        cluster.world.runFor(Duration.ofSeconds(2));
+
+        assertThat(creation).isNotDone();
+        assertFailure(new GetLayout("fleet", false), ErrorCode.STREAM_NOT_FOUND, "fleet");
+
+        cluster.containers.refusedRequests = _ -> false;
+        assertThat(((Layout) cluster.awaitResult(creation)).stream().streamId()).isGreaterThan(streamId);
+        assertThat(cluster.awaitResult(deletion)).isEqualTo(new Success());
     }
 
     @ParameterizedTest

@@ -43,6 +43,9 @@ public final class StreamCatalog {
     /** Includes deleted streams until their containers have removed them. */
     private final Map<Long, StreamState> streamsById = new TreeMap<>();
 
+    /** The names of the deleted streams that some container may still accept appends for. */
+    private final Set<String> reservedNames = new HashSet<>();
+
     private final Map<Long, Segment> segmentsById = new HashMap<>();
     private final Map<Integer, Integer> segmentCountsByContainer = new HashMap<>();
     private final NavigableMap<Long, Operation> operations = new TreeMap<>();
@@ -178,6 +181,7 @@ public final class StreamCatalog {
             throw new TierstreamException(
                     ErrorCode.STREAM_EXISTS, "stream name='%s' already exists".formatted(command.name()));
         }
+        checkNameIsReleased(command.name());
         checkSuccessors(command.segments(), KeyRange.ALL, containerCount);
 
         var info = new StreamInfo(nextStreamId++, command.name(), command.config(), 1);
@@ -277,6 +281,7 @@ public final class StreamCatalog {
                     "stream name='%s' was created during the restore; delete it, and restore again"
                             .formatted(info.name()));
         }
+        checkNameIsReleased(info.name());
         List<NewSegment> successors = request.frontier().stream()
                 .map(segment -> new NewSegment(segment.range().start(), segment.containerId()))
                 .toList();
@@ -333,6 +338,7 @@ public final class StreamCatalog {
             return;
         }
         streamsByName.remove(command.name());
+        reservedNames.add(command.name());
         List<SegmentInfo> segments = stream.getLayout(false).segments();
         for (SegmentInfo segment : segments) {
             segmentsById.remove(segment.segmentId());
@@ -359,6 +365,7 @@ public final class StreamCatalog {
         StreamState stream = getStream(operation.streamId());
         if (operation.phase() == Phase.DELETE) {
             streamsById.remove(operation.streamId());
+            reservedNames.remove(stream.getInfo().name());
             operations.values().removeIf(other -> other.streamId() == operation.streamId());
         }
         if (stream.hasLineageMarks()) {
@@ -394,6 +401,19 @@ public final class StreamCatalog {
             throw new TierstreamException(ErrorCode.STREAM_NOT_FOUND, "stream " + description + " does not exist");
         }
         return stream;
+    }
+
+    /**
+     * A stale voter or a client's cache can resolve a name to a deleted stream. Once all its containers have dropped it, an
+     * append that was meant for a new stream of that name is refused instead of acknowledged and deleted.
+     */
+    private void checkNameIsReleased(String name) {
+        if (reservedNames.contains(name)) {
+            throw new TierstreamException(
+                    ErrorCode.UNAVAILABLE,
+                    "stream name='%s' is being deleted, and its containers have not all confirmed that"
+                            .formatted(name));
+        }
     }
 
     private void checkEpoch(StreamState stream, StartEpoch command, int containerCount) {
@@ -515,7 +535,9 @@ public final class StreamCatalog {
 
     private void restoreStream(StreamState.Snapshot snapshot) {
         var stream = new StreamState(snapshot);
-        if (!snapshot.deleted()) {
+        if (snapshot.deleted()) {
+            reservedNames.add(snapshot.info().name());
+        } else {
             streamsByName.put(snapshot.info().name(), stream);
         }
         streamsById.put(snapshot.info().streamId(), stream);
