@@ -110,6 +110,21 @@ class HttpIT {
     }
 
     @Test
+    void storesNothingAfterAnInvalidLineOfALargeBody() throws IOException {
+        http.fetchText("PUT /v1/streams/prefix", "");
+        List<String> lines = IntStream.range(0, 50_000)
+                .mapToObj("{\"k\":1,\"n\":%d}"::formatted)
+                .toList();
+        String text = String.join("\n", lines);
+        assertThat(http.sendRequest("POST /v1/streams/prefix/events?key_field=k", text + "\n{\n" + text)
+                        .body())
+                .contains("\"acknowledged_count\":50000,\"uncertain_count\":0,\"line\":50001");
+        assertThat(http.fetchText("GET /v1/streams/prefix/events?format=value", "")
+                        .equals(text + "\n"))
+                .isTrue();
+    }
+
+    @Test
     void administersStreamsAndAppendsToARecreatedOne() throws IOException {
         for (int round = 0; round < 4; round++) {
             assertThat(http.fetchText("PUT /v1/streams/s", "{\"split_at\":[\"m\"],\"priority\":\"low\"}"))

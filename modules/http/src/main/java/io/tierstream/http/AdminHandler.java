@@ -48,7 +48,7 @@ final class AdminHandler implements RequestHandler {
         this.parameters = parameters;
         this.cluster = exchange.getClients().getCluster();
         this.admin = new AdminOperations(cluster);
-        this.groups = new GroupOperations(cluster, exchange.getLoop().getDecoders());
+        this.groups = new GroupOperations(cluster, exchange.getLoop().getWorkers());
     }
 
     void start() {

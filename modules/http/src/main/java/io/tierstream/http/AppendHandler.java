@@ -5,9 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.tierstream.client.AppendCallback;
-import io.tierstream.client.EventWriter;
 import io.tierstream.client.writer.StreamWriter;
-import io.tierstream.protocol.event.EventRecord;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Limits;
@@ -16,11 +14,12 @@ import io.tierstream.protocol.security.Right;
 import io.tierstream.text.InvalidLineException;
 import io.tierstream.text.JsonReports;
 import io.tierstream.text.Line;
-import io.tierstream.text.LineEvent;
 import io.tierstream.text.LineParser;
 import io.tierstream.text.LineSplitter;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -34,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class AppendHandler implements RequestHandler {
     private static final long MAX_PENDING_BYTES = 16 << 20;
+    private static final long MAX_INLINE_BYTES = 16 << 10;
 
     /** An estimate of the memory that an unacknowledged event occupies besides its record. */
     private static final int EVENT_OVERHEAD_BYTES = 96;
@@ -44,6 +44,7 @@ final class AppendHandler implements RequestHandler {
     private final LineParser parser;
     private final MemoryBudget budget;
     private final LineSplitter splitter = new LineSplitter(Limits.MAX_EVENT_BYTES);
+    private final Deque<Encoding> encodings = new ArrayDeque<>();
     private final AppendCallback callback = this::recordOutcome;
     private TokenClients.@Nullable SharedWriter sharedWriter;
     private @Nullable StreamWriter writer;
@@ -58,11 +59,14 @@ final class AppendHandler implements RequestHandler {
     private long acknowledgedCount;
     private long failedCount;
     private long pendingBytes;
+    private long encodingBytes;
     private long chargedBytes;
     private boolean inputEnded;
     private boolean advanceScheduled;
     private @Nullable IOException inputFailure;
     private @Nullable TierstreamException writerFailure;
+
+    private record Encoding(CompletableFuture<RecordBatch> result, long byteCount) {}
 
     AppendHandler(Exchange exchange, Parameters parameters) {
         this.exchange = exchange;
@@ -112,12 +116,10 @@ final class AppendHandler implements RequestHandler {
         }
         try {
             for (List<Line> lines = splitter.takeLines(); !lines.isEmpty(); lines = splitter.takeLines()) {
-                for (Line line : lines) {
-                    appendLine(line);
-                }
+                startEncoding(lines);
             }
-        } catch (IOException exception) {
-            inputFailure = exception;
+        } catch (InvalidLineException exception) {
+            encodings.add(new Encoding(CompletableFuture.completedFuture(new RecordBatch(List.of(), exception)), 0));
             inputEnded = true;
         }
         advanceRequest();
@@ -158,20 +160,56 @@ final class AppendHandler implements RequestHandler {
         }
     }
 
-    private void appendLine(Line line) throws IOException {
-        LineEvent event = parser.parseLine(line);
-        if (event == null) {
-            return;
+    /** Validating JSON is several times slower than appending it, so workers share all but small inputs. */
+    private void startEncoding(List<Line> lines) {
+        long byteCount = 0;
+        for (Line line : lines) {
+            byteCount += line.bytes().length + EVENT_OVERHEAD_BYTES;
         }
-        try {
-            byte[] record = EventRecord.encode(event.key(), line.bytes(), EventWriter.NO_EVENT_TIME, List.of());
-            if (resendableRecords != null) {
-                resendableRecords.add(record);
+        CompletableFuture<RecordBatch> result;
+        if (byteCount <= MAX_INLINE_BYTES) {
+            result = CompletableFuture.completedFuture(RecordBatch.encodeLines(parser, lines));
+        } else {
+            result = CompletableFuture.supplyAsync(
+                    () -> RecordBatch.encodeLines(parser, lines),
+                    exchange.getLoop().getWorkers());
+            exchange.awaitResult(result, _ -> advanceRequest());
+        }
+        encodings.add(new Encoding(result, byteCount));
+        encodingBytes += byteCount;
+    }
+
+    /** Sends the encoded batches in input order, and discards everything after a failure. */
+    private void sendEncodedBatches() {
+        while (!encodings.isEmpty()
+                && encodings.element().result().isDone()
+                && inputFailure == null
+                && writerFailure == null
+                && writer != null) {
+            Encoding encoding = encodings.remove();
+            encodingBytes -= encoding.byteCount();
+            inputFailure = sendBatch(encoding.result().join());
+        }
+        if (inputFailure != null) {
+            inputEnded = true;
+            encodings.clear();
+            encodingBytes = 0;
+        }
+    }
+
+    /** Returns what is wrong with the first line that was not sent, if there is one. */
+    private @Nullable IOException sendBatch(RecordBatch batch) {
+        for (RecordBatch.EncodedEvent event : batch.events()) {
+            try {
+                sendRecord(sharedWriter == null ? event.sequence() : sharedWriter.nextSequence++, event.record());
+            } catch (TierstreamException exception) {
+                return new InvalidLineException(event.lineNumber(), String.valueOf(exception.getMessage()));
             }
-            sendRecord(sharedWriter == null ? event.sequence() : sharedWriter.nextSequence++, record);
-        } catch (TierstreamException exception) {
-            throw new InvalidLineException(line.number(), String.valueOf(exception.getMessage()));
+            if (resendableRecords != null) {
+                resendableRecords.add(event.record());
+            }
         }
+        return batch.failure();
     }
 
     private void sendRecord(long sequence, byte[] record) {
@@ -203,19 +241,20 @@ final class AppendHandler implements RequestHandler {
 
     /** Events in a shared writer outlive a closed connection, and stay charged until they complete. */
     private void updateBudget() {
-        long heldBytes = pendingBytes + (exchange.isFinished() ? 0 : splitter.getCapacityBytes());
+        long heldBytes = pendingBytes + (exchange.isFinished() ? 0 : encodingBytes + splitter.getCapacityBytes());
         budget.addBytes(heldBytes - chargedBytes);
         chargedBytes = heldBytes;
     }
 
     private void advanceRequest() {
+        sendEncodedBatches();
         updateBudget();
-        boolean idle = acknowledgedCount + failedCount == sentCount;
+        boolean idle = acknowledgedCount + failedCount == sentCount && (encodings.isEmpty() || writerFailure != null);
         if (writer == null
                 || (!idle
                         && (inputEnded
                                 || writerFailure != null
-                                || pendingBytes > MAX_PENDING_BYTES
+                                || pendingBytes + encodingBytes > MAX_PENDING_BYTES
                                 || budget.isAboveTarget()))) {
             exchange.pauseInput();
         } else if (writerFailure != null) {

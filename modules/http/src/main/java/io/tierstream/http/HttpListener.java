@@ -21,19 +21,19 @@ public final class HttpListener {
     /**
      * Binds the port.
      *
-     * @param decoders decode tiered slices
+     * @param workers parse appended lines and decode tiered slices
      */
     public HttpListener(
             HttpConfig config,
             Function<String, EventLoop> loopFactory,
             NettyServer server,
             EdgeSecurity security,
-            Executor decoders)
+            Executor workers)
             throws IOException {
         for (int index = 0; index < config.loopCount(); index++) {
-            loops.add(new HttpLoop(config, loopFactory.apply("http-" + index), decoders));
+            loops.add(new HttpLoop(config, loopFactory.apply("http-" + index), workers));
         }
-        monitor = new NodeMonitor(config.self(), loops.getFirst().getEventLoop(), decoders);
+        monitor = new NodeMonitor(config.self(), loops.getFirst().getEventLoop(), workers);
         var router = new Router(config, security, monitor);
         server.listenEdge(
                 config.listenHost(),

@@ -15,16 +15,16 @@ final class HttpLoop {
 
     private final HttpConfig config;
     private final EventLoop loop;
-    private final Executor decoders;
+    private final Executor workers;
     private final MemoryBudget inputBudget;
     private final MemoryBudget outputBudget;
     private final Map<Long, TokenClients> clientsByToken = new HashMap<>();
     private @Nullable ClusterView view;
 
-    HttpLoop(HttpConfig config, EventLoop loop, Executor decoders) {
+    HttpLoop(HttpConfig config, EventLoop loop, Executor workers) {
         this.config = config;
         this.loop = loop;
-        this.decoders = decoders;
+        this.workers = workers;
         long budgetBytes = Runtime.getRuntime().maxMemory() / 16 / config.loopCount();
         this.inputBudget = new MemoryBudget("request bodies", budgetBytes);
         this.outputBudget = new MemoryBudget("unread responses", budgetBytes);
@@ -35,8 +35,8 @@ final class HttpLoop {
         return loop;
     }
 
-    Executor getDecoders() {
-        return decoders;
+    Executor getWorkers() {
+        return workers;
     }
 
     MemoryBudget getInputBudget() {

@@ -45,16 +45,16 @@ final class NodeMonitor {
 
     private final NodeInfo self;
     private final EventLoop loop;
-    private final Executor decoders;
+    private final Executor workers;
     private final SharedResult<byte[]> metrics = new SharedResult<>(this::fetchMetrics);
     private final SharedResult<List<StreamTotals>> readiness = new SharedResult<>(this::confirmContainers);
     private @Nullable ClusterClient cluster;
     private ClusterView view = new ClusterView("", -1, List.of(), List.of(), List.of());
 
-    NodeMonitor(NodeInfo self, EventLoop loop, Executor decoders) {
+    NodeMonitor(NodeInfo self, EventLoop loop, Executor workers) {
         this.self = self;
         this.loop = loop;
-        this.decoders = decoders;
+        this.workers = workers;
     }
 
     void onViewChanged(ClusterView newView) {
@@ -135,7 +135,7 @@ final class NodeMonitor {
     }
 
     private CompletableFuture<Void> fetchGroupLags(ContainerMetrics container, MetricsReport report) {
-        var groups = new GroupOperations(getCluster(), decoders);
+        var groups = new GroupOperations(getCluster(), workers);
         Map<GroupName, GroupDescription> descriptions = new LinkedHashMap<>();
         var completion = new CompletableFuture<Void>();
         loop.schedule(GROUP_TIMEOUT_NANOS, () -> completion.complete(null));

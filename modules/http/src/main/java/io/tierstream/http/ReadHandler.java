@@ -86,7 +86,7 @@ final class ReadHandler implements RequestHandler, StreamReader.Listener {
         budget.checkLimit();
         exchange.setHandler(this);
         CompletableFuture<StreamReader> opening = StreamReader.open(
-                        exchange.getClients().getCluster(), exchange.getLoop().getDecoders(), streamName, options, this)
+                        exchange.getClients().getCluster(), exchange.getLoop().getWorkers(), streamName, options, this)
                 .thenApply(opened -> {
                     reader = opened;
                     if (exchange.isFinished()) {

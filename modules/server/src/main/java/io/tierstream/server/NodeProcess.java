@@ -183,7 +183,9 @@ public final class NodeProcess implements AutoCloseable {
                         runtime::createLoop,
                         server,
                         security.createEdgeSecurity(),
-                        createDecoders("http", httpConfig.loopCount()));
+                        createDecoders(
+                                "http",
+                                Math.min(Runtime.getRuntime().availableProcessors(), 2 * httpConfig.loopCount())));
             }
             if (self.kafkaPort() > 0) {
                 kafkaListener = openKafkaListener(self, runtime, server);

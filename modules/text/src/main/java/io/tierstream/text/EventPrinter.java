@@ -21,12 +21,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes one line for each event, in small writes, so the destination should buffer. Not thread-safe. */
 public final class EventPrinter implements Flushable {
+    private static final int MICROS_PER_SECOND = 1_000_000;
     /** A fixed number of fraction digits, so that times sort as text. */
     private static final DateTimeFormatter TIME_FORMAT =
             new DateTimeFormatterBuilder().appendInstant(6).toFormatter(Locale.ROOT);
 
     private final OutputStream output;
     private final @Nullable JsonGenerator json;
+
+    /** The text of a time in {@link #cachedSecond}. Consecutive events mostly differ only in the fraction. */
+    private byte[] timeText = formatTime(0).getBytes(UTF_8);
+
+    private long cachedSecond;
 
     /** The content of a line. */
     public enum Format {
@@ -62,11 +68,11 @@ public final class EventPrinter implements Flushable {
         output.flush();
     }
 
-    private static void writeJson(JsonGenerator json, Event event) throws IOException {
+    private void writeJson(JsonGenerator json, Event event) throws IOException {
         json.writeStartObject();
         writeBytesField(json, "key", event.key());
         writeBytesField(json, "value", event.value());
-        json.writeStringField("append_time", formatTime(event.appendTimeMicros()));
+        writeAppendTime(json, event.appendTimeMicros());
         if (event.eventTimeMicros() != EventWriter.NO_EVENT_TIME) {
             json.writeStringField("event_time", formatTime(event.eventTimeMicros()));
         }
@@ -86,10 +92,32 @@ public final class EventPrinter implements Flushable {
         json.writeRaw('\n');
     }
 
+    private void writeAppendTime(JsonGenerator json, long timeMicros) throws IOException {
+        if (Math.floorDiv(timeMicros, MICROS_PER_SECOND) != cachedSecond) {
+            cachedSecond = Math.floorDiv(timeMicros, MICROS_PER_SECOND);
+            timeText = formatTime(timeMicros).getBytes(UTF_8);
+        }
+        int fraction = Math.floorMod(timeMicros, MICROS_PER_SECOND);
+        for (int index = timeText.length - 2; timeText[index] != '.'; index--) {
+            timeText[index] = (byte) ('0' + fraction % 10);
+            fraction /= 10;
+        }
+        json.writeFieldName("append_time");
+        json.writeRawUTF8String(timeText, 0, timeText.length);
+    }
+
+    private static boolean isUtf8(byte[] bytes) {
+        int combinedBits = 0;
+        for (byte value : bytes) {
+            combinedBits |= value;
+        }
+        return combinedBits >= 0 || ByteBufUtil.isText(Unpooled.wrappedBuffer(bytes), UTF_8);
+    }
+
     private static void writeBytesField(JsonGenerator json, String name, byte @Nullable [] bytes) throws IOException {
         if (bytes == null) {
             json.writeNullField(name);
-        } else if (ByteBufUtil.isText(Unpooled.wrappedBuffer(bytes), UTF_8)) {
+        } else if (isUtf8(bytes)) {
             json.writeFieldName(name);
             json.writeUTF8String(bytes, 0, bytes.length);
         } else {

@@ -9,6 +9,7 @@ import io.tierstream.protocol.event.Header;
 import io.tierstream.text.EventPrinter.Format;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -30,6 +31,21 @@ class EventPrinterTest {
                 "event_time":"1970-01-01T00:00:01.000000Z","segment_id":5,"offset":6,\
                 "headers":[{"name":"h","value":null}]}
                 """);
+    }
+
+    @Test
+    void printsAppendTimesAcrossSeconds() throws IOException {
+        var output = new ByteArrayOutputStream();
+        var printer = new EventPrinter(output, Format.JSON);
+        long[] timesMicros = {999_999, 1_000_000, 1_000_010, -1, 1_799_341_058_000_700L, 5};
+        for (long timeMicros : timesMicros) {
+            printer.printEvent(new Event(null, null, List.of(), EventWriter.NO_EVENT_TIME, timeMicros, 0, 0));
+        }
+        printer.flush();
+        assertThat(output.toString(UTF_8))
+                .containsSubsequence(Arrays.stream(timesMicros)
+                        .mapToObj(EventPrinter::formatTime)
+                        .toList());
     }
 
     private static ByteArrayOutputStream printEvents(Format format) throws IOException {
