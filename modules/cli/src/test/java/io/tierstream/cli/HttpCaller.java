@@ -62,7 +62,7 @@ record HttpCaller(HttpClient client, String url, String token) {
         return new BufferedReader(new InputStreamReader(response.body(), UTF_8));
     }
 
-    private <T> HttpResponse<T> sendRequest(String target, String body, HttpResponse.BodyHandler<T> handler)
+    <T> HttpResponse<T> sendRequest(String target, String body, HttpResponse.BodyHandler<T> handler)
             throws IOException {
         String[] parts = target.split(" ");
         var request = HttpRequest.newBuilder(URI.create(url + parts[1]))

@@ -20,20 +20,24 @@ import io.tierstream.protocol.security.Token;
 import java.io.BufferedReader;
 import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.regex.MatchResult;
@@ -201,6 +205,29 @@ class HttpIT {
             http.fetchText("POST /v1/streams/large/flush", "");
             assertThat(follower.lines().toList().equals(lines)).isTrue();
         }
+    }
+
+    @Test
+    void survivesManyClientsThatNeverReadTheirHistory() throws Exception {
+        http.fetchText("PUT /v1/streams/stalled", "{\"segment_target_bytes_per_s\":1000000000}");
+        String text = ("x".repeat(999) + "\n").repeat(40_000);
+        http.fetchText("POST /v1/streams/stalled/events?key=k", text);
+        http.fetchText("POST /v1/streams/stalled/flush", "");
+        String target = "GET /v1/streams/stalled/events?format=value";
+        List<HttpResponse<InputStream>> responses = new ArrayList<>();
+        try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            Callable<HttpResponse<InputStream>> request =
+                    () -> http.sendRequest(target, "", HttpResponse.BodyHandlers.ofInputStream());
+            for (var response : threads.invokeAll(Collections.nCopies(120, request))) {
+                responses.add(response.get());
+            }
+        }
+        assertThat(responses).map(HttpResponse::statusCode).isSubsetOf(200, 429);
+        for (var response : responses) {
+            response.body().close();
+        }
+        assertThat(Polling.waitUntil(() -> http.sendRequest(target, "").body().equals(text), TIMEOUT))
+                .isTrue();
     }
 
     @Test

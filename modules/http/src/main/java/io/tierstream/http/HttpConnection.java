@@ -193,6 +193,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                             "no part of the body arrived for %d s".formatted(STALL_TIMEOUT_SECONDS)));
         } else if (current != null) {
             current.runStep(current::checkRevocation);
+            current.callHandler(RequestHandler::checkProgress);
         }
     }
 }

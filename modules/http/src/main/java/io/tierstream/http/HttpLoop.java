@@ -17,7 +17,7 @@ final class HttpLoop {
     private final EventLoop loop;
     private final Executor workers;
     private final MemoryBudget inputBudget;
-    private final MemoryBudget outputBudget;
+    private final ReadMemory readMemory;
     private final Map<Long, TokenClients> clientsByToken = new HashMap<>();
     private @Nullable ClusterView view;
 
@@ -27,7 +27,7 @@ final class HttpLoop {
         this.workers = workers;
         long budgetBytes = Runtime.getRuntime().maxMemory() / 16 / config.loopCount();
         this.inputBudget = new MemoryBudget("request bodies", budgetBytes);
-        this.outputBudget = new MemoryBudget("unread responses", budgetBytes);
+        this.readMemory = new ReadMemory(loop, workers, 2 * budgetBytes);
         loop.execute(this::sweepClients);
     }
 
@@ -43,8 +43,8 @@ final class HttpLoop {
         return inputBudget;
     }
 
-    MemoryBudget getOutputBudget() {
-        return outputBudget;
+    ReadMemory getReadMemory() {
+        return readMemory;
     }
 
     void setView(ClusterView newView) {

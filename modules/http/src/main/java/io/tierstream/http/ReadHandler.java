@@ -33,14 +33,12 @@ final class ReadHandler implements RequestHandler, StreamReader.Listener {
     static final String JSON_LINES_TYPE = "application/x-ndjson";
 
     private static final int PART_BYTES = 128 << 10;
-    private static final long BUFFER_BYTES = 32 << 20;
-    private static final long SMALL_BUFFER_BYTES = 1 << 20;
     private static final long MAX_LIMIT_WITH_SMALL_BUFFER = 1000;
     private static final long CUT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final Exchange exchange;
     private final EventLoop loop;
-    private final MemoryBudget budget;
+    private final ReadMemory.Share memory;
     private final String streamName;
     private final ReaderOptions options;
     private final EventPrinter.Format format;
@@ -50,7 +48,6 @@ final class ReadHandler implements RequestHandler, StreamReader.Listener {
     private @Nullable Timer cutTimer;
     private GroupStart.@Nullable Cut sentCut;
     private long remainingEventCount;
-    private long queuedBytes;
 
     /** The index of the next event in the first batch. */
     private int eventIndex;
@@ -63,7 +60,6 @@ final class ReadHandler implements RequestHandler, StreamReader.Listener {
     ReadHandler(Exchange exchange, Parameters parameters) {
         this.exchange = exchange;
         this.loop = exchange.getLoop().getEventLoop();
-        this.budget = exchange.getLoop().getOutputBudget();
         this.streamName = parameters.getStreamName();
         this.format = requireNonNullElse(
                 parameters.findValue("format", Parameters.createConstantParser(EventPrinter.Format.class)),
@@ -77,16 +73,18 @@ final class ReadHandler implements RequestHandler, StreamReader.Listener {
             throw HttpErrors.createInvalid("cuts=true needs format=json and no limit");
         }
         this.remainingEventCount = requireNonNullElse(limit, Long.MAX_VALUE);
-        boolean small = remainingEventCount <= MAX_LIMIT_WITH_SMALL_BUFFER || budget.isAboveTarget();
-        this.options = parseOptions(parameters).withBufferBytes(small ? SMALL_BUFFER_BYTES : BUFFER_BYTES);
+        ReaderOptions selection = parseOptions(parameters);
+        exchange.checkRight(Right.READ, streamName);
+        boolean bulk = !selection.follow() && remainingEventCount > MAX_LIMIT_WITH_SMALL_BUFFER;
+        this.memory =
+                exchange.getLoop().getReadMemory().openShare(bulk, selection.speed() != null, exchange::sendError);
+        this.options = selection.withBufferBytes(memory.getBufferBytes());
     }
 
     void start() {
-        exchange.checkRight(Right.READ, streamName);
-        budget.checkLimit();
         exchange.setHandler(this);
         CompletableFuture<StreamReader> opening = StreamReader.open(
-                        exchange.getClients().getCluster(), exchange.getLoop().getWorkers(), streamName, options, this)
+                        exchange.getClients().getCluster(), memory, streamName, options, this)
                 .thenApply(opened -> {
                     reader = opened;
                     if (exchange.isFinished()) {
@@ -100,7 +98,7 @@ final class ReadHandler implements RequestHandler, StreamReader.Listener {
     @Override
     public void onEvents(EventBatch batch) {
         batches.add(batch);
-        chargeBytes(batch.byteCount());
+        memory.addQueuedBytes(batch.byteCount());
         scheduleWrite();
     }
 
@@ -122,6 +120,11 @@ final class ReadHandler implements RequestHandler, StreamReader.Listener {
     }
 
     @Override
+    public void checkProgress() {
+        memory.checkProgress(exchange.isWritable());
+    }
+
+    @Override
     public void onClosed() {
         if (reader != null) {
             reader.close();
@@ -130,7 +133,7 @@ final class ReadHandler implements RequestHandler, StreamReader.Listener {
             cutTimer.cancel();
         }
         batches.clear();
-        chargeBytes(-queuedBytes);
+        memory.close();
     }
 
     private static ReaderOptions parseOptions(Parameters parameters) {
@@ -155,11 +158,6 @@ final class ReadHandler implements RequestHandler, StreamReader.Listener {
         return key == null ? options.withKeyPrefix(requireNonNullElse(keyPrefix, Bytes.EMPTY)) : options.withKey(key);
     }
 
-    private void chargeBytes(long byteCount) {
-        queuedBytes += byteCount;
-        budget.addBytes(byteCount);
-    }
-
     private void scheduleWrite() {
         if (!writeScheduled) {
             writeScheduled = true;
@@ -176,9 +174,7 @@ final class ReadHandler implements RequestHandler, StreamReader.Listener {
             return;
         }
         if (!exchange.isWritable()) {
-            if (queuedBytes > SMALL_BUFFER_BYTES) {
-                budget.checkLimit();
-            }
+            memory.checkTailLimit();
             return;
         }
         if (failure != null && batches.isEmpty()) {
@@ -195,6 +191,7 @@ final class ReadHandler implements RequestHandler, StreamReader.Listener {
             exchange.endResponse();
         } else if (!batches.isEmpty()) {
             exchange.sendPart(encodePart());
+            memory.recordProgress();
             scheduleWrite();
         }
     }
@@ -214,7 +211,7 @@ final class ReadHandler implements RequestHandler, StreamReader.Listener {
     }
 
     private ByteBuf encodePart() {
-        ByteBuf part = loop.getAllocator().buffer(Math.clamp(2 * queuedBytes, 1, 2 * PART_BYTES));
+        ByteBuf part = loop.getAllocator().buffer(Math.clamp(2 * memory.getQueuedBytes(), 1, 2 * PART_BYTES));
         try {
             var printer = new EventPrinter(new ByteBufOutputStream(part), format);
             while (!batches.isEmpty() && remainingEventCount > 0 && part.readableBytes() < PART_BYTES) {
@@ -223,7 +220,7 @@ final class ReadHandler implements RequestHandler, StreamReader.Listener {
                 remainingEventCount--;
                 if (eventIndex == batch.events().size()) {
                     eventIndex = 0;
-                    chargeBytes(-batches.remove().byteCount());
+                    memory.addQueuedBytes(-batches.remove().byteCount());
                     batch.releaseAction().run();
                     if (sendsCuts && cutDue) {
                         break; // A cut is exact only between batches.

@@ -11,6 +11,9 @@ interface RequestHandler {
     /** The connection can take output again. */
     default void onWritable() {}
 
+    /** Called every few seconds. */
+    default void checkProgress() {}
+
     /** Adds to the fields of an error response. */
     default void describeProgress(Map<String, Object> fields) {}
 

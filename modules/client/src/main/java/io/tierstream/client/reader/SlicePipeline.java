@@ -196,7 +196,8 @@ final class SlicePipeline {
             resizeReservation(read, decodedBytes);
             Futures.handleOutcome(
                     loop,
-                    CompletableFuture.supplyAsync(next.fetch().detachDecoding(next.decoder()), workers),
+                    CompletableFuture.supplyAsync(
+                            next.fetch().detachDecoding(next.decoder()), selectWorkers(decodedBytes)),
                     result -> {
                         read.result = result;
                         resizeReservation(read, result.byteCount());
@@ -207,6 +208,10 @@ final class SlicePipeline {
                         completeRead(next.run());
                     });
         }
+    }
+
+    private Executor selectWorkers(long decodedBytes) {
+        return workers instanceof SliceExecutor bounded ? task -> bounded.executeSlice(task, decodedBytes) : workers;
     }
 
     private void completeRead(Run run) {
