@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -77,7 +78,10 @@ public final class Main {
     }
 
     public static void main(String[] arguments) {
-        System.exit(createCommandLine(arguments).execute(arguments));
+        CompletableFuture<Void> preloading = ClientPreloader.startPreloading(List.of(arguments));
+        CommandLine commandLine = createCommandLine(arguments);
+        preloading.join();
+        System.exit(commandLine.execute(arguments));
     }
 
     /** Builds the model of only the command that {@code arguments} name, if they name one, to shorten the start-up. */
