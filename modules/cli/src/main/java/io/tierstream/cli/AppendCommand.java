@@ -122,11 +122,14 @@ final class AppendCommand implements Callable<Integer> {
     }
 
     private void printCounts(long eventCount, long duplicateCount) throws IOException {
+        long appendedCount = eventCount - duplicateCount;
         if (json) {
             Output.printJson(JsonReports.describeAppend(eventCount, duplicateCount));
         } else {
             String duplicates = writerId == null ? "" : "; %d duplicates were skipped".formatted(duplicateCount);
-            System.out.printf("Appended %d events to %s%s.%n", eventCount - duplicateCount, streamName, duplicates);
+            System.out.printf(
+                    "Appended %d %s to %s%s.%n",
+                    appendedCount, appendedCount == 1 ? "event" : "events", streamName, duplicates);
         }
     }
 }

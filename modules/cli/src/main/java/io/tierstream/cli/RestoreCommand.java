@@ -42,7 +42,8 @@ final class RestoreCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         RestoreResult result;
-        try (TierstreamClient client = connection.connectClient(STEP_TIMEOUT)) {
+        try (TierstreamClient client = connection.connectClient(STEP_TIMEOUT);
+                var _ = Progress.startReports("restoring from the bucket")) {
             result = client.getAdmin().restoreCluster();
         }
         if (json) {

@@ -199,7 +199,8 @@ final class StreamCommand {
     void flushStream(
             @Parameters(paramLabel = "NAME", description = NAME_HELP) String name,
             @Mixin ConnectionOptions connection) {
-        try (TierstreamClient client = connection.connectClient(FLUSH_TIMEOUT)) {
+        try (TierstreamClient client = connection.connectClient(FLUSH_TIMEOUT);
+                var _ = Progress.startReports("waiting for uploads to object storage")) {
             client.getAdmin().flushStream(name);
         }
         System.out.printf("Flushed stream %s to object storage.%n", name);

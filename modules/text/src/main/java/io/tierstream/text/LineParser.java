@@ -67,7 +67,11 @@ public final class LineParser {
                 return null;
             }
             if (token != JsonToken.START_OBJECT) {
-                throw new InvalidLineException(line.number(), "it is not a JSON object");
+                throw new InvalidLineException(
+                        line.number(),
+                        token == JsonToken.START_ARRAY
+                                ? "it is not a JSON object; `jq -c '.[]'` converts an array to lines"
+                                : "it is not a JSON object");
             }
             scanObject(parser, key, 0, sequence, 0);
             if (parser.nextToken() != null) {
