@@ -1,6 +1,7 @@
 package io.tierstream.cli;
 
 import io.tierstream.client.StreamDescription;
+import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.StreamInfo;
@@ -12,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** Prints the results of {@code stream list} and {@code stream describe}. */
 final class StreamReport {
@@ -53,9 +55,14 @@ final class StreamReport {
                         Output.formatSize(description.storedBytes()))));
         System.out.println();
         List<List<Object>> rows = new ArrayList<>();
-        rows.add(List.of("SEGMENT", "CONTAINER", "RANGE"));
+        rows.add(List.of("SEGMENT", "CONTAINER", "FROM", "BEFORE"));
         for (SegmentInfo segment : description.activeSegments()) {
-            rows.add(List.of(segment.segmentId(), segment.containerId(), segment.range()));
+            KeyRange range = segment.range();
+            rows.add(List.of(
+                    segment.segmentId(),
+                    segment.containerId(),
+                    range.start().getLength() == 0 ? "(start)" : range.start(),
+                    Objects.requireNonNullElse(range.end(), "(end)")));
         }
         Output.printTable(rows);
     }

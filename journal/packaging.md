@@ -1,0 +1,43 @@
+# Packaging, configuration and start-up
+
+## The release
+
+One launcher serves a checkout and a release; it tells them apart by `lib/tierstream-cli.jar`. A release can be read-only, so its
+class archives are in the user's cache, under a key of the build, the location and the JDK.
+
+`bin/build-release` lays out the client's Maven repository itself, as copies with SHA-1 files. `mvn deploy` would also write metadata
+into the builder's local repository. Javadoc runs without doclint: one unresolved `@throws` broke the first release build, and the
+tests do not build a release, so such a comment would be found only on the day of one.
+
+Settings in the environment have the prefix `TIERSTREAM_SET_`. With plain `TIERSTREAM_`, an unknown name could not be refused, because
+the CLI's variables share it. A local cluster removes these variables from its nodes: an exported bucket or data directory of a real
+node would otherwise override its generated files.
+
+## The first run as a new user
+
+From the archive, with the commands of docs/installation.md: three nodes with TLS on MinIO, journals on tmpfs, on a shared machine.
+`bench fleet --endpoints --rate 10000 --duration 60s` verified 712,346 events at the tail and from the bucket, with no violation.
+The example project ran on Java 17 with an empty local Maven repository. What had to change:
+
+- `bench replay` refused `--endpoints`, since it required the emulator's counters, and its child process and the soak test had no credentials.
+- The example in docs/configuration.md was invalid, as it lacked `security.directory`.
+- `cluster status` failed while the nodes were still starting. The page now says what to wait for.
+
+## Start-up
+
+`stream describe` on the secured cluster, at a load average of about 30 on 32 cores, three alternating runs each:
+
+| Variant | Wall time, s | User CPU, s |
+| --- | --- | --- |
+| Dynamic class archive | 1.06, 1.01, 1.03 | 1.44, 1.37, 1.36 |
+| JDK 25 AOT cache | 1.01, 1.12, 1.06 | 1.42, 1.51, 1.43 |
+
+The guess that class loading dominates was wrong, and the AOT cache takes 8 s to create, so it was not adopted. Turning off Netty's
+JFR events or OpenSSL gained nothing either. Of about 235 profile samples outside the compiler, 72 built picocli's model, 24 loaded
+BoringSSL, 23 computed the JDK's P-256 table and 11 read its root certificates, all in sequence. `ClientPreloader` runs the
+initialization of Netty, BoringSSL and the curve beside picocli. Its gain has not been timed.
+
+## Input variants
+
+`append --key-field` on 49 generated variants of a JSON lines file misread none. Five were refused with their line and cause: CR as
+the line end, a JSON array, a Markdown fence, a comment and a trailing comma. Keys are bytes, so the NFC and NFD spellings of a key differ.
