@@ -33,6 +33,10 @@ and never read killed the node within two seconds: a reader always admits one sl
 300 decoded before any was counted. A smaller buffer cannot help. Reserving 32 MB for each reader would allow only a few followers.
 Slices now wait before decoding, through `SliceExecutor`, and a stalled client is cut off only while others wait.
 
+With that, 78 of the 300 got a status of 200 and 222 got 429, and other requests continued. The next step of the same test, 300 bodies
+that stop inside a 7 MiB line, killed the node again: a refused request left the budget, but its connection kept the line buffer
+while it discarded the remaining input. A finished exchange now drops its handler.
+
 ## Metrics
 
 Counters for each stream would be 100,000 series, so the labels are containers and at most 1,000 groups a node. A container

@@ -241,7 +241,8 @@ final class AppendHandler implements RequestHandler {
 
     /** Events in a shared writer outlive a closed connection, and stay charged until they complete. */
     private void updateBudget() {
-        long heldBytes = pendingBytes + (exchange.isFinished() ? 0 : encodingBytes + splitter.getCapacityBytes());
+        long heldBytes = pendingBytes
+                + (exchange.isFinished() && pendingBytes == 0 ? 0 : encodingBytes + splitter.getCapacityBytes());
         budget.addBytes(heldBytes - chargedBytes);
         chargedBytes = heldBytes;
     }

@@ -276,6 +276,7 @@ final class Exchange {
             finished = true;
             if (handler != null) {
                 handler.onClosed();
+                handler = null; // The connection can outlive it, and its buffers are no longer counted.
             }
             connection.resumeInput();
         }

@@ -13,6 +13,7 @@ import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -118,6 +119,33 @@ class HttpProtocolTest {
                 .startsWith("HTTP/1.1 413");
         assertThat(exchangeText(formatRequest("POST /v1/streams/s/events?key=k", "x".repeat(9 << 20), "close")))
                 .contains("line 1: its length exceeds");
+    }
+
+    /** Together, the lines exceed the heap. */
+    @Test
+    void refusesIncompleteLinesBeyondItsMemory() throws IOException {
+        String request =
+                "POST /v1/streams/s/events?key=k HTTP/1.1\r\nContent-Length: 99999999\r\n\r\n" + "x".repeat(7 << 20);
+        try (var sockets = new ResourceStack()) {
+            List<Socket> opened = new ArrayList<>();
+            for (int index = 0; index < 320; index++) {
+                opened.add(sockets.addResource(connectSocket(request)));
+            }
+            int answeredCount = 0;
+            for (Socket socket : opened) {
+                if (socket.getInputStream().available() > 0) {
+                    assertThat(new String(socket.getInputStream().readNBytes(12), UTF_8))
+                            .isEqualTo("HTTP/1.1 429");
+                    answeredCount++;
+                }
+            }
+            assertThat(answeredCount).isPositive();
+        }
+        String response;
+        do {
+            response = exchangeText(formatRequest("POST /v1/streams/s/events?key=k", "x", "close"));
+        } while (response.startsWith("HTTP/1.1 429"));
+        assertThat(response).startsWith("HTTP/1.1 200");
     }
 
     @Test
