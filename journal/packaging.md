@@ -23,6 +23,9 @@ The example project ran on Java 17 with an empty local Maven repository. What ha
 - The example in docs/configuration.md was invalid, as it lacked `security.directory`.
 - `cluster status` failed while the nodes were still starting. The page now says what to wait for.
 
+A second run on a later archive, at 5,000 events/s with `kill -9` of one node, verified 282,459 events with no violation. The load
+average was about 130 on 32 cores, so its longest key stall of 6.7 s is no measurement of failover.
+
 ## Start-up
 
 `stream describe` on the secured cluster, at a load average of about 30 on 32 cores, three alternating runs each:
