@@ -47,6 +47,7 @@ public final class Catalog {
     private final IndexUpdater updater;
     private final ChunkLister lister;
     private final GarbageCollector garbageCollector;
+    private boolean retentionBehind;
     private boolean closed;
 
     public Catalog(ContainerContext container, ObjectStore objectStore, Executor workers, ObjectKeys keys) {
@@ -67,10 +68,14 @@ public final class Catalog {
         long intervalNanos = context.getConfig().intervalNanos();
         long shortDelayNanos = intervalNanos / FLUSH_CHECKS_PER_INTERVAL;
         startTask("index flush", () -> flushIfDue().thenApply(_ -> shortDelayNanos));
-        startTask("retention", () -> dropper.dropSlices().thenApply(due -> due ? shortDelayNanos : intervalNanos));
-        startTask("compaction", compactor::compactNextStream);
+        startTask(
+                "retention",
+                () -> dropper.dropSlices()
+                        .whenComplete((due, error) -> retentionBehind = error == null && due)
+                        .thenApply(due -> due ? shortDelayNanos : intervalNanos));
+        startTask("compaction", () -> runAfterRetention(compactor::compactNextStream));
         startTask("garbage collection", () -> garbageCollector.collectGarbage().thenApply(_ -> intervalNanos));
-        startTask("orphan collection", orphanCollector::advanceCollection);
+        startTask("orphan collection", () -> runAfterRetention(orphanCollector::advanceCollection));
     }
 
     /** Returns a segment from memory or from the index. It is absent if it has not been created, or has been removed. */
@@ -169,6 +174,13 @@ public final class Catalog {
         return updater.runExclusively(() -> updater.isFlushDue()
                 ? updater.commitChanges(new IndexChanges())
                 : CompletableFuture.completedFuture(null));
+    }
+
+    /** Postpones {@code step} during a backlog of expired slices, whose batches it would delay and whose data it may rewrite. */
+    private CompletableFuture<Long> runAfterRetention(Supplier<CompletableFuture<Long>> step) {
+        return retentionBehind
+                ? CompletableFuture.completedFuture(context.getConfig().intervalNanos())
+                : step.get();
     }
 
     /** Repeats {@code step}, which returns the delay until its next run. The first delay is random, to spread containers. */
