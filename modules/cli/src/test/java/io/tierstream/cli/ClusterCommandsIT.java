@@ -160,7 +160,8 @@ class ClusterCommandsIT {
 
     private void assertHealthyStatus(JsonNode status) throws IOException {
         assertThat(status.get("endpoints").asText()).isEqualTo(cluster.getEndpoints());
-        assertThat(status.get("kafka_endpoints").isNull()).isTrue();
+        assertThat(status.get("kafka_endpoints").asText())
+                .isEqualTo(cluster.getSpec().getKafkaEndpoints());
         assertThat(status.at("/object_store/url").asText()).startsWith("http://127.0.0.1:");
         assertThat(status.at("/object_store/pid").asLong())
                 .isEqualTo(cluster.getObjectStore().findHandle().orElseThrow().pid());
