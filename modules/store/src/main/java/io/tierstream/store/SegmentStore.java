@@ -10,6 +10,7 @@ import io.tierstream.protocol.runtime.ObjectStore;
 import io.tierstream.protocol.runtime.ServiceRegistry;
 import io.tierstream.store.container.Container;
 import io.tierstream.store.container.StoreEnvironment;
+import io.tierstream.store.log.AppendClock;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class SegmentStore {
     private final NodeInfo self;
     private final List<EventLoop> loops;
+    private final Map<EventLoop, AppendClock> clocksByLoop = new HashMap<>();
     private final StoreEnvironment environment;
     private final Map<Integer, OwnedContainer> containers = new TreeMap<>();
 
@@ -47,6 +49,7 @@ public final class SegmentStore {
             Executor workers) {
         this.self = self;
         this.loops = List.copyOf(containerLoops);
+        loops.forEach(loop -> clocksByLoop.put(loop, new AppendClock(loop)));
         this.environment = new StoreEnvironment(config, registry, logFactory, objectStoreByEpoch, workers);
     }
 
@@ -109,8 +112,9 @@ public final class SegmentStore {
         }
 
         void start(ClusterView view) {
-            loop.execute(() ->
-                    container = new Container(loop, environment, ownership, view, newStatus -> status = newStatus));
+            AppendClock clock = Objects.requireNonNull(clocksByLoop.get(loop));
+            loop.execute(() -> container =
+                    new Container(loop, clock, environment, ownership, view, newStatus -> status = newStatus));
         }
 
         void execute(Consumer<Container> action) {

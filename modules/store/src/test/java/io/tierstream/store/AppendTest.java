@@ -25,11 +25,14 @@ import io.tierstream.protocol.model.Routing;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.StreamInfo;
+import io.tierstream.protocol.model.WriterSession;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AppendTest extends StoreFixture {
     @Test
@@ -199,19 +202,33 @@ class AppendTest extends StoreFixture {
     @Test
     void appendTimeNeverDecreasesAndIgnoresAForwardClockJump() {
         TestConnection writer = connect().openWriter(SESSION);
-        TestConnection reader = connect().subscribe(ROOT, 0, UNLIMITED_CREDIT).subscribe(MERGED.segmentId(), 0, 0);
         writer.append(ROOT, "a:1");
         node.jumpWallClock(Duration.ofDays(400));
         writer.append(ROOT, "a:2");
         node.jumpWallClock(Duration.ofDays(-800));
+        restartStore();
+        TestConnection reader = connect().subscribe(ROOT, 0, UNLIMITED_CREDIT).subscribe(MERGED.segmentId(), 0, 0);
         scale(List.of(ROOT), MERGED);
-        writer.append(MERGED.segmentId(), "a:3");
+        connect().openWriter(new WriterSession("other", 1, false)).append(MERGED.segmentId(), "a:3");
 
         List<Long> times = reader.getBlocks().stream()
                 .map(block -> EventBlock.getAppendTimeMicros(block, 0))
                 .toList();
         assertThat(times).hasSize(3).isSorted();
         assertThat(times.getLast() - times.getFirst()).isLessThan(1_000_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-400, 400})
+    void containerThatOpensAfterAClockJumpDoesNotTakeIt(int jumpDays) {
+        long timeMicros = node.createEventLoop().getWallTimeMicros();
+        node.jumpWallClock(Duration.ofDays(jumpDays));
+        startNextEpoch();
+        TestConnection reader = connect().subscribe(ROOT, 0, UNLIMITED_CREDIT);
+        connect().openWriter(SESSION).append(ROOT, "a:1");
+
+        assertThat(EventBlock.getAppendTimeMicros(reader.getBlocks().getFirst(), 0))
+                .isBetween(timeMicros, timeMicros + 1_000_000);
     }
 
     @Test

@@ -52,5 +52,6 @@ class AppendTimeBoundTest extends StoreFixture {
         assertThat(connect().sendRequest(new GetTailsAfterTime(List.of(ROOT), timeMicros)))
                 .isInstanceOf(SegmentTails.class);
         node.jumpWallClock(CLOCK_JUMP);
+        restartStore();
     }
 }

@@ -65,14 +65,7 @@ abstract class StoreFixture {
     final SimulatedProcess node = world.startProcess("node");
     private final EventLoop clientLoop = world.startProcess("client").createEventLoop();
     private final NodeInfo self = new NodeInfo(1, 1, node.getAddress(), "zone", List.of(NodeInfo.Role.STORE), 1);
-    final SegmentStore store = new SegmentStore(
-            self,
-            getConfig(),
-            List.of(node.createEventLoop()),
-            node.getServiceRegistry(),
-            journal,
-            _ -> bucket.createClient(node),
-            node.getWorkers());
+    SegmentStore store = createStore();
     private long epoch;
 
     @BeforeEach
@@ -91,6 +84,25 @@ abstract class StoreFixture {
     /** By default, the catalog does no background work within a test's duration. */
     StoreConfig getConfig() {
         return CONFIG;
+    }
+
+    /** Replaces the store by one that starts from the present wall clock. */
+    void restartStore() {
+        store.close();
+        world.runFor(Duration.ofMillis(50));
+        store = createStore();
+        startNextEpoch();
+    }
+
+    private SegmentStore createStore() {
+        return new SegmentStore(
+                self,
+                getConfig(),
+                List.of(node.createEventLoop()),
+                node.getServiceRegistry(),
+                journal,
+                _ -> bucket.createClient(node),
+                node.getWorkers());
     }
 
     /** Replaces the container by one that recovers from the journal. */

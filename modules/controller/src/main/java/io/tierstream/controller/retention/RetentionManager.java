@@ -164,7 +164,7 @@ public final class RetentionManager {
 
     /**
      * Takes the latest time that the clocks of a majority of the stores have reached. A store without a report counts as 0.
-     * Its earliest container clock counts, since a container that has just started has followed any forward jump.
+     * Its earliest container clock counts.
      */
     private void updateClusterTime(List<Ownership> owners, Map<Integer, Message> results) {
         Map<Integer, Long> clocksByNode = new HashMap<>();

@@ -12,6 +12,7 @@ import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.model.WriterSession;
 import io.tierstream.protocol.runtime.Connection;
 import io.tierstream.store.log.AcceptedEvents;
+import io.tierstream.store.log.AppendClock;
 import io.tierstream.store.log.ContainerContext;
 import io.tierstream.store.log.LoggedSession;
 import io.tierstream.store.state.KeyScanner;
@@ -54,7 +55,7 @@ public final class AppendService {
     public AppendService(ContainerContext context, LoadMeter loadMeter) {
         this.context = context;
         this.loadMeter = loadMeter;
-        this.clock = new AppendClock(context.loop());
+        this.clock = context.clock();
         this.throttle = new AppendThrottle(context);
     }
 
@@ -94,7 +95,7 @@ public final class AppendService {
         if (timeMicros <= context.state().getMinAppendTimeMicros()) {
             return;
         }
-        long clockMicros = clock.getTimeMicros(context.loop().getNanos());
+        long clockMicros = clock.getTimeMicros();
         if (clockMicros < timeMicros) {
             throw new TierstreamException(
                     ErrorCode.UNAVAILABLE,
@@ -105,7 +106,7 @@ public final class AppendService {
 
     /** Returns the time with which this container would stamp an event, apart from its lower bounds. */
     public long getClockMicros() {
-        return clock.getTimeMicros(context.loop().getNanos());
+        return clock.getTimeMicros();
     }
 
     void removeConnection(AppendConnection connection) {
@@ -129,8 +130,7 @@ public final class AppendService {
     void readClocks() {
         nowNanos = context.loop().getNanos();
         throttle.beginRequest(nowNanos);
-        appendTimeMicros =
-                Math.max(clock.getTimeMicros(nowNanos), context.state().getMinAppendTimeMicros());
+        appendTimeMicros = Math.max(clock.getTimeMicros(), context.state().getMinAppendTimeMicros());
     }
 
     private boolean isBacklogFull() {

@@ -12,6 +12,7 @@ import io.tierstream.protocol.runtime.ServiceRegistry;
 import io.tierstream.store.StoreConfig;
 import io.tierstream.store.catalog.ObjectKeys;
 import io.tierstream.store.index.BucketClient;
+import io.tierstream.store.log.AppendClock;
 import io.tierstream.store.log.ContainerBudget;
 import io.tierstream.store.log.ContainerContext;
 import io.tierstream.store.log.EntryCache;
@@ -40,6 +41,7 @@ public final class Container implements ContainerLog.Listener {
     private static final long STATUS_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final EventLoop loop;
+    private final AppendClock clock;
     private final StoreConfig config;
     private final String clusterId;
     private final Ownership ownership;
@@ -65,11 +67,13 @@ public final class Container implements ContainerLog.Listener {
     /** Starts recovery and accepts connections. {@code statusListener} is called on {@code loop}. */
     public Container(
             EventLoop loop,
+            AppendClock clock,
             StoreEnvironment environment,
             Ownership ownership,
             ClusterView view,
             Consumer<ContainerStatus> statusListener) {
         this.loop = loop;
+        this.clock = clock;
         this.config = environment.config();
         this.clusterId = view.clusterId();
         this.ownership = ownership;
@@ -175,7 +179,10 @@ public final class Container implements ContainerLog.Listener {
             writer.appendCheckpoint();
         }
         var recoveredServices = new ContainerServices(
-                new ContainerContext(loop, config, budget, log, state, cache, writer), target, objectKeys, clusterId);
+                new ContainerContext(loop, clock, config, budget, log, state, cache, writer),
+                target,
+                objectKeys,
+                clusterId);
         services = recoveredServices;
         replay = null;
         LOGGER.info(

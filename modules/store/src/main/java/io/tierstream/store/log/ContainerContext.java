@@ -8,6 +8,7 @@ import io.tierstream.store.state.ContainerState;
 /** What the parts of one recovered container share. All of it is confined to {@code loop}. */
 public record ContainerContext(
         EventLoop loop,
+        AppendClock clock,
         StoreConfig config,
         ContainerBudget budget,
         ContainerLog log,
