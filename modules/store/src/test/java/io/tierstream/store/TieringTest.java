@@ -100,6 +100,21 @@ class TieringTest extends StoreFixture {
     }
 
     @Test
+    void flushWritesManifestOnlyAfterChange() {
+        TestConnection writer = connect().openWriter(SESSION);
+        writer.append(ROOT, "a:1");
+        flushStream();
+        long putCount = bucket.getPutCount();
+
+        flushStream();
+        assertThat(bucket.getPutCount()).isEqualTo(putCount);
+
+        writer.append(ROOT, "a:2");
+        flushStream();
+        assertThat(bucket.getPutCount()).as("one chunk and one manifest").isEqualTo(putCount + 2);
+    }
+
+    @Test
     void tiersAnIdleWindowByAge() {
         connect().openWriter(SESSION).append(ROOT, "a:1");
         world.runFor(WINDOW_AGE.dividedBy(11));

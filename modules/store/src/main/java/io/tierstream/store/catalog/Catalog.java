@@ -156,9 +156,9 @@ public final class Catalog {
         });
     }
 
-    /** Stores a manifest of the present or a later state. */
-    public CompletableFuture<Void> writeManifest() {
-        return garbageCollector.requestManifest();
+    /** Completes when the bucket has a manifest with the present or a later tiered state. */
+    public CompletableFuture<Void> awaitCurrentManifest() {
+        return garbageCollector.awaitCurrentManifest();
     }
 
     public CompletableFuture<ChunkUrls> listChunks(ListChunks request) {

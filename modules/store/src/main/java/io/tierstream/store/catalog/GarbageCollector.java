@@ -30,6 +30,9 @@ final class GarbageCollector {
     private CompletableFuture<Void> lastWrite = CompletableFuture.completedFuture(null);
     private boolean writeQueued;
 
+    /** The state's record count in the last manifest that this owner stored, or -1. */
+    private long storedRecordCount = -1;
+
     GarbageCollector(CatalogContext context) {
         this.context = context;
     }
@@ -38,8 +41,16 @@ final class GarbageCollector {
         return requestManifest().thenCompose(_ -> Tasks.repeatWhileTrue(this::deleteBatch));
     }
 
+    /** Completes when a stored manifest reflects every record so far. Writes one only if none does. */
+    CompletableFuture<Void> awaitCurrentManifest() {
+        long recordCount = context.getState().getRecordCount();
+        return lastWrite
+                .exceptionally(_ -> null)
+                .thenCompose(_ -> storedRecordCount >= recordCount ? confirmOwnership() : requestManifest());
+    }
+
     /** Manifests are written one at a time, and the requests that arrive during one share the next. */
-    CompletableFuture<Void> requestManifest() {
+    private CompletableFuture<Void> requestManifest() {
         if (!writeQueued) {
             writeQueued = true;
             lastWrite = lastWrite.exceptionally(_ -> null).thenCompose(_ -> {
@@ -68,12 +79,8 @@ final class GarbageCollector {
                 context.getState().createCheckpoint(context.getLoop().getNanos());
         var manifest = new CatalogManifest(context.keys().getContainerId(), completeBeforeMicros, checkpoint);
         String key = context.keys().createManifestKey();
-        // Without the check, an idle owner that has been replaced would go on to claim that its manifests are complete.
-        var confirmed = new CompletableFuture<Void>();
-        context.container()
-                .writer()
-                .runAfterCommit(() -> context.container().log().confirmOwnership(() -> confirmed.complete(null)));
-        return confirmed
+        long recordCount = context.getState().getRecordCount();
+        return confirmOwnership()
                 .thenCompose(_ ->
                         context.bucket().runOnWorker(() -> FrameCodec.encodeFrame(CatalogManifest.class, manifest)))
                 .thenCompose(content -> context.bucket().writeObject(key, content))
@@ -85,9 +92,19 @@ final class GarbageCollector {
                             .forEach(garbageKey -> releaseNanosByKey.putIfAbsent(garbageKey, nowNanos));
                     List<String> oldKeys = Stream.ofNullable(manifestKey).toList();
                     manifestKey = key;
+                    storedRecordCount = recordCount;
                     return context.bucket().deleteObjects(oldKeys);
                 })
                 .thenAccept(_ -> {});
+    }
+
+    /** Without this check, an idle owner that has been replaced would go on to claim that its manifests are complete. */
+    private CompletableFuture<Void> confirmOwnership() {
+        var confirmed = new CompletableFuture<Void>();
+        context.container()
+                .writer()
+                .runAfterCommit(() -> context.container().log().confirmOwnership(() -> confirmed.complete(null)));
+        return confirmed;
     }
 
     /** Returns whether it deleted anything. */

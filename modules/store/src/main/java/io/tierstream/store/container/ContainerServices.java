@@ -220,7 +220,7 @@ final class ContainerServices {
                             endIndex,
                             () -> Tasks.handleOutcome(
                                     context.loop(),
-                                    catalog.writeManifest(),
+                                    catalog.awaitCurrentManifest(),
                                     _ -> sender.accept(new Success()),
                                     error -> sender.accept(Failure.of(error))));
                 case Message body -> checkedSender.accept(executeRequest(body));

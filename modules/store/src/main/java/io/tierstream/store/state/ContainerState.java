@@ -74,6 +74,7 @@ public final class ContainerState {
     private final CatalogState catalog = new CatalogState();
     private int activeSegmentCount;
     private long minAppendTimeMicros;
+    private long recordCount;
 
     /** Returns a stream that is here and has not been dropped, or null. */
     public @Nullable StoredStream findLiveStream(long streamId) {
@@ -179,6 +180,11 @@ public final class ContainerState {
         return minAppendTimeMicros;
     }
 
+    /** Returns the number of records applied to this object. What a restore finds changes only when it does. */
+    public long getRecordCount() {
+        return recordCount;
+    }
+
     public int getActiveSegmentCount() {
         return activeSegmentCount;
     }
@@ -227,6 +233,7 @@ public final class ContainerState {
 
     /** Applies a record that ends in the entry {@code entryIndex}. A checkpoint applies only to an empty state. */
     public void applyRecord(StoreRecord record, long entryIndex, long nowNanos) {
+        recordCount++;
         switch (record) {
             case StreamConfigured(StreamInfo info) -> putStream(info);
             case SegmentCreated(long streamId, SegmentInfo info) -> {
