@@ -12,6 +12,7 @@ import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.server.scratch.ScratchCluster;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -24,7 +25,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs appends, tail reads, tiering and recoveries on a {@link ScratchCluster} while a node starts. Without it, the first
+ * Runs appends, tail reads, tiering, seeks and recoveries on a {@link ScratchCluster} while a node starts. Without it, the first
  * container that a node takes over waits for class loading and the interpreter, which makes the stall several times as
  * long (see {@code journal/failover.md}). A failure is logged, and does not affect the node.
  */
@@ -73,9 +74,11 @@ final class NodeWarmUp {
                 .mapToObj(index -> Bytes.ofUtf8("key-" + (KEY_COUNT * 10 + index)))
                 .toList();
         var cluster = new ScratchCluster(errorHandler);
+        Instant startTime = Instant.now();
         var readCount = new AtomicLong();
         for (int round = 0; round < ROUND_COUNT; round++) {
             boolean first = round == 0;
+            boolean last = round == ROUND_COUNT - 1;
             cluster.runNode(endpoint -> {
                 try (var client = TierstreamClient.connect(
                         endpoint, ClientOptions.DEFAULT.withThreadCount(1).withMaxBatchDelay(Duration.ZERO))) {
@@ -83,6 +86,9 @@ final class NodeWarmUp {
                         client.getAdmin().createStream(STREAM_NAME, StreamConfig.DEFAULT, chooseSplitKeys(keys));
                     }
                     readCount.addAndGet(appendAndRead(client, keys));
+                    if (last) {
+                        readCount.addAndGet(readHistory(client, startTime));
+                    }
                 }
             });
         }
@@ -96,7 +102,14 @@ final class NodeWarmUp {
                 .toList();
     }
 
-    /** The reader stays at the tail, so it never needs the discarded chunks. */
+    /** Returns the number of events in the first batch of a seek in tiered history. */
+    private static long readHistory(TierstreamClient client, Instant fromTime) {
+        client.getAdmin().flushStream(STREAM_NAME);
+        try (EventReader reader = client.createReader(STREAM_NAME, ReaderOptions.DEFAULT.withFromTime(fromTime))) {
+            return reader.poll(POLL_TIMEOUT).size();
+        }
+    }
+
     private static long appendAndRead(TierstreamClient client, List<Bytes> keys) {
         WriterOptions options = WriterOptions.DEFAULT.withDedicatedConnections(true);
         List<EventWriter> writers = Stream.generate(() -> client.createWriter(STREAM_NAME, options))

@@ -33,6 +33,7 @@ public final class ScratchCluster {
     private static final long CLOSE_TIMEOUT_SECONDS = 5;
 
     private final MemoryDisk disk = new MemoryDisk();
+    private final MemoryObjectStore objectStore = new MemoryObjectStore();
     private final MemoryConsensus consensus = new MemoryConsensus(NODE_ID);
     private final Consumer<Throwable> errorHandler;
     private long incarnation;
@@ -54,7 +55,7 @@ public final class ScratchCluster {
                     name -> runtime.createLoop(THREAD_PREFIX + name),
                     server,
                     disk,
-                    new DiscardingObjectStore(),
+                    objectStore,
                     consensus,
                     runtime.createLoop(THREAD_PREFIX + "tiering"));
             var assembly = new NodeAssembly(createSpec(address), resources, new AssemblyListener());
