@@ -114,6 +114,7 @@ public final class LongHistoryScenario {
             liveHeapBytes +=
                     LiveHeap.measureBytes(cluster.getNode(nodeId).findHandle().orElseThrow());
         }
+        report.put(name + "_seek_ms", List.copyOf(seekMillis));
         Collections.sort(seekMillis);
         report.put(name + "_restart_ms", restartMillis);
         report.put(name + "_seek_median_ms", seekMillis.get(seekMillis.size() / 2));

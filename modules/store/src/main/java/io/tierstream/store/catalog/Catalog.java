@@ -165,6 +165,11 @@ public final class Catalog {
         return lister.listChunks(request);
     }
 
+    /** Returns the client that is closed with this catalog. */
+    public BucketClient getBucket() {
+        return context.bucket();
+    }
+
     public void close() {
         closed = true;
         context.bucket().close();

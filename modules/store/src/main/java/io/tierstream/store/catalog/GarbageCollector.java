@@ -3,6 +3,7 @@ package io.tierstream.store.catalog;
 import io.tierstream.protocol.runtime.ObjectStore;
 import io.tierstream.store.index.FrameCodec;
 import io.tierstream.store.index.Tasks;
+import io.tierstream.store.log.StreamEncoder;
 import io.tierstream.store.state.StoreRecord.Checkpoint;
 import io.tierstream.store.state.StoreRecord.ObjectsDeleted;
 import io.tierstream.store.state.Window;
@@ -53,10 +54,13 @@ final class GarbageCollector {
     private CompletableFuture<Void> requestManifest() {
         if (!writeQueued) {
             writeQueued = true;
-            lastWrite = lastWrite.exceptionally(_ -> null).thenCompose(_ -> {
-                writeQueued = false;
-                return writeManifest();
-            });
+            lastWrite = lastWrite
+                    .exceptionally(_ -> null)
+                    .thenCompose(_ -> StreamEncoder.encodeChangedStreams(context.container(), context.bucket()))
+                    .thenCompose(_ -> {
+                        writeQueued = false;
+                        return writeManifest();
+                    });
         }
         return lastWrite;
     }

@@ -2,6 +2,7 @@ package io.tierstream.store.catalog;
 
 import io.netty.buffer.ByteBuf;
 import io.tierstream.store.index.FrameCodec;
+import io.tierstream.store.index.IndexEntry;
 import io.tierstream.store.index.IndexEntry.ObjectEntry;
 import io.tierstream.store.index.IndexKey;
 import io.tierstream.store.index.IndexPage;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -65,19 +67,29 @@ final class IndexUpdater {
         }
         return Tasks.mapInParallel(packKeys, this::findLivePageKeys).thenCompose(livePageKeys -> {
             CatalogState state = context.getCatalogState();
-            int flushedEntryCount = state.getRecentEntries().size();
-            state.getRecentEntries().values().forEach(changes::flushEntry);
+            List<IndexEntry> flushedEntries = state.copyRecentEntries();
             state.getPackChanges().forEach(changes::changeReferences);
-            livePageKeys.forEach(keys -> keys.forEach(changes::rewritePath));
-            String packKey = context.keys().createPackKey();
-            return new TreeRewriter(
-                            state.getRoot(), packKey, context.getConfig().pageCapacity())
-                    .rewriteTree(changes.createTreeChanges(), context.pages(), context.bucket())
-                    .thenCompose(tree -> (tree.newPages().isEmpty()
-                                    ? CompletableFuture.<Void>completedFuture(null)
-                                    : context.bucket().writeObject(packKey, tree.pack()))
-                            .thenCompose(_ -> commitTree(changes, flushedEntryCount, tree)));
+            return context.bucket()
+                    .runOnWorker(() -> {
+                        flushedEntries.forEach(changes::flushEntry);
+                        livePageKeys.forEach(keys -> keys.forEach(changes::rewritePath));
+                        return changes.createTreeChanges();
+                    })
+                    .thenCompose(this::storeTree)
+                    .thenCompose(tree -> commitTree(changes, flushedEntries.size(), tree));
         });
+    }
+
+    private CompletableFuture<TreeRewriter.Result> storeTree(NavigableMap<IndexKey, TreeRewriter.Change> treeChanges) {
+        String packKey = context.keys().createPackKey();
+        return new TreeRewriter(
+                        context.getCatalogState().getRoot(),
+                        packKey,
+                        context.getConfig().pageCapacity())
+                .rewriteTree(treeChanges, context.pages(), context.bucket())
+                .thenCompose(tree -> tree.newPages().isEmpty()
+                        ? CompletableFuture.completedFuture(tree)
+                        : context.bucket().writeObject(packKey, tree.pack()).thenApply(_ -> tree));
     }
 
     private CompletableFuture<Void> commitTree(IndexChanges changes, int flushedEntryCount, TreeRewriter.Result tree) {

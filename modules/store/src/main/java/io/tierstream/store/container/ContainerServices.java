@@ -90,7 +90,7 @@ final class ContainerServices {
         this.partitionAppender = new PartitionAppender(context, appendService);
         this.readService = new ReadService(context, catalog);
         this.tierer = new Tierer(context, target);
-        this.truncator = new LogTruncator(context);
+        this.truncator = new LogTruncator(context, catalog.getBucket());
         this.lifecycle = new SegmentLifecycle(context, appendService, readService);
         this.queries = new StreamQueries(context.state());
         this.groupService = new GroupService(context);

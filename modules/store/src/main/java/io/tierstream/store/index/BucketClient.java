@@ -78,6 +78,16 @@ public final class BucketClient {
         return result;
     }
 
+    public CompletableFuture<Void> awaitDelay(long delayNanos) {
+        var result = new CompletableFuture<Void>();
+        loop.schedule(delayNanos, () -> {
+            if (!closed) {
+                result.complete(null);
+            }
+        });
+        return result;
+    }
+
     public void close() {
         closed = true;
     }

@@ -1,16 +1,8 @@
 package io.tierstream.store.index;
 
-import java.util.Comparator;
-
 /** The sort key of an {@link IndexEntry}. The components that its kind does not use are 0 or empty. */
 public record IndexKey(Kind kind, long streamId, long segmentId, long endOffset, String objectKey)
         implements Comparable<IndexKey> {
-    private static final Comparator<IndexKey> ORDER = Comparator.comparing(IndexKey::kind)
-            .thenComparingLong(IndexKey::streamId)
-            .thenComparingLong(IndexKey::segmentId)
-            .thenComparingLong(IndexKey::endOffset)
-            .thenComparing(IndexKey::objectKey);
-
     /** Encoded and sorted by ordinal. */
     public enum Kind {
         SLICE,
@@ -37,6 +29,15 @@ public record IndexKey(Kind kind, long streamId, long segmentId, long endOffset,
 
     @Override
     public int compareTo(IndexKey other) {
-        return ORDER.compare(this, other);
+        if (kind != other.kind) {
+            return kind.compareTo(other.kind);
+        } else if (streamId != other.streamId) {
+            return Long.compare(streamId, other.streamId);
+        } else if (segmentId != other.segmentId) {
+            return Long.compare(segmentId, other.segmentId);
+        }
+        return endOffset != other.endOffset
+                ? Long.compare(endOffset, other.endOffset)
+                : objectKey.compareTo(other.objectKey);
     }
 }

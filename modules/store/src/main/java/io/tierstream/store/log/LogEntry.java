@@ -11,7 +11,8 @@ import java.util.List;
  *
  * <pre>
  *  0 u8  format version
- *  1 i64 checkpointIndex   the first entry of the last checkpoint that is complete by the end of this entry, or -1
+ *  1 i64 checkpointIndex   the entry before which the last checkpoint that is complete by the end of this entry took
+ *                          the state, or -1. It is the first checkpoint from that entry on, and shares no entry.
  *  9 i32 blocksLength
  * 13 event blocks
  *    {@link Trailer}, omitted when empty

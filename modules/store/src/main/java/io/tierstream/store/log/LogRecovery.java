@@ -21,6 +21,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.ByteArrayOutputStream;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Rebuilds a container's state from the last checkpoint and the entries that follow it. The work is independent of the
@@ -44,6 +45,11 @@ public final class LogRecovery {
     private final KeyScanner scanner = new KeyScanner();
     private long checkpointIndex = LogEntry.NO_CHECKPOINT;
     private long nextIndex;
+
+    /** Once the checkpoint is found, its entries are those in [{@code recordStartIndex}, {@code searchIndex}). */
+    private long recordStartIndex;
+
+    private long searchIndex;
     private long checkpointBytes;
     private long replayedBytes;
 
@@ -77,6 +83,7 @@ public final class LogRecovery {
                 checkpointIndex = LogEntry.getCheckpointIndex(entries.getFirst());
                 entries.forEach(ByteBuf::release);
                 nextIndex = Math.max(checkpointIndex, 0);
+                searchIndex = nextIndex;
                 startReads();
             }
         });
@@ -104,7 +111,8 @@ public final class LogRecovery {
             if (!entries.isEmpty() && index < rangeEndIndex) {
                 readRange(index, rangeEndIndex);
             }
-            while (loadedEntries.containsKey(nextIndex)) {
+            searchCheckpoint();
+            while (!isSearching() && loadedEntries.containsKey(nextIndex)) {
                 replayEntry(loadedEntries.remove(nextIndex));
             }
             finishIfComplete();
@@ -117,8 +125,49 @@ public final class LogRecovery {
         }
     }
 
+    private boolean isSearching() {
+        return checkpointIndex != LogEntry.NO_CHECKPOINT && checkpointBytes == 0;
+    }
+
+    /** Applies the checkpoint once it is loaded. Entries can precede it that were logged while it was being encoded. */
+    private void searchCheckpoint() {
+        for (; isSearching() && loadedEntries.containsKey(searchIndex); searchIndex++) {
+            for (Fragment fragment :
+                    LogEntry.decodeTrailer(loadedEntries.get(searchIndex)).fragments()) {
+                if (fragment.first()) {
+                    recordStartIndex = searchIndex;
+                }
+                if (assembleRecord(fragment) instanceof StoreRecord.Checkpoint checkpoint) {
+                    state.applyRecord(checkpoint, searchIndex, loop.getNanos());
+                    checkpointBytes = recordBytes.size();
+                }
+            }
+        }
+        if (isSearching() && searchIndex == endIndex) {
+            throw new IllegalStateException("the entries from checkpointIndex=%d to endIndex=%d have no checkpoint"
+                    .formatted(checkpointIndex, endIndex));
+        }
+    }
+
+    /** Returns the record that {@code fragment} completes, or null. */
+    private @Nullable StoreRecord assembleRecord(Fragment fragment) {
+        if (fragment.first()) {
+            recordBytes.reset();
+        }
+        recordBytes.writeBytes(fragment.bytes().getArray());
+        return fragment.last() ? RecordCodec.decode(StoreRecord.class, recordBytes.toByteArray()) : null;
+    }
+
     /** Takes ownership of {@code entry}. */
     private void replayEntry(ByteBuf entry) {
+        if (nextIndex < recordStartIndex || nextIndex >= searchIndex) {
+            applyEntry(entry);
+        }
+        replayedBytes += LogEntry.getCostBytes(entry);
+        cache.addEntry(nextIndex++, entry);
+    }
+
+    private void applyEntry(ByteBuf entry) {
         long nowNanos = loop.getNanos();
         Trailer trailer = LogEntry.decodeTrailer(entry);
         trailer.sessions().forEach(definition -> sessions.put(definition.sessionNumber(), definition.session()));
@@ -129,20 +178,11 @@ public final class LogRecovery {
             replayBlock(entry, index, nowNanos);
         }
         for (Fragment fragment : trailer.fragments()) {
-            if (fragment.first()) {
-                recordBytes.reset();
-            }
-            recordBytes.writeBytes(fragment.bytes().getArray());
-            if (fragment.last()) {
-                StoreRecord record = RecordCodec.decode(StoreRecord.class, recordBytes.toByteArray());
+            StoreRecord record = assembleRecord(fragment);
+            if (record != null) {
                 state.applyRecord(record, nextIndex, nowNanos);
-                if (record instanceof StoreRecord.Checkpoint) {
-                    checkpointBytes = recordBytes.size();
-                }
             }
         }
-        replayedBytes += LogEntry.getCostBytes(entry);
-        cache.addEntry(nextIndex++, entry);
     }
 
     private void replayBlock(ByteBuf entry, int blockIndex, long nowNanos) {

@@ -3,8 +3,11 @@ package io.tierstream.store.log;
 import io.tierstream.chunk.SliceInput;
 import io.tierstream.protocol.event.EventRecord;
 import io.tierstream.protocol.log.ContainerLog;
+import io.tierstream.store.index.BucketClient;
+import io.tierstream.store.index.Tasks;
 import io.tierstream.store.state.ContainerState;
 import io.tierstream.store.state.Window;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -20,9 +23,14 @@ public final class LogTruncator {
 
     private static final int BUSY_INTERVAL_FACTOR = 6;
 
+    /** A snapshot visits every stream on the loop, so each stream adds this much to the least interval. */
+    private static final int LOG_BYTES_PER_STREAM = 4 << 10;
+
     /** The approximate encoded size of a slice, with its object key. */
     private static final int SLICE_RECORD_BYTES = 110;
 
+    private final ContainerContext context;
+    private final BucketClient bucket;
     private final ContainerLog log;
     private final LogWriter writer;
     private final ContainerState state;
@@ -31,8 +39,12 @@ public final class LogTruncator {
     private final long minFullSliceBytes;
     private long requestedIndex = -1;
     private long truncationIndex;
+    private boolean encodingInBackground;
 
-    public LogTruncator(ContainerContext context) {
+    /** {@code bucket} provides the worker threads, and is closed with the container. */
+    public LogTruncator(ContainerContext context, BucketClient bucket) {
+        this.context = context;
+        this.bucket = bucket;
         this.log = context.log();
         this.writer = context.writer();
         this.state = context.state();
@@ -63,8 +75,10 @@ public final class LogTruncator {
     public void advanceTruncation() {
         long firstUntieredIndex = state.getFirstUntieredIndex();
         budget.reserveForRelease(estimateReleaseBytes());
-        if (isCheckpointDue()) {
+        if (isRequestedCheckpointDue()) {
             writer.appendCheckpoint();
+        } else if (isPeriodicCheckpointDue()) {
+            writePeriodicCheckpoint();
         }
         long index = Math.min(writer.getCheckpointIndex(), firstUntieredIndex);
         if (index > truncationIndex) {
@@ -88,17 +102,47 @@ public final class LogTruncator {
     }
 
     /** The final reserve holds one checkpoint, so it is spent only on the one that releases the whole log. */
-    private boolean isCheckpointDue() {
-        boolean requested =
-                writer.getCheckpointIndex() < requestedIndex && state.getFirstUntieredIndex() >= requestedIndex;
-        if (!hasRoomForCheckpoint()) {
-            return requested && state.getWindows().isEmpty();
-        }
+    private boolean isRequestedCheckpointDue() {
+        return writer.getCheckpointIndex() < requestedIndex
+                && state.getFirstUntieredIndex() >= requestedIndex
+                && (hasRoomForCheckpoint() || state.getWindows().isEmpty());
+    }
+
+    private boolean isPeriodicCheckpointDue() {
         long intervalBytes = writer.getNanosSinceCheckpoint() < MIN_INTERVAL_NANOS
                 ? BUSY_INTERVAL_FACTOR * checkpointIntervalBytes
                 : checkpointIntervalBytes;
-        return requested
-                || writer.getBytesSinceCheckpoint()
-                        >= Math.max(intervalBytes, LOG_BYTES_PER_CHECKPOINT_BYTE * writer.getCheckpointBytes());
+        long streamBytes = Math.min(
+                (long) LOG_BYTES_PER_STREAM * state.getStreams().size(),
+                BUSY_INTERVAL_FACTOR * checkpointIntervalBytes);
+        return !encodingInBackground
+                && hasRoomForCheckpoint()
+                && writer.getBytesSinceCheckpoint() >= Math.max(intervalBytes, streamBytes)
+                && writer.getBytesSinceCheckpoint() >= LOG_BYTES_PER_CHECKPOINT_BYTE * writer.getCheckpointBytes();
+    }
+
+    /** A checkpoint that is larger than an entry is encoded on a worker, while appends continue. */
+    private void writePeriodicCheckpoint() {
+        if (writer.estimateNextCheckpointBytes() <= context.config().entryBytes()) {
+            writer.appendCheckpoint();
+            return;
+        }
+        encodingInBackground = true;
+        Tasks.handleOutcome(
+                context.loop(),
+                StreamEncoder.encodeChangedStreams(context, bucket)
+                        .thenCompose(_ -> encodeAndAppendCheckpoint(writer.takeSnapshot())),
+                _ -> encodingInBackground = false,
+                error -> {
+                    throw new IllegalStateException("cannot encode a checkpoint", error);
+                });
+    }
+
+    private CompletableFuture<Void> encodeAndAppendCheckpoint(LogWriter.Snapshot snapshot) {
+        return bucket.runOnWorker(snapshot::encodeCheckpoint).thenAccept(encoded -> {
+            if (hasRoomForCheckpoint()) {
+                writer.appendCheckpoint(snapshot, encoded);
+            }
+        });
     }
 }

@@ -45,6 +45,7 @@ public final class LogWriter {
     private long committedIndex;
     private long uncommittedEntryBytes;
     private long checkpointIndex;
+    private long lastSnapshotIndex;
     private long checkpointBytes;
     private long bytesSinceCheckpoint;
     private long recordBytesSinceCheckpoint;
@@ -54,6 +55,14 @@ public final class LogWriter {
     private boolean flushScheduled;
 
     private record CommitTask(long endIndex, Runnable task) {}
+
+    /** The state before the entry {@code firstIndex}, and the two byte counters of the writer at that point. */
+    record Snapshot(long firstIndex, StoreRecord.Checkpoint checkpoint, long logBytes, long recordBytes) {
+        /** Runs on any thread. */
+        byte[] encodeCheckpoint() {
+            return RecordCodec.encodeToArray(StoreRecord.class, checkpoint);
+        }
+    }
 
     public LogWriter(
             EventLoop loop,
@@ -72,6 +81,7 @@ public final class LogWriter {
         this.openIndex = recovery.endIndex();
         this.committedIndex = recovery.endIndex();
         this.checkpointIndex = recovery.checkpointIndex();
+        this.lastSnapshotIndex = checkpointIndex;
         this.checkpointBytes = recovery.checkpointBytes();
         this.bytesSinceCheckpoint = recovery.replayedBytes() - checkpointBytes;
     }
@@ -94,7 +104,7 @@ public final class LogWriter {
         return uncommittedEntryBytes + builder.getByteCount();
     }
 
-    /** Returns the first entry of the last checkpoint, which may be uncommitted, or -1. */
+    /** Returns the entry before which the last checkpoint, which may be uncommitted, took the state, or -1. */
     public long getCheckpointIndex() {
         return checkpointIndex;
     }
@@ -122,7 +132,7 @@ public final class LogWriter {
         if (!builder.canAddBlock(blockBytes) || builder.getByteCount() + blockBytes > entryBytes) {
             cutEntry();
         }
-        if (!session.isDefinedSince(checkpointIndex)) {
+        if (!session.isDefinedSince(lastSnapshotIndex)) {
             session.define(nextSessionNumber++, openIndex);
             builder.addSession(new SessionDefinition(session.getNumber(), session.getSession()));
         }
@@ -145,7 +155,7 @@ public final class LogWriter {
     }
 
     public void appendRecord(StoreRecord record) {
-        int byteCount = addFragments(record);
+        int byteCount = addFragments(RecordCodec.encodeToArray(StoreRecord.class, record));
         // Group and table records repeat for as long as members run, and mostly replace state instead of adding to it.
         if (record instanceof GroupChanged changed
                 ? changed.change() instanceof GroupStarted
@@ -157,14 +167,32 @@ public final class LogWriter {
 
     /** Appends a checkpoint of the present state. */
     public void appendCheckpoint() {
+        Snapshot snapshot = takeSnapshot();
+        appendCheckpoint(snapshot, snapshot.encodeCheckpoint());
+    }
+
+    /** Takes the present state for a checkpoint, which can be appended later or never. */
+    Snapshot takeSnapshot() {
         cutEntry();
-        long firstIndex = openIndex;
-        checkpointBytes = addFragments(state.createCheckpoint(loop.getNanos()));
-        checkpointIndex = firstIndex; // Only now, so that no earlier fragment points to an incomplete checkpoint.
-        cutEntry();
-        bytesSinceCheckpoint = 0;
-        recordBytesSinceCheckpoint = 0;
+        lastSnapshotIndex = openIndex;
         nextSessionNumber = 0;
+        return new Snapshot(
+                openIndex, state.createCheckpoint(loop.getNanos()), bytesSinceCheckpoint, recordBytesSinceCheckpoint);
+    }
+
+    /** Appends the checkpoint of {@code snapshot} in entries of its own, unless one has been appended since it was taken. */
+    void appendCheckpoint(Snapshot snapshot, byte[] encoded) {
+        if (checkpointIndex >= snapshot.firstIndex) {
+            return;
+        }
+        cutEntry();
+        long bytesSinceSnapshot = bytesSinceCheckpoint - snapshot.logBytes;
+        checkpointBytes = addFragments(encoded);
+        // Only now, so that no earlier fragment points to an incomplete checkpoint.
+        checkpointIndex = snapshot.firstIndex;
+        cutEntry();
+        bytesSinceCheckpoint = bytesSinceSnapshot;
+        recordBytesSinceCheckpoint -= snapshot.recordBytes;
         lastCheckpointNanos = loop.getNanos();
     }
 
@@ -205,8 +233,7 @@ public final class LogWriter {
         commitTasks.clear();
     }
 
-    private int addFragments(StoreRecord record) {
-        byte[] encoded = RecordCodec.encodeToArray(StoreRecord.class, record);
+    private int addFragments(byte[] encoded) {
         for (int startIndex = 0; startIndex < encoded.length; startIndex += entryBytes) {
             if (builder.getByteCount() >= entryBytes) {
                 cutEntry();

@@ -7,16 +7,16 @@ import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.Slice;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.store.retention.RetentionRecord.SuccessorsReplaced;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Where each stream of a container starts, how large it is, and what restores have changed. A part of its state. */
 public final class RetentionState {
-    private final Map<Long, RetainedStream> streams = new TreeMap<>();
+    private final Map<Long, RetainedStream> streams = new LinkedHashMap<>();
     private long createdBelowSegmentId;
     private RestorePoint restorePoint = new RestorePoint(0, null, 0);
 
@@ -119,20 +119,26 @@ public final class RetentionState {
 
     /** Counts the slices that one window has added to a stream, unless that has been removed. */
     public void addSlices(long streamId, List<Slice> slices) {
-        streams.computeIfPresent(
-                streamId,
-                (_, stream) -> slices.stream()
-                        .filter(slice -> slice.lastAppendTimeMicros() >= stream.start.timeMicros())
-                        .map(slice -> new StoredInterval(
-                                slice.firstAppendTimeMicros(), slice.lastAppendTimeMicros(), slice.byteLength()))
-                        .reduce(StoredInterval::mergeWith)
-                        .map(interval -> new RetainedStream(
-                                streamId,
-                                stream.start,
-                                stream.sizes.addInterval(interval),
-                                stream.replacements,
-                                stream.discardedSegmentIds))
-                        .orElse(stream));
+        RetainedStream stream = streams.get(streamId);
+        if (stream == null) {
+            return;
+        }
+        StoredInterval total = null;
+        for (Slice slice : slices) {
+            if (slice.lastAppendTimeMicros() >= stream.start.timeMicros()) {
+                var interval = new StoredInterval(
+                        slice.firstAppendTimeMicros(), slice.lastAppendTimeMicros(), slice.byteLength());
+                total = total == null ? interval : total.mergeWith(interval);
+            }
+        }
+        if (total != null) {
+            putStream(new RetainedStream(
+                    streamId,
+                    stream.start,
+                    stream.sizes.addInterval(total),
+                    stream.replacements,
+                    stream.discardedSegmentIds));
+        }
     }
 
     public Snapshot createSnapshot() {

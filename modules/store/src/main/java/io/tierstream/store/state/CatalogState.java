@@ -40,6 +40,11 @@ public final class CatalogState implements IndexReader.Source {
         return recentEntriesByKey;
     }
 
+    /** Returns the recent entries, oldest first. */
+    public List<IndexEntry> copyRecentEntries() {
+        return List.copyOf(recentEntries);
+    }
+
     /** Returns the reference count changes of the last update's pages, which only the next update can put in the tree. */
     public List<ObjectEntry> getPackChanges() {
         return packChanges;
@@ -78,13 +83,14 @@ public final class CatalogState implements IndexReader.Source {
         List<Long> archivedIds = new ArrayList<>();
         List<IndexEntry> flushedEntries = recentEntries.subList(0, update.flushedEntryCount());
         for (IndexEntry entry : flushedEntries) {
-            recentEntriesByKey.remove(entry.getKey());
             if (entry instanceof IndexEntry.SegmentEntry segment) {
                 archivedIds.add(segment.segmentId());
                 maxArchivedSegmentId = Math.max(maxArchivedSegmentId, segment.segmentId());
             }
         }
         flushedEntries.clear();
+        recentEntriesByKey.clear(); // Usually far fewer entries remain than were flushed.
+        recentEntries.forEach(entry -> recentEntriesByKey.put(entry.getKey(), entry));
         updateCount++;
         root = update.root();
         packChanges = update.packChanges();
@@ -98,12 +104,7 @@ public final class CatalogState implements IndexReader.Source {
 
     CatalogSnapshot createSnapshot() {
         return new CatalogSnapshot(
-                root,
-                List.copyOf(recentEntries),
-                packChanges,
-                List.copyOf(garbageKeys),
-                windowCount,
-                maxArchivedSegmentId);
+                root, copyRecentEntries(), packChanges, List.copyOf(garbageKeys), windowCount, maxArchivedSegmentId);
     }
 
     void restoreSnapshot(CatalogSnapshot snapshot) {

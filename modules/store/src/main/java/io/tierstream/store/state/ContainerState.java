@@ -49,10 +49,10 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -375,15 +375,6 @@ public final class ContainerState {
             throw new IllegalStateException(
                     "firstIndex=%d is not that of the oldest closed window".formatted(tiered.firstIndex()));
         }
-        tiered.slices().stream()
-                .collect(Collectors.groupingBy(
-                        slice -> getSegment(slice.segmentId()).getStream().streamId(),
-                        Collectors.mapping(SegmentSlice::slice, Collectors.toList())))
-                .forEach((streamId, slices) -> {
-                    if (!getStream(streamId).isDropped()) {
-                        retention.addSlices(streamId, slices);
-                    }
-                });
         addSlices(tiered.slices());
         for (Run run : window.getRuns()) {
             run.getSegment().removeTieredRun(entryIndex);
@@ -391,30 +382,45 @@ public final class ContainerState {
         }
     }
 
-    /** A stream's slices await compaction unless they have a chunk of their own that is large enough. */
+    /**
+     * A stream's slices await compaction unless they have a chunk of their own that is large enough. All slices of one
+     * stream in a window are in one chunk.
+     */
     private void addSlices(List<SegmentSlice> slices) {
-        Map<String, Map<Long, Long>> bytesByChunkAndStream = new HashMap<>();
+        Map<StoredStream, List<SegmentSlice>> slicesByStream = LinkedHashMap.newLinkedHashMap(slices.size());
+        Map<String, Integer> streamCountByChunk = new HashMap<>();
         for (SegmentSlice tiered : slices) {
-            Slice slice = tiered.slice();
-            bytesByChunkAndStream
-                    .computeIfAbsent(slice.objectKey(), _ -> new HashMap<>())
-                    .merge(
-                            getSegment(tiered.segmentId()).getStream().streamId(),
-                            (long) slice.recordBytes(),
-                            Long::sum);
+            slicesByStream
+                    .computeIfAbsent(getSegment(tiered.segmentId()).getStoredStream(), _ -> {
+                        streamCountByChunk.merge(tiered.slice().objectKey(), 1, Integer::sum);
+                        return new ArrayList<>(1);
+                    })
+                    .add(tiered);
         }
         catalog.countWindow();
-        for (SegmentSlice tiered : slices) {
-            Slice slice = tiered.slice();
-            Segment segment = getSegmentForUpdate(tiered.segmentId());
-            long streamId = segment.getStream().streamId();
-            Map<Long, Long> bytesByStream = Objects.requireNonNull(bytesByChunkAndStream.get(slice.objectKey()));
-            boolean compactable =
-                    bytesByStream.size() > 1 || bytesByStream.getOrDefault(streamId, 0L) < SMALL_CHUNK_BYTES;
-            var entry = new SliceEntry(
-                    streamId, segment.getId(), slice, compactable ? catalog.getWindowCount() : SliceEntry.FINAL);
-            segment.addSlice(slice);
-            segment.getStoredStream().addSlice(entry);
+        slicesByStream.forEach((stream, streamSlices) -> addStreamSlices(
+                stream,
+                streamSlices,
+                streamCountByChunk.getOrDefault(streamSlices.getFirst().slice().objectKey(), 0) > 1));
+    }
+
+    private void addStreamSlices(StoredStream stream, List<SegmentSlice> streamSlices, boolean sharedChunk) {
+        long streamId = stream.getInfo().streamId();
+        List<Slice> slices = new ArrayList<>(streamSlices.size());
+        long recordBytes = 0;
+        for (SegmentSlice tiered : streamSlices) {
+            slices.add(tiered.slice());
+            recordBytes += tiered.slice().recordBytes();
+        }
+        if (!stream.isDropped()) {
+            retention.addSlices(streamId, slices);
+        }
+        long windowNumber =
+                sharedChunk || recordBytes < SMALL_CHUNK_BYTES ? catalog.getWindowCount() : SliceEntry.FINAL;
+        for (SegmentSlice tiered : streamSlices) {
+            var entry = new SliceEntry(streamId, tiered.segmentId(), tiered.slice(), windowNumber);
+            getSegment(tiered.segmentId()).addSlice(tiered.slice());
+            stream.addSlice(entry);
             catalog.addEntry(entry);
         }
     }

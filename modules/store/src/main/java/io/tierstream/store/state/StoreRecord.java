@@ -54,7 +54,7 @@ public sealed interface StoreRecord {
     @TypeId(7)
     record WindowTiered(long firstIndex, List<SegmentSlice> slices) implements StoreRecord {}
 
-    /** The whole state as of the end of the preceding entry. {@code windows} are in log order. */
+    /** The whole state as of the index in its last entry's header. {@code windows} are in log order. */
     @TypeId(8)
     record Checkpoint(
             List<EncodedStream> streams,

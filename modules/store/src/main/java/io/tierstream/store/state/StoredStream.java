@@ -163,7 +163,8 @@ public final class StoredStream {
         invalidateEncoding();
     }
 
-    EncodedStream encodeSnapshot(long nowNanos) {
+    /** Returns the cached encoding, after refreshing it if the stream has changed. */
+    public EncodedStream encodeSnapshot(long nowNanos) {
         if (encoding == null || nowNanos - encodingNanos > MAX_ENCODING_AGE_NANOS) {
             encoding = Bytes.wrap(RecordCodec.encodeToArray(StreamSnapshot.class, createSnapshot(nowNanos)));
             encodingNanos = nowNanos;
