@@ -9,9 +9,11 @@ import io.tierstream.protocol.model.ContainerStatus;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Handoff;
 import io.tierstream.protocol.model.KeyRange;
+import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.WriterEntry;
 import io.tierstream.protocol.model.WriterSession;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -44,6 +46,24 @@ class RecoveryTest extends StoreFixture {
         startNextEpoch();
 
         assertThat(journal.readBytes).isLessThan(bytesWithoutCheckpoint / 2);
+        assertThat(readEvents(ROOT)).isEqualTo(events);
+    }
+
+    @Test
+    void replaysEntriesLoggedWhileCheckpointWasEncoded() {
+        bucket.setOutage(true);
+        node.setMaxWorkerDelayNanos(Duration.ofMillis(20).toNanos());
+        // Their state makes the checkpoint larger than an entry, so a worker encodes it.
+        for (int index = 0; index < 100; index++) {
+            createSegments(STREAM, false, new SegmentInfo(1000 + index, KeyRange.ALL, 0));
+        }
+        List<String> events = new ArrayList<>();
+
+        for (int round = 0; round < 5; round++) {
+            events.addAll(appendEvents(connect().openWriter(SESSION), round * 400, 400));
+            startNextEpoch();
+        }
+
         assertThat(readEvents(ROOT)).isEqualTo(events);
     }
 
