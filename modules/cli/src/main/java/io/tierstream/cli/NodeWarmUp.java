@@ -48,6 +48,9 @@ final class NodeWarmUp {
     /** Keeps the warm-up from competing with real load for long on a busy machine. */
     private static final long MAX_ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(800);
 
+    /** Selects 100 of the keys, which keeps the seek short. */
+    private static final String HISTORY_KEY_PREFIX = "key-205";
+
     private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
 
     private NodeWarmUp() {}
@@ -78,7 +81,6 @@ final class NodeWarmUp {
         var readCount = new AtomicLong();
         for (int round = 0; round < ROUND_COUNT; round++) {
             boolean first = round == 0;
-            boolean last = round == ROUND_COUNT - 1;
             cluster.runNode(endpoint -> {
                 try (var client = TierstreamClient.connect(
                         endpoint, ClientOptions.DEFAULT.withThreadCount(1).withMaxBatchDelay(Duration.ZERO))) {
@@ -86,9 +88,7 @@ final class NodeWarmUp {
                         client.getAdmin().createStream(STREAM_NAME, StreamConfig.DEFAULT, chooseSplitKeys(keys));
                     }
                     readCount.addAndGet(appendAndRead(client, keys));
-                    if (last) {
-                        readCount.addAndGet(readHistory(client, startTime));
-                    }
+                    readCount.addAndGet(readHistory(client, startTime));
                 }
             });
         }
@@ -105,7 +105,8 @@ final class NodeWarmUp {
     /** Returns the number of events in the first batch of a seek in tiered history. */
     private static long readHistory(TierstreamClient client, Instant fromTime) {
         client.getAdmin().flushStream(STREAM_NAME);
-        try (EventReader reader = client.createReader(STREAM_NAME, ReaderOptions.DEFAULT.withFromTime(fromTime))) {
+        ReaderOptions options = ReaderOptions.DEFAULT.withFromTime(fromTime).withKeyPrefix(HISTORY_KEY_PREFIX);
+        try (EventReader reader = client.createReader(STREAM_NAME, options)) {
             return reader.poll(POLL_TIMEOUT).size();
         }
     }

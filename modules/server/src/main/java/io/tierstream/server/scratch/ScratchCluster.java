@@ -13,6 +13,7 @@ import io.tierstream.server.NodeResources;
 import io.tierstream.server.NodeSpec;
 import io.tierstream.store.HistoryConfig;
 import io.tierstream.store.StoreConfig;
+import io.tierstream.store.catalog.CatalogConfig;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -32,6 +33,17 @@ public final class ScratchCluster {
     private static final long MEMORY_BYTES = 256 << 20;
     private static final long CLOSE_TIMEOUT_SECONDS = 5;
 
+    /** Moves entries to index pages at once, so that seeks read those. Compaction is disabled. */
+    private static final CatalogConfig CATALOG_CONFIG = new CatalogConfig(
+            CatalogConfig.DEFAULT.pageCapacity(),
+            1,
+            CatalogConfig.DEFAULT.maxBatchSlices(),
+            TimeUnit.MILLISECONDS.toNanos(300),
+            CatalogConfig.DEFAULT.deletionDelayNanos(),
+            CatalogConfig.DEFAULT.compactionBytes(),
+            CatalogConfig.DEFAULT.compactionAgeNanos(),
+            0);
+
     private final MemoryDisk disk = new MemoryDisk();
     private final MemoryObjectStore objectStore = new MemoryObjectStore();
     private final MemoryConsensus consensus = new MemoryConsensus(NODE_ID);
@@ -46,9 +58,8 @@ public final class ScratchCluster {
     /** Starts the node, which recovers the data of earlier calls, passes its endpoint to {@code load}, and stops it. */
     public void runNode(Consumer<String> load) throws IOException {
         try (var runtime = new NettyRuntime(errorHandler)) {
-            // A node that does not recognize its own address connects to itself through sockets. Runs alternate, so
-            // that
-            // both kinds of connection, and the encoding of every recovery message, are compiled.
+            // A node that does not recognize its own address connects to itself through sockets. Runs alternate,
+            // so that both kinds of connection, and the encoding of every recovery message, are compiled.
             NettyServer server = runtime.listen(HOST, 0, incarnation % 2 == 0 ? HOST : "localhost");
             var address = new Address(HOST, server.getAddress().port());
             var resources = new NodeResources(
@@ -77,7 +88,7 @@ public final class ScratchCluster {
                 "",
                 ControllerConfig.createDefault(List.of(new ControllerConfig.Voter(NODE_ID, address))),
                 JournalConfig.createDefault(1, JournalConfig.MIN_CAPACITY_BYTES),
-                StoreConfig.createDefault(MEMORY_BYTES),
+                StoreConfig.createDefault(MEMORY_BYTES).withCatalog(CATALOG_CONFIG),
                 HistoryConfig.createDefault(MEMORY_BYTES));
     }
 
