@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -41,7 +42,7 @@ public final class StreamCatalog {
     private final NavigableMap<String, StreamState> streamsByName = new TreeMap<>();
 
     /** Includes deleted streams until their containers have removed them. */
-    private final Map<Long, StreamState> streamsById = new TreeMap<>();
+    private final Map<Long, StreamState> streamsById = new LinkedHashMap<>();
 
     /** The names of the deleted streams that some container may still accept appends for. */
     private final Set<String> reservedNames = new HashSet<>();

@@ -90,6 +90,7 @@ final class ChunkEncoder {
     }
 
     private Chunk encodeChunk(ByteBufAllocator allocator, String objectKey, LongArrayList segmentIds) {
+        segmentIds.sort(null); // The commit then inserts index entries in key order, with fewer cache misses.
         List<SliceInput> inputs = new ArrayList<>();
         segmentIds.forEach((long segmentId) -> inputs.addAll(segments.get(segmentId).inputs));
         EncodedChunk encoded = ChunkWriter.writeChunk(allocator, objectKey, inputs);
