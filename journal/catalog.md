@@ -37,5 +37,5 @@ late, because the writer asks the controller and tries again. Scaling steps for 
 
 ## Not done
 
-A checkpoint still contains every stream of its container. Only its encoding is incremental. Its share of the log is bounded by
+A checkpoint still contains every stream of its container. Only its encoding is incremental (see [many-streams.md](many-streams.md)). Its share of the log is bounded by
 writing one after eight times its size; a journal that must be truncated needs the idle streams written again in any case.

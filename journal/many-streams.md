@@ -1,0 +1,48 @@
+# 100,000 streams, and seeks after a restart
+
+All runs had three nodes and the generator on 16 cores of a 32-core machine whose other cores were overloaded (load average 80 to
+200). Each figure is one run. The load is `bench many-streams` at 100,000 events/s with a warm-up of 10 s, unless stated.
+
+## Object writes
+
+The scenario reported 4,947 writes per GB and 4.9 written bytes per value byte. Compaction and index pages were suspected, and were
+not the cause. The scenario flushes every stream before it verifies it, and each flush stored a manifest of the container's 11,000
+streams. A flush now stores one only if a record has been logged since the last: 87 writes per GB and 1.145 bytes.
+
+## Append latency
+
+A CPU profile with timestamps showed what held a container's loop for 14 ms or more:
+
+| Stall | Before | Change | After |
+| --- | --- | --- | --- |
+| Checkpoint | 40-75 ms every 2 s | Changed streams are encoded 256 at a time, the rest on a worker. The interval grows by 4 KiB for each stream | At most 24 ms |
+| Index update | Up to 60 ms at its start and 38 ms at its commit | Changes are sorted on a worker. Keys are compared without a comparator chain | None seen |
+| Manifest | 14-36 ms every 30 s | The same stepwise encoding | At most 24 ms |
+| Window commit | 14-64 ms every 6 s | One grouping pass instead of three | 14-52 ms, so no clear gain |
+
+A checkpoint that is encoded on a worker lies later in the log than its state. Entry headers name the position of the state, and
+recovery searches from there for the first checkpoint. Checkpoints of at most one entry, and those that a full journal or a move
+asks for, are still written at once. Delta checkpoints were not built: truncation needs the idle streams written again anyway.
+
+The controller leader spent 40 to 120 ms on each round of load reports, much of it in lookups in a tree of streams, which is
+now a hash map.
+
+| Code and collector | p99 of the six measured 5 s intervals (ms) |
+| --- | --- |
+| Before, G1 | 50, 62, 67, 71, 70, 59 |
+| Before, ZGC | 86, 65, 68, 60, 74, 186 |
+| After, G1 with compact headers, 8 MiB regions, huge pages and tenuring threshold 1 | 23, 28, 27, 20, 16, 32 |
+| After, ZGC with compact headers and 1 GiB touched at start | 19, 18, 14, 17, 31, 14 |
+
+These flags applied to the generator too. ZGC alone gained nothing. Without a soft heap limit it let the heap fill, and two threads
+waited 131 and 158 ms for memory.
+
+## Seeks and restarts with two years of history
+
+Restart time does not depend on history. The reported 3.6-6.1 s against 2.7-2.9 s did not recur: five restarts each took 3.5-4.0 s
+for the new stream and 3.8-4.1 s for the long one, before any change.
+
+The seeks of `bench long-history` start while the nodes still warm up, and the warm-up never read tiered data. Each of its rounds now
+flushes and seeks, with an index that is written at once. The slowest seek fell from 1,542 to 544 ms, and the median stayed at 293.
+
+The slow first seek of `bench replay` is in a new reader process, on nodes that have run for a while. It was not investigated.
