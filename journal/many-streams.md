@@ -9,6 +9,12 @@ The scenario reported 4,947 writes per GB and 4.9 written bytes per value byte. 
 not the cause. The scenario flushes every stream before it verifies it, and each flush stored a manifest of the container's 11,000
 streams. A flush now stores one only if a record has been logged since the last: 87 writes per GB and 1.145 bytes.
 
+Compaction by age does not occur in so short a run. With `compaction.max-age=5s` and `catalog.interval=5s`, 30,000 streams at 30,000
+events/s gave 16,204 writes per GB and 2.5 bytes, so a short age is expensive. With the defaults a container compacts at most 3.3
+streams a second, which at 100 MB/s bounds nine containers at 600 more writes per GB, and the daily mean is 23. Those two figures are
+calculated; no run lasted a day. That short run also paused a node for 3 s three times: all 1,312,575 events verified, with
+checkpoints of 0.7 to 0.8 MB.
+
 ## Append latency
 
 A CPU profile with timestamps showed what held a container's loop for 14 ms or more:
