@@ -17,10 +17,10 @@ import java.util.concurrent.ThreadLocalRandom;
  * receive the same port, even while the server that uses it is down.
  */
 public final class LoopbackPorts {
-    /** Below every usual ephemeral range, so that no outgoing connection takes the port of a node that is down. */
-    private static final int END_PORT = 32_000;
+    /** Below the ephemeral range, which can start at 16,384, so that no outgoing connection takes a stopped node's port. */
+    private static final int END_PORT = 16_000;
 
-    private static final int MIN_PORT = 24_000;
+    private static final int MIN_PORT = 10_000;
     private static final int MAX_ATTEMPT_COUNT = 200;
 
     /** Keeps the sockets reachable, because the garbage collector would close them. */
