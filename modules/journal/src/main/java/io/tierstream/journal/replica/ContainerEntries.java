@@ -14,6 +14,9 @@ final class ContainerEntries {
     /** The greatest owner epoch seen. Earlier owners are refused. */
     long fenceEpoch;
 
+    /** The greatest fence for which a manifest write has been requested. */
+    long requestedFenceEpoch;
+
     long durableFenceEpoch;
 
     /** The greatest commit index that came with a stored entry. */

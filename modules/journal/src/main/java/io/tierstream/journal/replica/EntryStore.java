@@ -139,10 +139,13 @@ final class EntryStore {
             onDurable.run();
             return;
         }
-        manifestWriter.writeManifest(() -> {
-            container.durableFenceEpoch = Math.max(container.durableFenceEpoch, fenceEpoch);
-            onDurable.run();
-        });
+        if (container.requestedFenceEpoch < fenceEpoch) {
+            container.requestedFenceEpoch = fenceEpoch;
+            manifestWriter.writeManifest(
+                    () -> container.durableFenceEpoch = Math.max(container.durableFenceEpoch, fenceEpoch));
+        }
+        // A new owner opens a session and fences at nearly the same time, and one write serves both.
+        manifestWriter.runAfterRequestedWrites(onDurable);
     }
 
     /** Records log starts, footers and synced lengths. These only shorten start-up and sharpen its damage detection. */

@@ -16,6 +16,10 @@ final class ManifestWriter {
     private final Disk disk;
     private final LongFunction<Manifest> manifestFactory;
     private List<Runnable> waiters = new ArrayList<>();
+
+    /** The waiters of the write in progress. */
+    private List<Runnable> coveredWaiters = new ArrayList<>();
+
     private long version;
     private int newestCopyIndex;
     private boolean writing;
@@ -39,6 +43,15 @@ final class ManifestWriter {
         startWrite();
     }
 
+    /** Runs {@code task}, possibly inside this call, once the writes of all earlier {@link #writeManifest} calls are durable. */
+    void runAfterRequestedWrites(Runnable task) {
+        if (writing) {
+            (waiters.isEmpty() ? coveredWaiters : waiters).add(task);
+        } else if (!closed) {
+            task.run();
+        }
+    }
+
     void close() {
         closed = true;
     }
@@ -49,6 +62,7 @@ final class ManifestWriter {
         }
         writing = true;
         List<Runnable> covered = waiters;
+        coveredWaiters = covered;
         waiters = new ArrayList<>();
         Manifest manifest = manifestFactory.apply(++version);
         writeCopy(

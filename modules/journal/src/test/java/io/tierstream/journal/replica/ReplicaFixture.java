@@ -107,9 +107,15 @@ final class ReplicaFixture {
         return new Origin(clusterId, 1, 0, ownerEpoch);
     }
 
-    Session openSession(int containerId, long ownerEpoch) {
+    /** Returns without waiting for the replica's answer. */
+    Session startSession(int containerId, long ownerEpoch) {
         var session = new Session();
         session.connection.send(new OpenSession(new Origin(clusterId, 1, containerId, ownerEpoch)));
+        return session;
+    }
+
+    Session openSession(int containerId, long ownerEpoch) {
+        Session session = startSession(containerId, ownerEpoch);
         world.runUntil(
                 () -> session.handler.isClosed()
                         || !session.handler.getMessages().isEmpty(),

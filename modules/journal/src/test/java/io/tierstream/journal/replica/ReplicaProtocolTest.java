@@ -60,6 +60,21 @@ class ReplicaProtocolTest {
     }
 
     @Test
+    void sessionAndFenceOfOneEpochShareOneManifestWrite() {
+        fixture.world.runFor(Duration.ofSeconds(1));
+        fixture.disk.setLatency(Latency.between(Duration.ofMillis(20), Duration.ofMillis(20)));
+        long startNanos = fixture.world.getNanos();
+        fixture.startSession(0, 2);
+        fixture.world.runFor(Duration.ofMillis(5));
+        fixture.fenceContainer(2);
+
+        assertThat(Duration.ofNanos(fixture.world.getNanos() - startNanos))
+                .isBetween(Duration.ofMillis(40), Duration.ofMillis(59));
+        fixture.restart();
+        assertRefused(fixture.openSession(0, 1), ErrorCode.FENCED);
+    }
+
+    @Test
     void aReadFencesEarlierOwners() {
         fixture.readEntry(2, 0);
         assertRefused(session, ErrorCode.FENCED);
