@@ -96,7 +96,10 @@ public final class KafkaIngest implements KafkaBenchmark {
                     cluster,
                     client == null ? StreamProbe.NONE : StreamProbe.forStream(client.getAdmin(), topic.name));
             var measurement = new Measurement(
-                    options, settings, subject, Measurement.chooseThreadCount(options.rate() * SEND_COST_FACTOR));
+                    options,
+                    settings,
+                    subject,
+                    Measurement.chooseThreadCount(options.rate() * SEND_COST_FACTOR, options.payloadFormat()));
             int consumerCount = Math.min(partitionCount, MAX_CONSUMER_COUNT);
             measurement.addTailConsumer(IntStream.range(0, consumerCount)
                     .mapToObj(index -> new Measurement.TailSource(

@@ -15,6 +15,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
@@ -50,6 +51,7 @@ public final class LoadGenerator implements AppendCallback {
     private final AtomicIntegerArray acknowledgedCounts;
     private final LongAdder sentValueBytes = new LongAdder();
     private final LongAdder refusalCount = new LongAdder();
+    private final LongAccumulator lastAcknowledgementMicros = new LongAccumulator(Math::max, 0);
     private final AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
     private final List<Thread> threads = new ArrayList<>();
     private volatile long endMicros = Long.MAX_VALUE;
@@ -132,15 +134,6 @@ public final class LoadGenerator implements AppendCallback {
         return abandoned;
     }
 
-    /** Waits until every event has been sent and acknowledged, or a writer has failed. Many writers flush more slowly. */
-    public void awaitAcknowledgements() throws InterruptedException {
-        joinThreads();
-        long sentCount = sumCounts(sentCounts);
-        while (failure.get() == null && getTotalAcknowledgedCount() < sentCount) {
-            Thread.sleep(1);
-        }
-    }
-
     /** Waits until every event has been sent and has completed. */
     public void awaitCompletion() throws InterruptedException {
         joinThreads();
@@ -178,6 +171,11 @@ public final class LoadGenerator implements AppendCallback {
         return sumCounts(acknowledgedCounts);
     }
 
+    /** Returns the time of the latest acknowledgement on the run's clock, or 0 before the first. */
+    public long getLastAcknowledgementMicros() {
+        return lastAcknowledgementMicros.get();
+    }
+
     public long getSentValueBytes() {
         return sentValueBytes.sum();
     }
@@ -194,7 +192,9 @@ public final class LoadGenerator implements AppendCallback {
             return;
         }
         acknowledgedCounts.incrementAndGet((int) (context & ((1 << COUNTER_INDEX_BITS) - 1)));
-        appendLatencies.recordLatency(context >>> COUNTER_INDEX_BITS, clock.getMicros());
+        long nowMicros = clock.getMicros();
+        appendLatencies.recordLatency(context >>> COUNTER_INDEX_BITS, nowMicros);
+        lastAcknowledgementMicros.accumulate(nowMicros);
     }
 
     private void joinThreads() throws InterruptedException {

@@ -118,7 +118,10 @@ final class LoadRun implements AutoCloseable {
                 cluster,
                 shard.index() == 0 ? StreamProbe.forStream(getAdmin(), streamName) : StreamProbe.NONE);
         measurement = new Measurement(
-                options, settings, subject, Measurement.chooseThreadCount(options.rate() / shard.count()));
+                options,
+                settings,
+                subject,
+                Measurement.chooseThreadCount(options.rate() / shard.count(), options.payloadFormat()));
         generator = measurement.getGenerator();
         report = measurement.getReport();
         addTailConsumer();

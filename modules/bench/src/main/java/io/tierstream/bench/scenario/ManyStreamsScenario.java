@@ -45,7 +45,10 @@ public final class ManyStreamsScenario {
             };
             var subject = new Measurement.Subject("many-streams", keySpace, List.of(flow), writers, cluster, probe);
             var measurement = new Measurement(
-                    options, RunSettings.DEFAULT, subject, Measurement.chooseThreadCount(options.rate()));
+                    options,
+                    RunSettings.DEFAULT,
+                    subject,
+                    Measurement.chooseThreadCount(options.rate(), options.payloadFormat()));
             Report report = measurement.getReport();
             report.put("stream_count", options.keyCount());
             report.putDecimal("setup_s", setupClock.getMicros() / 1e6);

@@ -13,6 +13,7 @@ import io.tierstream.bench.load.LatencyRecorder;
 import io.tierstream.bench.load.LoadGenerator;
 import io.tierstream.bench.load.RunClock;
 import io.tierstream.bench.load.WriterSet;
+import io.tierstream.bench.payload.PayloadFormat;
 import io.tierstream.bench.scenario.RunFigures.RunLatencies;
 import io.tierstream.bench.scenario.StreamMonitor.Sample;
 import io.tierstream.client.EventReader;
@@ -31,7 +32,11 @@ import java.util.stream.IntStream;
 
 /** The part of a run that is the same for every system: the generator, the checked tail consumers and the figures. */
 public final class Measurement {
-    private static final int EVENTS_PER_SECOND_PER_THREAD = 400_000;
+    private static final int RANDOM_EVENTS_PER_SECOND_PER_THREAD = 400_000;
+
+    /** Formatting JSON takes microseconds, and a thread needs spare capacity to catch up after a delay. */
+    private static final int TELEMETRY_EVENTS_PER_SECOND_PER_THREAD = 50_000;
+
     private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(60);
 
     /** A shard cannot know what the others have sent, so its consumers end when they have been idle for this long. */
@@ -73,8 +78,12 @@ public final class Measurement {
     }
 
     /** Returns the number of generator threads that one process needs for {@code rate}. */
-    public static int chooseThreadCount(long rate) {
-        return Math.clamp(Math.ceilDiv(rate, EVENTS_PER_SECOND_PER_THREAD), 1, getMaxThreadCount());
+    public static int chooseThreadCount(long rate, PayloadFormat format) {
+        int ratePerThread = switch (format) {
+            case RANDOM -> RANDOM_EVENTS_PER_SECOND_PER_THREAD;
+            case TELEMETRY -> TELEMETRY_EVENTS_PER_SECOND_PER_THREAD;
+        };
+        return Math.clamp(Math.ceilDiv(rate, ratePerThread), 1, getMaxThreadCount());
     }
 
     static int getMaxThreadCount() {
@@ -138,9 +147,8 @@ public final class Measurement {
 
     /** Waits for the end of the load and for the tail consumers, and returns the figures and the violations. */
     public Report finish() throws IOException, InterruptedException {
-        generator.awaitAcknowledgements();
-        completionSeconds = clock.getMicros() / 1e6;
         generator.awaitCompletion();
+        completionSeconds = generator.getLastAcknowledgementMicros() / 1e6;
         RuntimeException failure = generator.getFailure();
         if (failure != null) {
             report.addViolations(1, List.of("a writer failed: " + failure));
