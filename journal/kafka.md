@@ -97,4 +97,5 @@ was starved (p99 2.7 s) and says nothing. At 200,000/s the listener's threads ar
 is `send`, and decoding produced batches and encoding responses are 7% each. The guess that the listener's heap garbage
 dominates was wrong; collector threads are under 1% of the samples.
 
-The listener's code is not part of a node's warm-up. In the first 10 s of the first run, p99 was 125-140 ms.
+In the first 10 s of the first run, p99 was 125-140 ms, because the listener's code was cold. A node with `kafka.port` now ends its
+warm-up with a Java producer against a private listener.

@@ -57,7 +57,7 @@ final class NodeCommand implements Callable<Integer> {
             return ExitCode.OK;
         }
         CompletableFuture<?> warmUp = config.hasRole(NodeInfo.Role.STORE) && config.getValue(Settings.WARM_UP)
-                ? NodeWarmUp.startInBackground()
+                ? NodeWarmUp.startInBackground(config.getValue(Settings.KAFKA_PORT) > 0)
                 : CompletableFuture.completedFuture(null);
         try {
             NodeProcess.runUntilTerminated(config, warmUp);

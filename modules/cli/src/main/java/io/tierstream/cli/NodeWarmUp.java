@@ -6,6 +6,7 @@ import io.tierstream.client.EventWriter;
 import io.tierstream.client.ReaderOptions;
 import io.tierstream.client.TierstreamClient;
 import io.tierstream.client.WriterOptions;
+import io.tierstream.kafka.KafkaWarmUp;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.TierstreamException;
@@ -32,6 +33,9 @@ import org.slf4j.LoggerFactory;
 final class NodeWarmUp {
     private static final Logger LOGGER = LoggerFactory.getLogger(NodeWarmUp.class);
     private static final String STREAM_NAME = "warm-up";
+    private static final String TOPIC_NAME = "warm-up-topic";
+    private static final int PARTITION_COUNT = 8;
+    private static final Duration KAFKA_ROUND_DURATION = Duration.ofMillis(1500);
     private static final int ROUND_COUNT = 4;
     private static final int SEGMENT_COUNT = 256;
     private static final int KEY_COUNT = 8 * SEGMENT_COUNT;
@@ -55,11 +59,14 @@ final class NodeWarmUp {
 
     private NodeWarmUp() {}
 
-    static CompletableFuture<?> startInBackground() {
+    static CompletableFuture<?> startInBackground(boolean kafkaEnabled) {
         var completion = new CompletableFuture<Void>();
         Thread.ofPlatform().name(ScratchCluster.THREAD_PREFIX + "load").daemon().start(() -> {
             try {
                 runRounds(NodeWarmUp::logFailure);
+                if (kafkaEnabled) {
+                    runKafkaRound(NodeWarmUp::logFailure);
+                }
             } catch (IOException | TierstreamException exception) {
                 logFailure(exception);
             } finally {
@@ -94,6 +101,22 @@ final class NodeWarmUp {
         }
         LOGGER.info("Warmed up in {} ms", TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
         return readCount.get();
+    }
+
+    /** Produces to a partitioned and to an ordered stream, and returns the number of acknowledged records. */
+    static long runKafkaRound(Consumer<Throwable> errorHandler) throws IOException {
+        var acknowledgedCount = new AtomicLong();
+        new ScratchCluster(errorHandler).runKafkaNode((endpoint, kafkaEndpoint) -> {
+            try (var client = TierstreamClient.connect(endpoint, ClientOptions.DEFAULT.withThreadCount(1))) {
+                client.getAdmin().createStream(STREAM_NAME, StreamConfig.DEFAULT, List.of());
+                client.getAdmin()
+                        .createStream(TOPIC_NAME, StreamConfig.DEFAULT.withPartitions(PARTITION_COUNT), List.of());
+            }
+            acknowledgedCount.set(KafkaWarmUp.produceRecords(
+                    kafkaEndpoint, List.of(TOPIC_NAME, STREAM_NAME), KAFKA_ROUND_DURATION, errorHandler));
+        });
+        LOGGER.info("Warmed up the Kafka listener with recordCount={}", acknowledgedCount.get());
+        return acknowledgedCount.get();
     }
 
     private static List<Bytes> chooseSplitKeys(List<Bytes> keys) {

@@ -9,6 +9,13 @@ import org.junit.jupiter.api.Test;
 
 class NodeWarmUpTest {
     @Test
+    void producesThroughKafkaListener() throws IOException {
+        List<Throwable> errors = new CopyOnWriteArrayList<>();
+        assertThat(NodeWarmUp.runKafkaRound(errors::add)).isPositive();
+        assertThat(errors).isEmpty();
+    }
+
+    @Test
     void appendsAndReadsAcrossRecoveries() throws IOException {
         List<Throwable> errors = new CopyOnWriteArrayList<>();
 

@@ -2,12 +2,16 @@ package io.tierstream.server.scratch;
 
 import io.tierstream.controller.ControllerConfig;
 import io.tierstream.journal.JournalConfig;
+import io.tierstream.kafka.KafkaConfig;
+import io.tierstream.kafka.KafkaListener;
 import io.tierstream.protocol.model.Address;
+import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.NodeInfo;
 import io.tierstream.protocol.model.NodeInfo.Role;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.netty.NettyRuntime;
 import io.tierstream.protocol.netty.NettyServer;
+import io.tierstream.protocol.security.EdgeSecurity;
 import io.tierstream.server.NodeAssembly;
 import io.tierstream.server.NodeResources;
 import io.tierstream.server.NodeSpec;
@@ -15,9 +19,12 @@ import io.tierstream.store.HistoryConfig;
 import io.tierstream.store.StoreConfig;
 import io.tierstream.store.catalog.CatalogConfig;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
@@ -30,6 +37,7 @@ public final class ScratchCluster {
 
     private static final int NODE_ID = 0;
     private static final String HOST = "127.0.0.1";
+    private static final int KEYED_PARTITION_COUNT = 4;
     private static final long MEMORY_BYTES = 256 << 20;
     private static final long CLOSE_TIMEOUT_SECONDS = 5;
 
@@ -57,6 +65,19 @@ public final class ScratchCluster {
 
     /** Starts the node, which recovers the data of earlier calls, passes its endpoint to {@code load}, and stops it. */
     public void runNode(Consumer<String> load) throws IOException {
+        runNode(0, load);
+    }
+
+    /** As {@link #runNode(Consumer)} with a Kafka listener, whose endpoint is the second argument of {@code load}. */
+    public void runKafkaNode(BiConsumer<String, String> load) throws IOException {
+        int kafkaPort;
+        try (var socket = new ServerSocket(0, 1, InetAddress.getByName(HOST))) {
+            kafkaPort = socket.getLocalPort();
+        }
+        runNode(kafkaPort, endpoint -> load.accept(endpoint, new Address(HOST, kafkaPort).toString()));
+    }
+
+    private void runNode(int kafkaPort, Consumer<String> load) throws IOException {
         try (var runtime = new NettyRuntime(errorHandler)) {
             // A node that does not recognize its own address connects to itself through sockets. Runs alternate,
             // so that both kinds of connection, and the encoding of every recovery message, are compiled.
@@ -69,7 +90,16 @@ public final class ScratchCluster {
                     objectStore,
                     consensus,
                     runtime.createLoop(THREAD_PREFIX + "tiering"));
-            var assembly = new NodeAssembly(createSpec(address), resources, new AssemblyListener());
+            NodeSpec spec = createSpec(address, kafkaPort);
+            Consumer<ClusterView> viewListener = kafkaPort == 0
+                    ? _ -> {}
+                    : new KafkaListener(
+                            new KafkaConfig(spec.self(), HOST, 1, KEYED_PARTITION_COUNT),
+                            resources.loopFactory(),
+                            server,
+                            EdgeSecurity.DISABLED,
+                            resources.workers())::onViewChanged;
+            var assembly = new NodeAssembly(spec, resources, new AssemblyListener(viewListener));
             try {
                 load.accept(address.toString());
             } finally {
@@ -81,9 +111,9 @@ public final class ScratchCluster {
         }
     }
 
-    private NodeSpec createSpec(Address address) {
+    private NodeSpec createSpec(Address address, int kafkaPort) {
         return new NodeSpec(
-                new NodeInfo(NODE_ID, ++incarnation, address, "scratch", List.of(Role.values()), 1),
+                new NodeInfo(NODE_ID, ++incarnation, address, "scratch", List.of(Role.values()), 1, kafkaPort, null),
                 "",
                 "",
                 ControllerConfig.createDefault(List.of(new ControllerConfig.Voter(NODE_ID, address))),
@@ -93,6 +123,17 @@ public final class ScratchCluster {
     }
 
     private final class AssemblyListener implements NodeAssembly.Listener {
+        private final Consumer<ClusterView> viewListener;
+
+        AssemblyListener(Consumer<ClusterView> viewListener) {
+            this.viewListener = viewListener;
+        }
+
+        @Override
+        public void onViewChanged(ClusterView view) {
+            viewListener.accept(view);
+        }
+
         @Override
         public void onClusterJoined(String clusterId) {}
 
