@@ -201,7 +201,7 @@ public final class NodeAgent {
         }
     }
 
-    /** The controller moves the containers in the same update that marks the node as draining. */
+    /** The controller has moved the containers by the update that marks the node as draining. */
     private boolean isDrained(ClusterView newView) {
         Member member = newView.findMember(self.nodeId());
         return member != null

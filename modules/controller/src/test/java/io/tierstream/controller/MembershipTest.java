@@ -229,6 +229,22 @@ class MembershipTest {
     }
 
     @Test
+    void drainMovesOneContainerAtATimeWhileNodeIsUp() {
+        TestNode node = cluster.getFollower();
+        long containerCount = cluster.countContainers(node);
+        assertThat(containerCount).isGreaterThan(1);
+        node.agent.startDrain(() -> {});
+
+        for (long count = containerCount; count > 0; count--) {
+            long previousCount = count;
+            cluster.runUntil(() -> cluster.countContainers(node) < previousCount);
+            assertThat(cluster.countContainers(node)).isEqualTo(previousCount - 1);
+            assertThat(cluster.getState(node)).isEqualTo(NodeState.UP);
+        }
+        cluster.runUntil(() -> cluster.getState(node) == NodeState.DRAINING);
+    }
+
+    @Test
     void containersWriteACheckpointBeforeADrainMovesThem() {
         TestNode node = cluster.getFollower();
         long containerCount = cluster.countContainers(node);

@@ -49,8 +49,8 @@ import org.slf4j.LoggerFactory;
 public final class NodeProcess implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(NodeProcess.class);
 
-    /** Covers an election and a recovery. A node normally waits this long only when the others are stopping too. */
-    private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(2);
+    /** Covers a drain in steps and a recovery. A node normally waits this long only when the others are stopping too. */
+    private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(3);
 
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration TERMINATION_TIMEOUT = Duration.ofSeconds(5);

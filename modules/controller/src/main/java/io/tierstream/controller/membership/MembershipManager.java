@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Brings the committed view in line with the failure detector, for one leadership. A change of a node's state and the
- * resulting container moves commit as one command. Confined to its event loop.
+ * resulting container moves commit as one command, except for those of the {@link DrainScheduler}. Confined to its event loop.
  */
 public final class MembershipManager {
     private static final Logger LOG = LoggerFactory.getLogger(MembershipManager.class);
@@ -36,6 +36,7 @@ public final class MembershipManager {
     private final String newClusterId;
     private final long startNanos;
     private final Map<Integer, Long> lastChangeNanosByNode = new HashMap<>();
+    private final DrainScheduler drainScheduler = new DrainScheduler();
     private boolean updating;
 
     public MembershipManager(
@@ -74,6 +75,7 @@ public final class MembershipManager {
         var planner = new ContainerPlanner(members.values(), view.containers());
         List<Assignment> assignments =
                 planner.planRequiredAssignments(new UnreachableContainers(cluster, detector)::contains);
+        boolean drainInSteps = drainScheduler.isDrainInSteps(view, changedMembers, detector.getClockNanos());
         if (changedMembers.isEmpty() && assignments.isEmpty()) {
             Assignment move = planner.planBalancingMove(node -> isStable(node, liveSessions.get(node.nodeId())));
             if (move == null || !areAllContainersReady(view)) {
@@ -83,6 +85,15 @@ public final class MembershipManager {
         }
         boolean voluntary = changedMembers.stream().allMatch(member -> member.state() == NodeState.DRAINING)
                 && assignments.stream().allMatch(move -> hasLiveOwner(view, move.containerId(), liveSessions));
+        if (drainInSteps && voluntary) {
+            if (!areAllContainersReady(view)) {
+                return;
+            }
+            if (!assignments.isEmpty()) {
+                assignments = DrainScheduler.selectStep(changedMembers, assignments);
+                changedMembers = List.of();
+            }
+        }
         if (!voluntary || preparer.prepareMoves(view.version(), assignments)) {
             submitUpdate(new UpdateCluster(newClusterId, view.version(), changedMembers, assignments));
         }
