@@ -81,7 +81,7 @@ final class RunFigures {
     void addResourceFigures(Report report) {
         double throughput = computeRate(Sample::acknowledgedCount);
         report.put("throughput_events_per_s", Double.isNaN(throughput) ? null : Math.round(throughput));
-        Map<String, Double> nodeCores = computeCores(ResourceSample::nodeCpuSeconds);
+        Map<String, Double> nodeCores = computeCores(measured, ResourceSample::nodeCpuSeconds);
         double serverCores = nodeCores.values().stream().reduce(Double::sum).orElse(Double.NaN);
         report.putDecimal("server_cpu_cores", serverCores);
         report.put("events_per_s_per_server_core", serverCores > 0 ? Math.round(throughput / serverCores) : null);
@@ -90,7 +90,9 @@ final class RunFigures {
                 "emulator_cpu_cores", computeRate(sample -> sample.resources().objectStoreCpuSeconds()));
         report.putDecimal(
                 "generator_cpu_cores", computeRate(sample -> sample.resources().generatorCpuSeconds()));
-        Map<String, Double> threadCores = computeCores(ResourceSample::generatorThreadCpuSeconds);
+        // The generator's threads have ended by the last sample.
+        Map<String, Double> threadCores =
+                computeCores(measured.headMap(endSecond, false), ResourceSample::generatorThreadCpuSeconds);
         threadCores.values().removeIf(cores -> cores < MIN_LISTED_CORES);
         report.put("generator_thread_cpu_cores", threadCores);
         report.putDecimal(
@@ -159,27 +161,32 @@ final class RunFigures {
                 .orElse(0);
     }
 
-    private Map<String, Double> computeCores(Function<ResourceSample, Map<String, Double>> cpuSeconds) {
+    private static Map<String, Double> computeCores(
+            NavigableMap<Long, Sample> interval, Function<ResourceSample, Map<String, Double>> cpuSeconds) {
         Map<String, Double> cores = new LinkedHashMap<>();
-        if (measured.size() > 1) {
+        if (interval.size() > 1) {
             for (String name : cpuSeconds
-                    .apply(measured.lastEntry().getValue().resources())
+                    .apply(interval.lastEntry().getValue().resources())
                     .keySet()) {
                 double rate = computeRate(
-                        sample -> cpuSeconds.apply(sample.resources()).getOrDefault(name, 0.0));
+                        interval, sample -> cpuSeconds.apply(sample.resources()).getOrDefault(name, 0.0));
                 cores.put(name, Report.roundDecimal(rate));
             }
         }
         return cores;
     }
 
-    /** Returns the growth of a counter per second of the measured time, or NaN if it was not sampled twice. */
     private double computeRate(ToDoubleFunction<Sample> counter) {
-        if (measured.size() < 2) {
+        return computeRate(measured, counter);
+    }
+
+    /** Returns the growth of a counter per second of {@code interval}, or NaN if it was not sampled twice. */
+    private static double computeRate(NavigableMap<Long, Sample> interval, ToDoubleFunction<Sample> counter) {
+        if (interval.size() < 2) {
             return Double.NaN;
         }
-        Sample first = measured.firstEntry().getValue();
-        Sample last = measured.lastEntry().getValue();
+        Sample first = interval.firstEntry().getValue();
+        Sample last = interval.lastEntry().getValue();
         return (counter.applyAsDouble(last) - counter.applyAsDouble(first)) / (last.atSeconds() - first.atSeconds());
     }
 }
