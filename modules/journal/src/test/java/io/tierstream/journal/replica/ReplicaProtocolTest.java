@@ -70,6 +70,7 @@ class ReplicaProtocolTest {
 
         assertThat(Duration.ofNanos(fixture.world.getNanos() - startNanos))
                 .isBetween(Duration.ofMillis(40), Duration.ofMillis(59));
+        fixture.disk.setLatency(Latency.between(Duration.ofMillis(1), Duration.ofMillis(1)));
         fixture.restart();
         assertRefused(fixture.openSession(0, 1), ErrorCode.FENCED);
     }
