@@ -15,8 +15,11 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 /** Sends many small produce requests to a listener in this process, so that the JVM loads and compiles that path. */
 public final class KafkaWarmUp {
     private static final int MAX_RECORD_COUNT = 60_000;
-    private static final int RECORDS_PER_FLUSH = 32;
+    private static final int RECORDS_PER_FLUSH = 128;
     private static final int VALUE_BYTES = 256;
+
+    /** Small batches fill the producer's pipeline, since the code that runs once for each request needs many calls too. */
+    private static final int BATCH_BYTES = 4 * VALUE_BYTES;
 
     private KafkaWarmUp() {}
 
@@ -35,6 +38,8 @@ public final class KafkaWarmUp {
                 "warm-up",
                 ProducerConfig.LINGER_MS_CONFIG,
                 0,
+                ProducerConfig.BATCH_SIZE_CONFIG,
+                BATCH_BYTES,
                 ProducerConfig.MAX_BLOCK_MS_CONFIG,
                 10_000,
                 ProducerConfig.REQUEST_TIMEOUT_MS_CONFIG,
