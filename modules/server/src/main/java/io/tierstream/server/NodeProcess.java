@@ -164,8 +164,9 @@ public final class NodeProcess implements AutoCloseable {
     /** Opens the slow resources in parallel, and the event loops last, so that the loops are closed before them. */
     private NodeResources openResources(NodeInfo self) throws IOException, ExecutionException {
         var runtime = new NettyRuntime(fatalErrorHandler, security.createNodePortTls());
+        var raftResources = new ResourceStack();
         try (ExecutorService starter = Executors.newCachedThreadPool()) {
-            Future<@Nullable RatisConsensus> consensus = starter.submit(this::openConsensus);
+            Future<@Nullable RatisConsensus> consensus = starter.submit(() -> openConsensus(raftResources));
             Future<@Nullable ObjectStore> objectStore = starter.submit(this::openObjectStore);
             Future<@Nullable FileDisk> disk = starter.submit(this::openDisk);
             NettyServer server = runtime.listen(
@@ -201,6 +202,9 @@ public final class NodeProcess implements AutoCloseable {
             Thread.currentThread().interrupt();
             throw new IOException("the starting thread was interrupted", exception);
         } finally {
+            // Closing the S3 client can take a second, in which a Raft server without its controller could win an
+            // election.
+            resources.addResource(raftResources);
             resources.addResource(runtime);
         }
     }
@@ -226,7 +230,7 @@ public final class NodeProcess implements AutoCloseable {
                 Thread.ofPlatform().name(listenerName + "-decoder-", 0).daemon().factory()));
     }
 
-    private @Nullable RatisConsensus openConsensus() throws IOException {
+    private @Nullable RatisConsensus openConsensus(ResourceStack raftResources) throws IOException {
         if (!config.hasRole(Role.CONTROLLER)) {
             return null;
         }
@@ -236,7 +240,7 @@ public final class NodeProcess implements AutoCloseable {
                 config.getValue(Settings.LISTEN_HOST),
                 dataDirectory.getRaftPath(),
                 security.createRaftPortTls());
-        return resources.addResource(new RatisConsensus(ratisConfig, fatalErrorHandler));
+        return raftResources.addResource(new RatisConsensus(ratisConfig, fatalErrorHandler));
     }
 
     private @Nullable ObjectStore openObjectStore() {
