@@ -203,6 +203,7 @@ final class Leader {
     }
 
     void close() {
+        membership.close();
         autoScaler.close();
         retention.close();
         markCollector.close();

@@ -38,6 +38,7 @@ public final class MembershipManager {
     private final Map<Integer, Long> lastChangeNanosByNode = new HashMap<>();
     private final DrainScheduler drainScheduler = new DrainScheduler();
     private boolean updating;
+    private boolean closed;
 
     public MembershipManager(
             ControllerConfig config,
@@ -58,7 +59,7 @@ public final class MembershipManager {
     /** Proposes the next update, if one is needed and none is in flight. */
     public void reconcileView() {
         ClusterView view = cluster.getView();
-        if (updating || detector.isAwaitingNodes(view) || isAwaitingVoters()) {
+        if (closed || updating || detector.isAwaitingNodes(view) || isAwaitingVoters()) {
             return;
         }
         Map<Integer, NodeSession> liveSessions = detector.selectLiveSessions(view);
@@ -94,9 +95,14 @@ public final class MembershipManager {
                 changedMembers = List.of();
             }
         }
-        if (!voluntary || preparer.prepareMoves(view.version(), assignments)) {
+        if (!voluntary || preparer.prepareMoves(view.version(), assignments, this::reconcileView)) {
             submitUpdate(new UpdateCluster(newClusterId, view.version(), changedMembers, assignments));
         }
+    }
+
+    /** Ends the leadership. A preparation that completes later has no effect. */
+    public void close() {
+        closed = true;
     }
 
     private static boolean hasLiveOwner(ClusterView view, int containerId, Map<Integer, NodeSession> liveSessions) {

@@ -26,16 +26,23 @@ public final class MovePreparer {
         this.containers = containers;
     }
 
-    /** Starts to prepare {@code moves} unless the previous call named them too, and returns whether they may go ahead. */
-    boolean prepareMoves(long viewVersion, List<Assignment> moves) {
+    /**
+     * Starts to prepare {@code moves} unless the previous call named them too, and returns whether they may go ahead.
+     *
+     * @param onPrepared runs, never inside this call, when the preparation that this call starts has ended
+     */
+    boolean prepareMoves(long viewVersion, List<Assignment> moves, Runnable onPrepared) {
         if (preparation == null || preparation.viewVersion != viewVersion || !preparation.moves.equals(moves)) {
             Set<Integer> pendingIds = new HashSet<>();
             preparation = new Preparation(viewVersion, moves, pendingIds);
             for (Assignment move : moves) {
                 int containerId = move.containerId();
                 pendingIds.add(containerId);
-                containers.sendRequest(
-                        containerId, new WriteCheckpoint(), TIMEOUT_NANOS, _ -> pendingIds.remove(containerId));
+                containers.sendRequest(containerId, new WriteCheckpoint(), TIMEOUT_NANOS, _ -> {
+                    if (pendingIds.remove(containerId) && pendingIds.isEmpty()) {
+                        onPrepared.run();
+                    }
+                });
             }
         }
         return preparation.pendingContainerIds.isEmpty();
