@@ -71,7 +71,7 @@ public final class ScratchCluster {
     /** As {@link #runNode(Consumer)} with a Kafka listener, whose endpoint is the second argument of {@code load}. */
     public void runKafkaNode(BiConsumer<String, String> load) throws IOException {
         int kafkaPort;
-        try (var socket = new ServerSocket(0, 1, InetAddress.getByName(HOST))) {
+        try (var socket = new ServerSocket(0, 1, InetAddress.ofLiteral(HOST))) {
             kafkaPort = socket.getLocalPort();
         }
         runNode(kafkaPort, endpoint -> load.accept(endpoint, new Address(HOST, kafkaPort).toString()));
