@@ -1,6 +1,7 @@
 package io.tierstream.cli;
 
 import io.tierstream.cli.read.GroupPrinter;
+import io.tierstream.cli.read.StandardOutput;
 import io.tierstream.client.Event;
 import io.tierstream.client.GroupOptions;
 import io.tierstream.client.GroupStart;
@@ -11,8 +12,6 @@ import io.tierstream.protocol.model.Bytes;
 import io.tierstream.text.EventPrinter;
 import io.tierstream.text.TimeParser;
 import java.io.BufferedOutputStream;
-import java.io.FileDescriptor;
-import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -116,8 +115,7 @@ final class ReadCommand implements Callable<Integer> {
             throw Converters.createUsageError("--key and --key-prefix exclude each other");
         }
         GroupStart start = resolveStart();
-        var printer = new EventPrinter(
-                new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), OUTPUT_BUFFER_BYTES), format);
+        var printer = new EventPrinter(new BufferedOutputStream(new StandardOutput(), OUTPUT_BUFFER_BYTES), format);
         try {
             if (groupName == null) {
                 readStream(start, printer);

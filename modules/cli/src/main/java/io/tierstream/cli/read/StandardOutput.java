@@ -1,0 +1,56 @@
+package io.tierstream.cli.read;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Unbuffered standard output, which enlarges a Linux pipe at the first write that exceeds its default capacity. With that
+ * capacity, the two processes wait for each other every 64 KiB. Short outputs do not load the linker. Not thread-safe.
+ */
+public final class StandardOutput extends FileOutputStream {
+    private static final Logger LOGGER = LoggerFactory.getLogger(StandardOutput.class);
+    private static final int STDOUT_FILENO = 1;
+    private static final int F_SETPIPE_SZ = 1031;
+    private static final int DEFAULT_PIPE_BYTES = 64 << 10;
+
+    /** The default limit for an unprivileged process. */
+    private static final int PIPE_BYTES = 1 << 20;
+
+    private boolean resizePending = "Linux".equals(System.getProperty("os.name"));
+
+    public StandardOutput() {
+        super(FileDescriptor.out);
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) throws IOException {
+        if (resizePending && length > DEFAULT_PIPE_BYTES) {
+            resizePending = false;
+            resizePipe();
+        }
+        super.write(bytes, offset, length);
+    }
+
+    /** The call fails without effect on a file, on a terminal, or above the user's limit on pipe memory. */
+    @SuppressWarnings("restricted")
+    private static void resizePipe() {
+        try {
+            Linker linker = Linker.nativeLinker();
+            int result = (int) linker.downcallHandle(
+                            linker.defaultLookup().findOrThrow("fcntl"),
+                            FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT),
+                            Linker.Option.firstVariadicArg(2))
+                    .invokeExact(STDOUT_FILENO, F_SETPIPE_SZ, PIPE_BYTES);
+            LOGGER.debug("F_SETPIPE_SZ returned result={}", result);
+        } catch (Throwable error) {
+            LOGGER.debug("Cannot call fcntl, so the pipe keeps its capacity", error);
+        }
+    }
+}
