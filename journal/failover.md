@@ -101,6 +101,31 @@ Considered and not built:
 - **Closing the sockets early**, through a process that shares the address space but not the descriptors. It helps only with
   SIGKILL, and needs `clone` from Java.
 
+## Graceful stop
+
+On the idle machine a graceful stop stalled for 450 ms, and a return for 128 ms. A return moves one container at a time. A stop moved all
+at once, in the view that also made every other log replace the draining replica, so the recoveries waited for each other's fences and
+for those extent updates. One run each of `--faults graceful_stop` on 16 cores, beside builds and tests, in milliseconds:
+
+| Step | Before | With the first two changes below |
+| --- | --- | --- |
+| Extent list, fence and tail copy | 155-258, 9 containers | 20-62, the first 6 |
+| Recovery | 208-527 | 86-181 |
+| Longest stall of each stop | 1384, 1638, 1483 | 766, 680, 610 |
+| Longest stall between the faults | 532 | 498 |
+
+The load average was about 190 in the first run and 110 in the second, so part of the gain may be the machine's. **Neither run meets the target.**
+
+| Change | Why |
+| --- | --- |
+| Containers move in four steps while the node is still up | As above. The journal keeps three replicas during the moves |
+| A session and a fence of one epoch share a manifest write | The later request waited for a second write of both copies. This applies to a kill too |
+| The move follows its checkpoint at once | It waited for the next tick, up to 50 ms, whose entries the new owner replayed. The replay is now the longest step |
+| The Raft server closes before the S3 client | It could outlive its controller by a second, and take part in the election |
+
+A stopping leader does not transfer its leadership. Its successor led 740 ms after its exit in one run. Commits do not need the controller, but a split
+that is in progress at that moment waits for it.
+
 ## Changes
 
 | Change | Why | Gain by itself |

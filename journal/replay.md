@@ -38,3 +38,14 @@ against 20 to 57 ms before the replay. The cores were saturated, so this run doe
 
 `read` printed 2.3 GB of telemetry in 8.9 to 11.0 s, JVM start included. Its profile showed garbage collection and first writes to new heap
 pages ahead of zstd, so it now runs with the parallel collector, a bounded young generation and huge pages.
+
+Later, on 16 shared cores, it printed 2.43 GB in 2.5 to 3.0 s to `/dev/null`, but took 9.0 s into `cat`. The pipe was the limit: `dd` into `cat`
+moved 422 and 543 MB/s through the default 64 KiB, and 985 and 1,100 MB/s through 1 MiB. So `read` enlarges its pipe.
+
+## The generator during a replay
+
+On the idle machine, append p99 was 33 ms, of which 29 ms were the generator's lag. It had one thread for up to 400,000 events/s, which suits the random payload.
+In a run at 200,000 telemetry events/s on the busy machine, its threads, collector and compiler together used 1.2 cores, so one thread had little or no spare capacity.
+Telemetry now gets a thread for each 50,000 events/s. The process's collections, 6 to 29 ms every 1.2 s in that run, remain.
+
+`acknowledged_events_per_s` was 6% low, because it divided by the time at which the last pass and the zstd baseline had ended. It now uses the last acknowledgement.
