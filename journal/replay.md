@@ -45,7 +45,7 @@ moved 422 and 543 MB/s through the default 64 KiB, and 985 and 1,100 MB/s throug
 ## The generator during a replay
 
 On the idle machine, append p99 was 33 ms, of which 29 ms were the generator's lag. It had one thread for up to 400,000 events/s, which suits the random payload.
-In a run at 200,000 telemetry events/s on the busy machine, its threads, collector and compiler together used 1.2 cores, so one thread had little or no spare capacity.
-Telemetry now gets a thread for each 50,000 events/s. The process's collections, 6 to 29 ms every 1.2 s in that run, remain.
+On the busy machine, the generating threads used 0.76 cores for 100,000 telemetry events/s, so one thread had no spare capacity at 200,000.
+Telemetry now gets a thread for each 50,000 events/s. The process's collections, 6 to 29 ms every 1.2 s at 200,000 events/s, remain.
 
 `acknowledged_events_per_s` was 6% low, because it divided by the time at which the last pass and the zstd baseline had ended. It now uses the last acknowledgement.
