@@ -114,7 +114,8 @@ for those extent updates. One run each of `--faults graceful_stop` on 16 cores, 
 | Longest stall of each stop | 1384, 1638, 1483 | 766, 680, 610 |
 | Longest stall between the faults | 532 | 498 |
 
-The load average was about 190 in the first run and 110 in the second, so part of the gain may be the machine's. **Neither run meets the target.**
+The load average was about 190 in the first run and 110 in the second, so part of the gain may be the machine's. A third run, with all four
+changes and at a load average of about 125, stalled for 602, 1032 and 815 ms, and its returns for 467 to 1090 ms. **No run meets the target.**
 
 | Change | Why |
 | --- | --- |
@@ -123,7 +124,7 @@ The load average was about 190 in the first run and 110 in the second, so part o
 | The move follows its checkpoint at once | It waited for the next tick, up to 50 ms, whose entries the new owner replayed. The replay is now the longest step |
 | The Raft server closes before the S3 client | It could outlive its controller by a second, and take part in the election |
 
-A stopping leader does not transfer its leadership. Its successor led 740 ms after its exit in one run. Commits do not need the controller, but a split
+A stopping leader does not transfer its leadership. Its successor led 740 ms after its exit in one run, and within 330 ms after the last change. Commits do not need the controller, but a split
 that is in progress at that moment waits for it.
 
 ## Changes

@@ -98,4 +98,5 @@ is `send`, and decoding produced batches and encoding responses are 7% each. The
 dominates was wrong; collector threads are under 1% of the samples.
 
 In the first 10 s of the first run, p99 was 125-140 ms, because the listener's code was cold. A node with `kafka.port` now ends its
-warm-up with a Java producer against a private listener.
+warm-up with a Java producer against a private listener. It sends only 2,000 to 3,000 records on a busy machine, so it mainly loads classes. At 10,000
+records/s on such a machine, p99 of the first 6 s was 62 and 63 ms with it, and 92 and 55 ms without: no gain is shown yet.

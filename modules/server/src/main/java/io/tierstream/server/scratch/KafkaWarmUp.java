@@ -1,4 +1,4 @@
-package io.tierstream.kafka;
+package io.tierstream.server.scratch;
 
 import java.time.Duration;
 import java.util.List;
