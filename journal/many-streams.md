@@ -43,6 +43,18 @@ now a hash map.
 These flags applied to the generator too. ZGC alone gained nothing. Without a soft heap limit it let the heap fill, and two threads
 waited 131 and 158 ms for memory.
 
+## G1 or ZGC
+
+ZGC here has compact headers, `-Xms512m` and a soft limit of 1 GiB, for the nodes only. With the scenario's defaults it gave a p99 of
+14.1 ms, 15.9 ms in the worst window, and no allocation stall. `bench ingest --rate 200000 --warmup 10s --duration 15s` on tmpfs:
+
+| Collector | Append p99 | Maximum | Server cores | Largest node |
+| --- | --- | --- | --- | --- |
+| G1 | 10.3 ms | 35.8 ms | 5.60 | 0.98 GB |
+| ZGC | 9.7 ms | 27.4 ms | 6.15 | 1.65 GB |
+
+G1 stays the default: in this one pair ZGC cost a tenth more CPU for each event, and it was not run at the highest rates.
+
 ## Seeks and restarts with two years of history
 
 Restart time does not depend on history. The reported 3.6-6.1 s against 2.7-2.9 s did not recur: five restarts each took 3.5-4.0 s
