@@ -52,7 +52,10 @@ public final class Catalog {
 
     public Catalog(ContainerContext container, ObjectStore objectStore, Executor workers, ObjectKeys keys) {
         var bucket = new BucketClient(container.loop(), objectStore, workers);
-        var pages = new PageCache(bucket, () -> container.budget().getMemoryBytes() / PAGE_CACHE_DIVISOR);
+        int pageCapacity = container.config().catalog().pageCapacity();
+        long minCacheBytes = PageCache.getMinCapacityBytes(pageCapacity);
+        var pages = new PageCache(
+                bucket, () -> Math.max(container.budget().getMemoryBytes() / PAGE_CACHE_DIVISOR, minCacheBytes));
         context = new CatalogContext(
                 container,
                 keys,

@@ -16,6 +16,9 @@ public final class PageCache {
     /** About the heap that one decoded entry or child reference occupies. */
     private static final int ELEMENT_BYTES = 320;
 
+    /** With fewer, concurrent searches evict each other's paths, and each search reads every level of the tree again. */
+    private static final int MIN_PAGE_COUNT = 64;
+
     private final BucketClient bucket;
     private final LongSupplier capacityBytes;
     private final SequencedMap<PageReference, IndexPage> pages = new LinkedHashMap<>(16, 0.75f, true);
@@ -25,6 +28,11 @@ public final class PageCache {
     public PageCache(BucketClient bucket, LongSupplier capacityBytes) {
         this.bucket = bucket;
         this.capacityBytes = capacityBytes;
+    }
+
+    /** Returns the least useful capacity for pages of up to {@code pageCapacity} elements. */
+    public static long getMinCapacityBytes(int pageCapacity) {
+        return (long) MIN_PAGE_COUNT * pageCapacity * ELEMENT_BYTES;
     }
 
     /** Fails with {@code OBJECT_NOT_FOUND}, {@code DATA_CORRUPT} or a retryable code, and a message that names the page. */
