@@ -54,6 +54,7 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
             RaftGroupId.valueOf(UUID.nameUUIDFromBytes("tierstream-controller".getBytes(StandardCharsets.UTF_8)));
     private static final long POLL_INTERVAL_MILLIS = 25;
     private static final long IDLE_THREAD_SECONDS = 10;
+    private static final long WORKER_STOP_TIMEOUT_SECONDS = 5;
 
     private final RatisConfig config;
     private final Consumer<Throwable> fatalErrorHandler;
@@ -123,7 +124,22 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
         } catch (IOException exception) {
             LOG.warn("Cannot close the Raft server of nodeId={}", config.nodeId(), exception);
         } finally {
-            workers.close();
+            stopWorkers();
+        }
+    }
+
+    /** Ratis waits uninterruptibly for the log write of an append, and may never complete one that races with its close. */
+    private void stopWorkers() {
+        workers.shutdown();
+        try {
+            if (!workers.awaitTermination(WORKER_STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+                LOG.warn(
+                        "Abandoning a Raft call of nodeId={} that has not returned {} s after the server closed",
+                        config.nodeId(),
+                        WORKER_STOP_TIMEOUT_SECONDS);
+            }
+        } catch (InterruptedException exception) {
+            Thread.currentThread().interrupt();
         }
     }
 
