@@ -46,7 +46,8 @@ waited 131 and 158 ms for memory.
 ## G1 or ZGC
 
 ZGC here has compact headers, `-Xms512m` and a soft limit of 1 GiB, for the nodes only. With the scenario's defaults it gave a p99 of
-14.1 ms, 15.9 ms in the worst window, and no allocation stall. `bench ingest --rate 200000 --warmup 10s --duration 15s` on tmpfs:
+14.1 ms, 15.9 ms in the worst window, and no allocation stall, on 5.8 server cores. G1 gave 23.8 and 26.8 ms on 7.2 cores.
+`bench ingest --rate 200000 --warmup 10s --duration 15s` on tmpfs:
 
 | Collector | Append p99 | Maximum | Server cores | Largest node |
 | --- | --- | --- | --- | --- |
