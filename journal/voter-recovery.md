@@ -69,6 +69,10 @@ These come from reading its source; the transport corrects each.
 - A candidate with commits discards votes from empty logs, which would block the recovery of a wiped majority.
 - A received snapshot is not synced.
 
+One more was found when `RatisReconfigurationTest` timed out on a loaded machine, after two leaders had each written their own entry 0.
+A follower takes a missing previous entry for a match at index 0, so it commits one entry more than it has verified. If that entry
+conflicts, it rejects every later append. The transport lowers the commit index of such a request; `FollowerCommitTest` reproduces it.
+
 ## Checks
 
 `RatisConsensusTest` runs the example above on real Ratis, with a wiped and with a restored disk, and the case of two wiped

@@ -183,11 +183,27 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
             throw new IOException(recovery.getAwaitedCondition());
         }
         return request.getLeaderTerm() >= minLeaderTerm
-                ? server.appendEntries(request)
+                ? server.appendEntries(limitCommitIndex(request))
                 : AppendEntriesReplyProto.newBuilder()
                         .setResult(AppendResult.NOT_LEADER)
                         .setTerm(minLeaderTerm)
                         .build();
+    }
+
+    /**
+     * Without a previous entry, only the request's own entries are known to match the leader's log. Ratis would commit one
+     * more, which can be a conflicting entry that the follower then never replaces.
+     */
+    private static AppendEntriesRequestProto limitCommitIndex(AppendEntriesRequestProto request) {
+        if (request.hasPreviousLog()) {
+            return request;
+        }
+        long matchIndex = request.getEntriesCount() == 0
+                ? RaftLog.INVALID_LOG_INDEX
+                : request.getEntriesList().getLast().getIndex();
+        return request.toBuilder()
+                .setLeaderCommit(Math.min(request.getLeaderCommit(), matchIndex))
+                .build();
     }
 
     /** A replacement can have the address of a dead voter, and must not be counted as both. Ratis does not check this. */

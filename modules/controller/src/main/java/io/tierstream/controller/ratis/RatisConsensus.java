@@ -50,7 +50,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RatisConsensus.class);
-    private static final RaftGroupId GROUP_ID =
+    static final RaftGroupId GROUP_ID =
             RaftGroupId.valueOf(UUID.nameUUIDFromBytes("tierstream-controller".getBytes(StandardCharsets.UTF_8)));
     private static final long POLL_INTERVAL_MILLIS = 25;
     private static final long IDLE_THREAD_SECONDS = 10;
