@@ -64,14 +64,23 @@ These come from reading its source; the transport corrects each.
 
 - A leader never lowers a follower's match index, and its default appender returns to that index after each rejected
   heartbeat. The transport resets the index when a follower reports less than it had acknowledged.
-- The default appender takes the follower's next index as proof of a match, although a stale suffix can extend beyond the
-  entries that were sent.
 - A candidate with commits discards votes from empty logs, which would block the recovery of a wiped majority.
 - A received snapshot is not synced.
 
 One more was found when `RatisReconfigurationTest` timed out on a loaded machine, after two leaders had each written their own entry 0.
 A follower takes a missing previous entry for a match at index 0, so it commits one entry more than it has verified. If that entry
-conflicts, it rejects every later append. The transport lowers the commit index of such a request; `FollowerCommitTest` reproduces it.
+conflicts, it rejects every later append. The transport lowers the commit index of such a request; `RatisFollowerTest` reproduces it.
+
+A second reading of the follower's source found a loss of committed metadata. Ratis remembers the appends whose write is pending by
+their first index alone. If a new leader sends that index meanwhile, the follower acknowledges it without storing it, and commits the
+deposed leader's entry. It takes a slow disk during a change of leader. With a stalled log writer, `RatisFollowerTest` applied `stale`
+instead of `a`. Disabling `append-entries.compose.enabled` would remove only that case: the entries are stored outside the server's lock, so
+a vote can still pass between an append's term check and its entries (from the source; not reproduced). `RaftCallHandler` therefore runs
+incoming calls one at a time. That costs no pipelining, since the default appender has one call in flight.
+
+The same reading showed that one earlier correction changed nothing, and it was removed: a follower's reply to an append already names the
+index after the request's last entry. An append that races with a close is never completed. A timeout on the close hid that and leaked the
+thread; now the waiting thread ends by itself.
 
 ## Checks
 

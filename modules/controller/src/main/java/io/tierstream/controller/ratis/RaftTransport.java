@@ -36,13 +36,12 @@ import org.apache.ratis.server.ServerFactory;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
-import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 
 /**
- * Carries the calls of Ratis over the {@link VoterNetwork}, and applies the rules of {@link VoterRecovery} to each of
- * them, in both directions. Outgoing calls block the Ratis thread that makes them, until it is interrupted. Thread-safe.
+ * Sends the calls of Ratis over the {@link VoterNetwork}, within the rules of {@link VoterRecovery}. A call blocks the Ratis
+ * thread that makes it, until it is interrupted. Thread-safe.
  */
 final class RaftTransport implements RaftServerRpc, ServerFactory {
     private static final long RETRY_DELAY_MILLIS = 25;
@@ -61,38 +60,9 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
         this.addresses = new ConcurrentHashMap<>(config.raftAddresses());
     }
 
-    /** Passes an incoming call to {@code server}, unless this voter may have promised otherwise before its restart. */
-    Message handleCall(RaftServer server, RaftMethod method, byte[] body) throws IOException {
-        MessageLite reply = switch (method) {
-            case REQUEST_VOTE -> {
-                RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(body);
-                checkRecipient(request.getServerRequest());
-                checkCandidate(request);
-                // Ratis discards the vote of an empty log, unless the reply omits it; the recovery rule replaces that
-                // test. It also tells a candidate that is not a voter to shut down, but a standby must stay open.
-                yield server.requestVote(request).toBuilder()
-                        .clearLastEntry()
-                        .clearShouldShutdown()
-                        .build();
-            }
-            case APPEND_ENTRIES -> handleAppend(server, AppendEntriesRequestProto.parseFrom(body));
-            case INSTALL_SNAPSHOT -> {
-                InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(body);
-                checkRecipient(request.getServerRequest());
-                if (request.getLeaderTerm() < recovery.getMinLeaderTerm()) {
-                    throw new IOException("leaderTerm=%d may be superseded".formatted(request.getLeaderTerm()));
-                }
-                yield server.installSnapshot(request);
-            }
-            case GET_VOTER_STATE, COMMIT_BARRIER ->
-                throw new IOException("method=%s is not a Ratis call".formatted(method));
-        };
-        return new RaftReply(Bytes.wrap(reply.toByteArray()));
-    }
-
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
-        checkCandidate(request);
+        recovery.checkCandidate(request);
         return RequestVoteReplyProto.parseFrom(callPeer(request.getServerRequest(), RaftMethod.REQUEST_VOTE, request));
     }
 
@@ -108,12 +78,6 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
                 && reply.getNextIndex() <= follower.getMatchIndex()) {
             // The follower has lost entries that it acknowledged. This is the only call that lowers the match index.
             follower.setSnapshotIndex(RaftLog.INVALID_LOG_INDEX);
-        } else if (reply.getResult() == AppendResult.SUCCESS && request.getEntriesCount() > 0) {
-            // The appender takes the follower's next index as proof of a match, but a stale suffix can extend beyond
-            // it.
-            return reply.toBuilder()
-                    .setNextIndex(request.getEntriesList().getLast().getIndex() + 1)
-                    .build();
         }
         return reply;
     }
@@ -174,55 +138,6 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
 
     @Override
     public void close() {}
-
-    private AppendEntriesReplyProto handleAppend(RaftServer server, AppendEntriesRequestProto request)
-            throws IOException {
-        checkRecipient(request.getServerRequest());
-        long minLeaderTerm = recovery.getMinLeaderTerm();
-        if (minLeaderTerm == Long.MAX_VALUE) {
-            throw new IOException(recovery.getAwaitedCondition());
-        }
-        return request.getLeaderTerm() >= minLeaderTerm
-                ? server.appendEntries(limitCommitIndex(request))
-                : AppendEntriesReplyProto.newBuilder()
-                        .setResult(AppendResult.NOT_LEADER)
-                        .setTerm(minLeaderTerm)
-                        .build();
-    }
-
-    /**
-     * Without a previous entry, only the request's own entries are known to match the leader's log. Ratis would commit one
-     * more, which can be a conflicting entry that the follower then never replaces.
-     */
-    private static AppendEntriesRequestProto limitCommitIndex(AppendEntriesRequestProto request) {
-        if (request.hasPreviousLog()) {
-            return request;
-        }
-        long matchIndex = request.getEntriesCount() == 0
-                ? RaftLog.INVALID_LOG_INDEX
-                : request.getEntriesList().getLast().getIndex();
-        return request.toBuilder()
-                .setLeaderCommit(Math.min(request.getLeaderCommit(), matchIndex))
-                .build();
-    }
-
-    /** A replacement can have the address of a dead voter, and must not be counted as both. Ratis does not check this. */
-    private void checkRecipient(RaftRpcRequestProto header) throws IOException {
-        String recipientId = header.getReplyId().toStringUtf8();
-        if (!recipientId.equals(Integer.toString(config.nodeId()))) {
-            throw new IOException("a call for nodeId=%s reached nodeId=%d".formatted(recipientId, config.nodeId()));
-        }
-    }
-
-    private void checkCandidate(RequestVoteRequestProto request) throws IOException {
-        TermIndex lastEntry = request.hasCandidateLastEntry()
-                ? TermIndex.valueOf(request.getCandidateLastEntry())
-                : VoterRecovery.NO_ENTRY;
-        if (!recovery.maySupport(request.getCandidateTerm(), lastEntry, request.getPreVote())) {
-            throw new IOException("a restarted voter cannot support candidateTerm=%d with lastEntry=%s"
-                    .formatted(request.getCandidateTerm(), lastEntry));
-        }
-    }
 
     private byte[] callPeer(RaftRpcRequestProto header, RaftMethod method, MessageLite request) throws IOException {
         int nodeId = Integer.parseInt(header.getReplyId().toStringUtf8());

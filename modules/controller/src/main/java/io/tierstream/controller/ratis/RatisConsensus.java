@@ -72,6 +72,7 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
 
     private volatile @Nullable RaftServer server;
     private volatile RaftServer.@Nullable Division openDivision;
+    private volatile @Nullable RaftCallHandler callHandler;
 
     /** Whether the listener has applied everything that this voter can have acknowledged before its start. */
     private volatile boolean caughtUp;
@@ -128,7 +129,7 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
         }
     }
 
-    /** Ratis waits uninterruptibly for the log write of an append, and may never complete one that races with its close. */
+    /** The wait is bounded, because a worker inside Ratis waits uninterruptibly, and a closed server ends no wait. */
     private void stopWorkers() {
         workers.shutdown();
         try {
@@ -159,7 +160,7 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
         network.serveCalls(workers, (method, body) -> switch (method) {
             case GET_VOTER_STATE -> readOwnState(getDivision());
             case COMMIT_BARRIER -> commitBarrier(getDivision());
-            default -> transport.handleCall(getDivision().getRaftServer(), method, body);
+            default -> Objects.requireNonNull(callHandler).handleCall(method, body);
         });
         control.scheduleWithFixedDelay(
                 () -> runOrFail(() -> pollServer(bridge)), 0, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
@@ -179,6 +180,7 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
             server = built;
             built.start();
             openDivision = built.getDivision(GROUP_ID);
+            callHandler = new RaftCallHandler(built, recovery);
         } catch (IOException | RuntimeException exception) {
             throw new IOException(
                     ("cannot open the controller's log in directory=%s: %s. If the other voters are intact, delete that"
@@ -199,13 +201,15 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
             RaftServer.Division division = started.getDivision(GROUP_ID);
             TermIndex lastEntry = division.getRaftLog().getLastEntryTermIndex();
             if (lastEntry != null && leaderId.equals(division.getInfo().getLeaderId())) {
-                started.startLeaderElection(StartLeaderElectionRequestProto.newBuilder()
-                        .setServerRequest(RaftRpcRequestProto.newBuilder()
-                                .setRequestorId(leaderId.toByteString())
-                                .setReplyId(started.getId().toByteString())
-                                .setRaftGroupId(RaftGroupIdProto.newBuilder().setId(GROUP_ID.toByteString())))
-                        .setLeaderLastEntry(lastEntry.toProto())
-                        .build());
+                Objects.requireNonNull(callHandler)
+                        .startElection(StartLeaderElectionRequestProto.newBuilder()
+                                .setServerRequest(RaftRpcRequestProto.newBuilder()
+                                        .setRequestorId(leaderId.toByteString())
+                                        .setReplyId(started.getId().toByteString())
+                                        .setRaftGroupId(
+                                                RaftGroupIdProto.newBuilder().setId(GROUP_ID.toByteString())))
+                                .setLeaderLastEntry(lastEntry.toProto())
+                                .build());
             }
         } catch (IOException | RuntimeException exception) {
             LOG.debug("An early election did not start; the election timeout starts one", exception);

@@ -3,6 +3,7 @@ package io.tierstream.controller.ratis;
 import io.tierstream.protocol.message.ControllerMessage.VoterState;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.RaftVoter;
+import java.io.IOException;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -13,6 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.jspecify.annotations.Nullable;
@@ -110,6 +112,16 @@ final class VoterRecovery {
         return boundingEntry != null
                 && (preVote || candidateTerm > boundingTerm)
                 && (recovered || candidateLastEntry.compareTo(boundingEntry) >= 0);
+    }
+
+    /** Throws unless {@link #maySupport} allows {@code request}. */
+    void checkCandidate(RequestVoteRequestProto request) throws IOException {
+        TermIndex lastEntry =
+                request.hasCandidateLastEntry() ? TermIndex.valueOf(request.getCandidateLastEntry()) : NO_ENTRY;
+        if (!maySupport(request.getCandidateTerm(), lastEntry, request.getPreVote())) {
+            throw new IOException("a restarted voter cannot support candidateTerm=%d with lastEntry=%s"
+                    .formatted(request.getCandidateTerm(), lastEntry));
+        }
     }
 
     /** Describes what this voter waits for, until it has applied the bounding entry. */

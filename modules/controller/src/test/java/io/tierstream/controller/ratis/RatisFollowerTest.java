@@ -12,6 +12,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
@@ -22,23 +24,32 @@ import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.CodeInjectionForTesting;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
 
-/** Sends appends without a previous entry to a real follower, voter 3, from a scripted voter 1 and voter 2. */
-class FollowerCommitTest {
+/** Sends appends to a real follower, voter 3, from a scripted voter 1 and voter 2. */
+@Isolated("The injection points of Ratis are global")
+class RatisFollowerTest {
     private static final int FOLLOWER_ID = 3;
+    private static final String LOG_WRITER_STARTED = "SegmentedRaftLogWorker.runWorker";
+    private static final String APPEND_ACCEPTED = "RaftServerImpl.appendEntries.logComplete";
 
     @TempDir
     Path directory;
 
     private final List<VoterNetwork> leaders = new ArrayList<>();
+    private final CompletableFuture<Boolean> writesEnabled = new CompletableFuture<>();
+    private final List<Thread> appendThreads = new CopyOnWriteArrayList<>();
     private RatisCluster cluster;
 
     @BeforeEach
     void startFollower() throws IOException {
+        CodeInjectionForTesting.put(LOG_WRITER_STARTED, (_, _, _) -> writesEnabled.join());
+        CodeInjectionForTesting.put(APPEND_ACCEPTED, (_, _, _) -> appendThreads.add(Thread.currentThread()));
         cluster = new RatisCluster(directory, 3);
         Map<Integer, Address> addresses =
                 Map.of(1, cluster.getAddress(1), 2, cluster.getAddress(2), 3, cluster.getAddress(3));
@@ -50,10 +61,15 @@ class FollowerCommitTest {
             leaders.add(network);
         }
         cluster.startVoters(FOLLOWER_ID);
+        sendAppend(2, 2, -1);
+        appendThreads.clear();
     }
 
     @AfterEach
     void closeCluster() {
+        CodeInjectionForTesting.remove(LOG_WRITER_STARTED);
+        CodeInjectionForTesting.remove(APPEND_ACCEPTED);
+        writesEnabled.complete(true);
         cluster.close();
         leaders.forEach(VoterNetwork::close);
         assertThat(cluster.fatalErrors).isEmpty();
@@ -61,6 +77,7 @@ class FollowerCommitTest {
 
     @Test
     void heartbeatDoesNotCommitConflictingFirstEntry() throws IOException {
+        writesEnabled.complete(true);
         sendAppend(2, 2, -1, createEntry(2, 0, "stale"));
         sendAppend(1, 3, 1);
         sendAppend(1, 3, 1, createEntry(1, 0, "a"), createEntry(3, 1, "b"));
@@ -70,10 +87,40 @@ class FollowerCommitTest {
 
     @Test
     void appendDoesNotCommitConflictingEntryAfterItsLast() throws IOException {
+        writesEnabled.complete(true);
         sendAppend(2, 2, -1, createEntry(1, 0, "a"), createEntry(2, 1, "stale"));
 
         assertThat(sendAppend(1, 3, 1, createEntry(1, 0, "a")).getFollowerCommit())
                 .isZero();
+    }
+
+    @Test
+    void storesAcknowledgedEntryThatConflictsWithPendingWrite() throws IOException {
+        var _ = startAppend(2, 2, -1, createEntry(2, 0, "stale"));
+        cluster.waitUntil("the first append is accepted", () -> appendThreads.size() == 1);
+        CompletableFuture<Message> result = startAppend(1, 3, 0, createEntry(3, 0, "a"));
+        cluster.waitUntil("the second append is accepted or fails", () -> appendThreads.size() == 2 || result.isDone());
+
+        writesEnabled.complete(true);
+        if (!(result.join() instanceof RaftReply)) {
+            sendAppend(1, 3, 0, createEntry(3, 0, "a"));
+        }
+
+        List<String> appliedEntries = cluster.getVoter(FOLLOWER_ID).entries;
+        cluster.waitUntil("an entry is applied", () -> !appliedEntries.isEmpty());
+        assertThat(appliedEntries).containsExactly("a");
+    }
+
+    @Test
+    void closeEndsAppendWhoseWriteNeverCompletes() {
+        var _ = startAppend(2, 2, -1, createEntry(2, 0, "a"));
+        cluster.waitUntil("the append is accepted", () -> appendThreads.size() == 1);
+
+        CompletableFuture<Void> closed = CompletableFuture.runAsync(cluster::stopAllVoters);
+
+        cluster.waitUntil("the follower closes", closed::isDone);
+        cluster.waitUntil(
+                "the append's thread ends", () -> !appendThreads.getFirst().isAlive());
     }
 
     private static LogEntryProto createEntry(long term, long index, String text) {
@@ -89,6 +136,19 @@ class FollowerCommitTest {
     /** Repeats the call until the follower has started, and asserts that it succeeds. */
     private AppendEntriesReplyProto sendAppend(int leaderId, long term, long commitIndex, LogEntryProto... entries)
             throws IOException {
+        var result = new AtomicReference<Message>();
+        cluster.waitUntil("the follower answers", () -> {
+            result.set(startAppend(leaderId, term, commitIndex, entries).join());
+            return result.get() instanceof RaftReply;
+        });
+        var reply = AppendEntriesReplyProto.parseFrom(
+                ((RaftReply) result.get()).body().getArray());
+        assertThat(reply.getResult()).isEqualTo(AppendResult.SUCCESS);
+        return reply;
+    }
+
+    private CompletableFuture<Message> startAppend(
+            int leaderId, long term, long commitIndex, LogEntryProto... entries) {
         byte[] request = AppendEntriesRequestProto.newBuilder()
                 .setServerRequest(RaftRpcRequestProto.newBuilder()
                         .setRequestorId(ByteString.copyFromUtf8(Integer.toString(leaderId)))
@@ -99,16 +159,6 @@ class FollowerCommitTest {
                 .addAllEntries(List.of(entries))
                 .build()
                 .toByteArray();
-        var result = new AtomicReference<Message>();
-        cluster.waitUntil("the follower answers", () -> {
-            result.set(leaders.get(leaderId - 1)
-                    .sendCall(cluster.getAddress(FOLLOWER_ID), RaftMethod.APPEND_ENTRIES, request)
-                    .join());
-            return result.get() instanceof RaftReply;
-        });
-        var reply = AppendEntriesReplyProto.parseFrom(
-                ((RaftReply) result.get()).body().getArray());
-        assertThat(reply.getResult()).isEqualTo(AppendResult.SUCCESS);
-        return reply;
+        return leaders.get(leaderId - 1).sendCall(cluster.getAddress(FOLLOWER_ID), RaftMethod.APPEND_ENTRIES, request);
     }
 }
