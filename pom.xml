@@ -35,6 +35,7 @@
         <module>modules/bench</module>
         <module>modules/simulation</module>
         <module>modules/cli</module>
+        <module>modules/checker</module>
     </modules>
 
     <properties>

@@ -1,0 +1,156 @@
+package io.tierstream.checker;
+
+import io.tierstream.checker.check.HistoryChecker;
+import io.tierstream.checker.check.Violation;
+import io.tierstream.checker.cluster.Endpoints;
+import io.tierstream.checker.cluster.Fault;
+import io.tierstream.checker.cluster.FaultInjector;
+import io.tierstream.checker.cluster.Launcher;
+import io.tierstream.checker.cluster.LocalCluster;
+import io.tierstream.checker.history.History;
+import io.tierstream.checker.history.Promise;
+import io.tierstream.checker.history.RunClock;
+import io.tierstream.checker.workload.Workload;
+import io.tierstream.protocol.model.TierstreamException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** The entry point of {@code bin/check-promises}. */
+@Command(
+        name = "check-promises",
+        showDefaultValues = true,
+        sortOptions = false,
+        description =
+                "Record what clients send and receive under faults, and check each promise. Exits with 1 after a violation.")
+public final class CheckPromisesCommand implements Callable<Integer> {
+    @Option(names = "--seconds", description = "The duration of the load.")
+    private int durationSeconds = 300;
+
+    @Option(names = "--rate", description = "The mean events per second of all writers.")
+    private int eventsPerSecond = 10_000;
+
+    @Option(names = "--seed", description = "Fixes the faults, but not their timing relative to the cluster.")
+    private long seed = new Random().nextInt(Integer.MAX_VALUE);
+
+    @Option(names = "--progress-seconds", description = "The limit on each recovery, and on each final step.")
+    private int progressSeconds = 120;
+
+    @Option(
+            names = "--endpoints",
+            description = "Check this unsecured cluster with Kafka and HTTP ports, and inject no fault.")
+    private @Nullable String endpoints;
+
+    @Option(names = "--nodes", description = "The size of the local cluster, at least 3.")
+    private int nodeCount = 3;
+
+    @Option(names = "--base-port", description = "The local cluster uses ten ports for each node, from this one.")
+    private int basePort = 8000;
+
+    @Option(names = "--set", description = "A setting of the local nodes. An empty value selects the default.")
+    private Map<String, String> settings = new TreeMap<>();
+
+    @Option(names = "--faults", split = ",", description = "The faults of the local cluster.")
+    private List<Fault> faults = new ArrayList<>(List.of(Fault.values()));
+
+    @Option(
+            names = {"-h", "--help"},
+            usageHelp = true,
+            description = "Print this help.")
+    boolean isHelpRequested;
+
+    private final History history = new History();
+
+    public static void main(String[] arguments) {
+        Runtime.getRuntime()
+                .addShutdownHook(
+                        new Thread(() -> ProcessHandle.current().children().forEach(ProcessHandle::destroyForcibly)));
+        System.exit(new CommandLine(new CheckPromisesCommand())
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .execute(arguments));
+    }
+
+    @Override
+    public Integer call() throws IOException {
+        if (durationSeconds < 1 || eventsPerSecond < 1 || progressSeconds < 1 || nodeCount < 3) {
+            System.err.printf(
+                    "--seconds=%d, --rate=%d and --progress-seconds=%d must be positive, and --nodes=%d at least 3%n",
+                    durationSeconds, eventsPerSecond, progressSeconds, nodeCount);
+            return CommandLine.ExitCode.USAGE;
+        }
+        System.out.println("seed: " + seed);
+        if (endpoints != null) {
+            Workload workload = startWorkload(endpoints);
+            RunClock.sleepMillis(durationSeconds * 1_000L);
+            workload.finishClients();
+            return checkHistory();
+        }
+        Path directory = Files.createTempDirectory("check-promises");
+        System.out.println("directory, kept after a violation: " + directory);
+        try (var cluster = new LocalCluster(directory, basePort, nodeCount, settings, history)) {
+            runLocalCluster(cluster);
+        } catch (TierstreamException exception) {
+            history.recordObservation(Promise.PROGRESS, "administration of a healthy cluster", "success", exception);
+        }
+        int exitStatus = checkHistory();
+        if (exitStatus == 0) {
+            Launcher.runProgram("rm", "-rf", directory.toString());
+        }
+        return exitStatus;
+    }
+
+    private void runLocalCluster(LocalCluster cluster) throws IOException {
+        Duration progressTimeout = Duration.ofSeconds(progressSeconds);
+        var injector = new FaultInjector(cluster, history, seed, progressTimeout);
+        cluster.startProcesses();
+        if (!injector.waitUntilHealthy()) {
+            return;
+        }
+        Workload workload = startWorkload(cluster.getNativeEndpoints());
+        workload.startSqlClients(cluster.getObjectDirectory());
+        if (!injector.injectFaults(faults, Duration.ofSeconds(durationSeconds), workload::hasAppendedSince)
+                || !workload.finishClients()) {
+            return;
+        }
+        cluster.replaceCluster();
+        if (injector.waitUntilHealthy()) {
+            workload.restoreStreams();
+            RunClock.waitUntil(() -> cluster.listChunks().isEmpty(), progressTimeout);
+            history.recordObservation(
+                    Promise.EXPIRY,
+                    "chunk count after the deletion of all streams",
+                    0,
+                    cluster.listChunks().size());
+        }
+    }
+
+    private Workload startWorkload(String nativeEndpoints) throws IOException {
+        var workload = new Workload(
+                history,
+                Endpoints.discoverEndpoints(nativeEndpoints),
+                seed,
+                eventsPerSecond,
+                Duration.ofSeconds(progressSeconds));
+        workload.startClients();
+        System.out.println("load started: " + Instant.now());
+        return workload;
+    }
+
+    private int checkHistory() {
+        List<Violation> violations = HistoryChecker.findViolations(history);
+        Report.printReport(history, violations);
+        return violations.isEmpty() ? 0 : 1;
+    }
+}

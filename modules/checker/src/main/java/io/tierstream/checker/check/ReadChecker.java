@@ -1,0 +1,151 @@
+package io.tierstream.checker.check;
+
+import io.tierstream.checker.history.Delivery;
+import io.tierstream.checker.history.Interval;
+import io.tierstream.checker.history.KeyHistory;
+import io.tierstream.checker.history.Promise;
+import io.tierstream.checker.history.ReadHistory;
+import io.tierstream.checker.history.RunClock;
+import io.tierstream.checker.history.StreamHistory;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Checks the events that one read received against those that were sent. It reports each promise at most once. */
+final class ReadChecker {
+    private final StreamHistory stream;
+    private final ReadHistory read;
+    private final ReadBounds bounds;
+    private final List<ReadHistory.Commit> commits;
+    private final List<Violation> violations;
+    private final Set<Promise> violatedPromises = new HashSet<>();
+
+    ReadChecker(StreamHistory stream, ReadHistory read, List<Violation> violations) {
+        this.stream = stream;
+        this.read = read;
+        this.bounds = new ReadBounds(stream, read);
+        this.commits = read.getCommits();
+        this.violations = violations;
+    }
+
+    void checkRead(Set<PositionChecker.Succession> successions) {
+        Delivery unsent = read.findUnsentDelivery();
+        if (unsent != null) {
+            addViolation(Promise.SAME_BYTES, "received an event that was not sent: " + unsent);
+        }
+        for (KeyHistory key : stream.getKeys()) {
+            List<ReadHistory.Run> runs = read.getRuns(key.getKey());
+            if (!runs.isEmpty()) {
+                checkOrder(key, runs);
+                checkSelection(key, runs.getFirst().startIndex());
+                checkSelection(key, runs.getLast().endIndex() - 1);
+            }
+            if (read.getSelection().matchesKey(key.getKey())) {
+                checkCompleteness(key, runs);
+            }
+        }
+        if (read.getKind() != ReadHistory.Kind.KEY_ORDERED
+                && read.getSelection().keyText().isEmpty()
+                && !read.hasMemberFailed()) {
+            successions.forEach(this::checkSuccession);
+        }
+    }
+
+    private void checkOrder(KeyHistory key, List<ReadHistory.Run> runs) {
+        int endIndex = runs.getFirst().endIndex();
+        for (ReadHistory.Run run : runs.subList(1, runs.size())) {
+            if (run.startIndex() > endIndex) {
+                addViolation(
+                        Promise.KEY_ORDER,
+                        "received index=%d before %s".formatted(run.startIndex(), describeEvent(key, endIndex)));
+            } else if (run.startIndex() < endIndex) {
+                checkRepetition(key, run);
+            }
+            endIndex = Math.max(endIndex, run.endIndex());
+        }
+    }
+
+    private void checkRepetition(KeyHistory key, ReadHistory.Run run) {
+        if (read.getKind() != ReadHistory.Kind.GROUP) {
+            addViolation(Promise.EXACTLY_ONCE, describeRepetition(key, run));
+        } else if (!read.hasMemberFailed()) {
+            addViolation(Promise.GROUP_DELIVERY, describeRepetition(key, run) + ", although no member failed");
+        }
+        for (ReadHistory.Commit commit : commits) {
+            if (commit.responseMicros() < run.pollMicros()
+                    && run.startIndex() < commit.endIndexes().getOrDefault(key.getKey(), 0)) {
+                addViolation(
+                        Promise.GROUP_DELIVERY,
+                        describeRepetition(key, run) + ", committed at " + formatTime(commit.responseMicros()));
+            }
+        }
+    }
+
+    private void checkSelection(KeyHistory key, int index) {
+        if (bounds.isExcluded(key, index)) {
+            addViolation(Promise.EXACT_SELECTION, "received the unselected " + describeEvent(key, index));
+        }
+        if (bounds.isExpired(key, index)) {
+            addViolation(Promise.EXPIRY, "received the expired " + describeEvent(key, index));
+        }
+    }
+
+    private void checkCompleteness(KeyHistory key, List<ReadHistory.Run> runs) {
+        Promise promise = switch (read.getKind()) {
+            case FINAL -> Promise.DURABILITY;
+            case GROUP -> Promise.GROUP_DELIVERY;
+            case READER, KEY_ORDERED -> Promise.COMPLETE_READ;
+        };
+        int requiredIndex = bounds.findFirstRequiredIndex(key);
+        if (!runs.isEmpty() && runs.getFirst().startIndex() > requiredIndex) {
+            addViolation(
+                    promise,
+                    "started at index=%d, after %s"
+                            .formatted(runs.getFirst().startIndex(), describeEvent(key, requiredIndex)));
+        }
+        int nextIndex = Math.max(requiredIndex, read.getEndIndex(key.getKey()));
+        if (bounds.isBeforeEnd(key, nextIndex)) {
+            addViolation(promise, "ended without " + describeEvent(key, nextIndex));
+        }
+    }
+
+    private void checkSuccession(PositionChecker.Succession succession) {
+        ReadHistory.Span predecessor = read.findSpan(succession.predecessorId());
+        ReadHistory.Span successor = read.findSpan(succession.successorId());
+        if (predecessor != null && successor != null && successor.firstOrdinal() < predecessor.lastOrdinal()) {
+            addViolation(Promise.PREDECESSORS_FIRST, "interleaved the segments of " + succession);
+        }
+    }
+
+    private static String describeRepetition(KeyHistory key, ReadHistory.Run run) {
+        return "returned at %s to %s".formatted(formatTime(run.pollMicros()), describeEvent(key, run.startIndex()));
+    }
+
+    private static String describeEvent(KeyHistory key, int index) {
+        return "key=%s index=%d (sent=%s confirmed=%s position=%s)"
+                .formatted(
+                        key.getKey(),
+                        index,
+                        formatTime(key.getSendMicros(index)),
+                        formatTime(key.getConfirmMicros(index)),
+                        key.findPosition(index));
+    }
+
+    private static String formatTime(long micros) {
+        return micros == Interval.NEVER ? "never" : RunClock.toInstant(micros).toString();
+    }
+
+    private void addViolation(Promise promise, String text) {
+        if (violatedPromises.add(promise)) {
+            violations.add(new Violation(
+                    promise,
+                    "stream=%s client=%s start=%s %s %s"
+                            .formatted(
+                                    stream.getName(),
+                                    read.getClientName(),
+                                    formatTime(read.getStart().requestMicros()),
+                                    read.getSelection(),
+                                    text)));
+        }
+    }
+}

@@ -1,0 +1,33 @@
+package io.tierstream.checker.cluster;
+
+/** The faults of a local cluster. Each has one victim, which is the controller's leader in half of the cases. */
+public enum Fault {
+    KILL,
+    TERMINATE,
+    PAUSE,
+    /** The victim reaches no other node, but clients and the object store still reach it. */
+    ISOLATE,
+    /** The victim's bytes to the other nodes, or theirs to it, are held. */
+    ONE_WAY_PARTITION,
+    /** The victim and one other node cannot reach each other. */
+    PARTIAL_PARTITION,
+    /** The nodes are isolated in turn, without time to recover. */
+    ROTATING_PARTITION,
+    /** The responses of all nodes to clients, and of the object store to the victim, are discarded. */
+    LOST_RESPONSES,
+    /** The victim is isolated, and the others are killed before it is reconnected. */
+    KILL_MAJORITY,
+    KILL_ALL,
+    /** Random nodes are killed again while they recover. */
+    REPEATED_KILLS,
+    EMPTY_DISK,
+    OLD_DISK,
+    /** Another node lags; then all are killed, and the victim returns with an empty disk. */
+    KILL_ALL_WITH_EMPTY_DISK,
+    /** Another node lags; then all are killed, and the victim returns with an old disk. */
+    KILL_ALL_WITH_OLD_DISK,
+    /** The object store is slow and fails some requests, while the victim is paused. */
+    SLOW_OBJECT_STORE,
+    /** The object store is killed until the journals are full; then the victim is killed too. */
+    OBJECT_STORE_OUTAGE
+}

@@ -1,0 +1,232 @@
+package io.tierstream.checker.cluster;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tierstream.checker.history.History;
+import io.tierstream.checker.history.Promise;
+import io.tierstream.checker.history.RunClock;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.Random;
+import java.util.function.LongPredicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Injects faults into a local cluster in a seeded order, and records whether it recovers from each. */
+public final class FaultInjector {
+    private static final Logger LOGGER = LoggerFactory.getLogger(FaultInjector.class);
+
+    private final LocalCluster cluster;
+    private final ProxyNetwork network;
+    private final History history;
+    private final Random random;
+    private final Duration progressTimeout;
+
+    public FaultInjector(LocalCluster cluster, History history, long seed, Duration progressTimeout) {
+        this.cluster = cluster;
+        this.network = cluster.getNetwork();
+        this.history = history;
+        this.random = new Random(seed);
+        this.progressTimeout = progressTimeout;
+    }
+
+    /**
+     * Injects shuffled rounds of {@code faults} for {@code duration}. Returns false if the cluster fails to recover.
+     *
+     * @param hasAppendedSince tests whether events that were sent after a time have been acknowledged
+     */
+    public boolean injectFaults(List<Fault> faults, Duration duration, LongPredicate hasAppendedSince) {
+        long endMicros = RunClock.getMicrosAfter(duration);
+        List<Fault> remainingFaults = new ArrayList<>();
+        while (RunClock.getMicros() < endMicros) {
+            if (remainingFaults.isEmpty()) {
+                remainingFaults.addAll(faults);
+                Collections.shuffle(remainingFaults, random);
+            }
+            sleepBetween(0, 3_000);
+            Fault fault = remainingFaults.removeLast();
+            int victimId = chooseVictim();
+            LOGGER.info("Injecting fault={} with victimId={}", fault, victimId);
+            history.recordFault(fault.name().toLowerCase(Locale.ROOT));
+            injectFault(fault, victimId);
+            network.healPartitions();
+            cluster.startProcesses();
+            setObjectStoreFaults("");
+            LOGGER.info("Ended fault={}", fault);
+            long healMicros = RunClock.getMicros();
+            boolean hasAppended = RunClock.waitUntil(() -> hasAppendedSince.test(healMicros), progressTimeout);
+            history.recordObservation(
+                    Promise.PROGRESS, "every stream accepts appends after fault=" + fault, true, hasAppended);
+            if (!waitUntilHealthy() || !hasAppended) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Waits for the state in which docs/guarantees.md permits the loss of the next disk, and records the outcome. */
+    public boolean waitUntilHealthy() {
+        boolean isHealthy = RunClock.waitUntil(
+                () -> cluster.getNodeIds().stream().map(cluster::fetchStatus).allMatch(this::isHealthy),
+                progressTimeout);
+        history.recordObservation(
+                Promise.PROGRESS,
+                "cluster status at " + Instant.now(),
+                "healthy",
+                isHealthy
+                        ? "healthy"
+                        : cluster.getNodeIds().stream()
+                                .map(cluster::fetchStatus)
+                                .toList());
+        return isHealthy;
+    }
+
+    private boolean isHealthy(JsonNode status) {
+        return status.path("controller_available").asBoolean()
+                && status.path("awaited").isEmpty()
+                && status.path("under_replicated_extent_count").asInt() == 0
+                && status.path("container_count").asInt() > 0
+                && status.path("ready_container_count").equals(status.path("container_count"))
+                && status.path("nodes")
+                        .findValuesAsText("state")
+                        .equals(Collections.nCopies(cluster.getNodeIds().size(), "up"));
+    }
+
+    private int chooseVictim() {
+        int nodeId = chooseNode(cluster.getNodeIds());
+        if (random.nextBoolean()) {
+            return nodeId;
+        }
+        return cluster.fetchStatus(nodeId)
+                .path("nodes")
+                .valueStream()
+                .filter(node -> node.path("controller_leader").asBoolean())
+                .map(node -> node.path("id").asInt())
+                .findFirst()
+                .orElse(nodeId);
+    }
+
+    private void injectFault(Fault fault, int victimId) {
+        List<Integer> otherIds = getOtherIds(victimId);
+        switch (fault) {
+            case KILL -> cluster.killNodes(List.of(victimId));
+            case TERMINATE -> cluster.getNode(victimId).stopProcess(false).join();
+            case PAUSE -> pauseNode(victimId);
+            case ISOLATE -> isolateNode(victimId, 8_000);
+            case ONE_WAY_PARTITION -> {
+                boolean isOutbound = random.nextBoolean();
+                otherIds.forEach(id -> network.blockDirection(isOutbound ? victimId : id, isOutbound ? id : victimId));
+                sleepBetween(1_000, 5_000);
+            }
+            case PARTIAL_PARTITION -> {
+                network.blockPair(victimId, chooseNode(otherIds));
+                sleepBetween(1_000, 5_000);
+            }
+            case ROTATING_PARTITION -> {
+                for (int step = 0; step < 6; step++) {
+                    network.healPartitions();
+                    isolateNode((victimId + step) % cluster.getNodeIds().size() + 1, 2_500);
+                }
+            }
+            case LOST_RESPONSES -> discardResponses(victimId);
+            case KILL_MAJORITY -> {
+                isolateNode(victimId, 3_000);
+                cluster.killNodes(otherIds);
+                network.closeConnections();
+                network.healPartitions();
+            }
+            case KILL_ALL -> cluster.killNodes(cluster.getNodeIds());
+            case REPEATED_KILLS -> {
+                for (int step = 0; step < 4; step++) {
+                    cluster.killNodes(List.of(chooseNode(cluster.getNodeIds())));
+                    cluster.startProcesses();
+                    sleepBetween(500, 5_000);
+                }
+            }
+            case EMPTY_DISK -> {
+                cluster.killNodes(List.of(victimId));
+                cluster.deleteDisk(victimId);
+            }
+            case OLD_DISK -> revertDisk(victimId, () -> cluster.killNodes(List.of(victimId)));
+            case KILL_ALL_WITH_EMPTY_DISK -> {
+                killAllWithLaggingNode(chooseNode(otherIds));
+                cluster.deleteDisk(victimId);
+            }
+            case KILL_ALL_WITH_OLD_DISK -> revertDisk(victimId, () -> killAllWithLaggingNode(chooseNode(otherIds)));
+            case SLOW_OBJECT_STORE -> {
+                setObjectStoreFaults("put_latency_ms=300&get_latency_ms=100&write_bytes_per_s=1000000&error_rate=0.2");
+                sleepBetween(5_000, 10_000);
+                pauseNode(victimId);
+            }
+            case OBJECT_STORE_OUTAGE -> {
+                cluster.getObjectStore().stopProcess(true).join();
+                sleepBetween(20_000, 30_000);
+                cluster.killNodes(List.of(victimId));
+            }
+        }
+        sleepBetween(0, 3_000);
+    }
+
+    private void pauseNode(int nodeId) {
+        cluster.getNode(nodeId).sendSignal("STOP");
+        sleepBetween(300, 8_000);
+        cluster.getNode(nodeId).sendSignal("CONT");
+    }
+
+    private void isolateNode(int nodeId, int maxMillis) {
+        getOtherIds(nodeId).forEach(otherId -> network.blockPair(nodeId, otherId));
+        sleepBetween(maxMillis / 8, maxMillis);
+    }
+
+    private void discardResponses(int victimId) {
+        for (int step = 0; step < 4; step++) {
+            cluster.getNodeIds().forEach(nodeId -> network.blockDirection(nodeId, ProxyNetwork.CLIENT_ID));
+            network.blockDirection(ProxyNetwork.OBJECT_STORE_ID, victimId);
+            sleepBetween(200, 1_500);
+            network.closeConnections();
+            network.healPartitions();
+            sleepBetween(200, 1_500);
+        }
+    }
+
+    /** The latest events are then only on the other nodes, of which one is about to lose its disk. */
+    private void killAllWithLaggingNode(int laggingId) {
+        isolateNode(laggingId, 3_000);
+        cluster.killNodes(cluster.getNodeIds());
+        network.closeConnections();
+    }
+
+    private void revertDisk(int nodeId, Runnable kill) {
+        cluster.getNode(nodeId).sendSignal("STOP");
+        RunClock.sleepMillis(100); // System calls that are in progress still complete.
+        cluster.saveDisk(nodeId);
+        cluster.getNode(nodeId).sendSignal("CONT");
+        sleepBetween(2_000, 6_000);
+        if (waitUntilHealthy()) {
+            kill.run();
+            cluster.restoreSavedDisk(nodeId);
+        }
+    }
+
+    private void setObjectStoreFaults(String query) {
+        if (!RunClock.waitUntil(() -> cluster.setObjectStoreFaults(query), progressTimeout)) {
+            throw new IllegalStateException(
+                    "the emulator did not accept query='%s' within timeout=%s".formatted(query, progressTimeout));
+        }
+    }
+
+    private List<Integer> getOtherIds(int nodeId) {
+        return cluster.getNodeIds().stream().filter(id -> id != nodeId).toList();
+    }
+
+    private int chooseNode(List<Integer> nodeIds) {
+        return nodeIds.get(random.nextInt(nodeIds.size()));
+    }
+
+    private void sleepBetween(int minMillis, int maxMillis) {
+        RunClock.sleepMillis(random.nextInt(minMillis, maxMillis));
+    }
+}

@@ -1,0 +1,75 @@
+package io.tierstream.checker.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Runs {@code bin/tierstream}, which the system property {@code tierstream.launcher} names. */
+public final class Launcher {
+    /** The outcome of a command. */
+    public record Result(int exitStatus, String output, String errorOutput) {}
+
+    static final String HOSTS_FILE_PROPERTY = "jdk.net.hosts.file";
+
+    private Launcher() {}
+
+    static void setHostsFile(ProcessBuilder builder, String hostsFile) {
+        builder.environment()
+                .merge("TIERSTREAM_JAVA_OPTS", " -D" + HOSTS_FILE_PROPERTY + "=" + hostsFile, String::concat);
+    }
+
+    static ProcessBuilder createBuilder(List<String> arguments) {
+        List<String> command = new ArrayList<>(arguments);
+        command.addFirst(System.getProperty("tierstream.launcher"));
+        return new ProcessBuilder(command);
+    }
+
+    /** Runs a client command until it exits. */
+    public static Result runCommand(String endpoints, List<String> arguments, byte[] input) {
+        try {
+            Path inputFile = Files.write(Files.createTempFile("check-promises", ".input"), input);
+            Path errorFile = Files.createTempFile("check-promises", ".error");
+            try {
+                ProcessBuilder builder = createBuilder(arguments)
+                        .redirectInput(inputFile.toFile())
+                        .redirectError(errorFile.toFile());
+                builder.environment().put("TIERSTREAM_ENDPOINTS", endpoints);
+                String hostsFile = System.getProperty(HOSTS_FILE_PROPERTY);
+                if (hostsFile != null) {
+                    setHostsFile(builder, hostsFile);
+                }
+                Process process = builder.start();
+                String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+                return new Result(process.onExit().join().exitValue(), output, Files.readString(errorFile));
+            } finally {
+                Files.delete(inputFile);
+                Files.delete(errorFile);
+            }
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    /** Runs a program of the operating system, and throws unless it succeeds. */
+    public static void runProgram(String... command) {
+        try {
+            int exitStatus = new ProcessBuilder(command)
+                    .inheritIO()
+                    .start()
+                    .onExit()
+                    .join()
+                    .exitValue();
+            if (exitStatus != 0) {
+                throw new IllegalStateException(
+                        "command=%s failed with exitStatus=%d".formatted(List.of(command), exitStatus));
+            }
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+}

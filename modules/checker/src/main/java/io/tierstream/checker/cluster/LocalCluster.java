@@ -1,0 +1,243 @@
+package io.tierstream.checker.cluster;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tierstream.checker.history.History;
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.HttpURLConnection;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The processes, disks and network of a cluster on this machine. The first three nodes are the controller voters. */
+public final class LocalCluster implements AutoCloseable {
+    public static final Duration DELETION_DELAY = Duration.ofSeconds(10);
+
+    private static final String BUCKET = "checker";
+    private static final int VOTER_COUNT = 3;
+    /** An outage fills the journal, and every background task runs many times, within a run of minutes. */
+    private static final Map<String, String> ACCELERATED_SETTINGS = Map.of(
+            "journal.capacity", "128MiB",
+            "memory.budget", "512MiB",
+            "tiering.window-age", "3s",
+            "scaling.merge-delay", "5s",
+            "catalog.interval", "2s",
+            "catalog.deletion-delay", DELETION_DELAY.toSeconds() + "s",
+            "compaction.max-age", "20s",
+            "store.warm-up", "false");
+
+    private final Path directory;
+    private final int basePort;
+    private final List<Integer> nodeIds;
+    private final Map<String, String> settings = new TreeMap<>(ACCELERATED_SETTINGS);
+    private final ProxyNetwork network = new ProxyNetwork();
+    private final List<ServerProcess> nodes = new ArrayList<>();
+    private final ServerProcess objectStore;
+
+    /** Must be called before this process resolves any host name, because it replaces the resolver's hosts file. */
+    public LocalCluster(Path directory, int basePort, int nodeCount, Map<String, String> extraSettings, History history)
+            throws IOException {
+        this.directory = directory;
+        this.basePort = basePort;
+        nodeIds = IntStream.rangeClosed(1, nodeCount).boxed().toList();
+        settings.putAll(extraSettings);
+        Files.createDirectories(getBucketDirectory());
+        System.setProperty(
+                Launcher.HOSTS_FILE_PROPERTY,
+                writeHostsFile(ProxyNetwork.CLIENT_ID).toString());
+        List<String> arguments = List.of(
+                "object-store", "serve", "--port=" + getObjectStorePort(), "--data-dir=" + getObjectDirectory());
+        objectStore = new ServerProcess("object-store", Launcher.createBuilder(arguments), directory, history);
+        for (int nodeId : nodeIds) {
+            ProcessBuilder builder = Launcher.createBuilder(List.of("node", "--config=" + writeConfigFile(nodeId)));
+            Launcher.setHostsFile(builder, writeHostsFile(nodeId).toString());
+            nodes.add(new ServerProcess("node-" + nodeId, builder, directory, history));
+            startProxies(nodeId);
+        }
+    }
+
+    private void startProxies(int nodeId) throws IOException {
+        network.startProxy(nodeId, ProxyNetwork.OBJECT_STORE_ID, getObjectStorePort());
+        for (int sourceId = ProxyNetwork.CLIENT_ID; sourceId <= nodeIds.size(); sourceId++) {
+            // The native, Raft, Kafka and HTTP ports are consecutive.
+            for (int portIndex = 0; portIndex < 4 && sourceId != nodeId; portIndex++) {
+                network.startProxy(sourceId, nodeId, getPort(nodeId) + portIndex);
+            }
+        }
+    }
+
+    private Path writeHostsFile(int sourceId) throws IOException {
+        List<String> lines = new ArrayList<>(List.of(ProxyNetwork.LISTEN_HOST + " localhost"));
+        nodeIds.forEach(nodeId -> lines.add(ProxyNetwork.getProxyHost(sourceId, nodeId) + " " + getHostName(nodeId)));
+        return Files.write(directory.resolve("hosts-" + sourceId), lines);
+    }
+
+    private Path writeConfigFile(int nodeId) throws IOException {
+        Map<String, Object> values = new TreeMap<>(settings);
+        values.put("node.id", nodeId);
+        values.put(
+                "controller.voters",
+                nodeIds.stream()
+                        .limit(VOTER_COUNT)
+                        .map(id -> "%d@%s:%d".formatted(id, getAddress(id), getPort(id) + 1))
+                        .collect(Collectors.joining(",")));
+        values.put("listen.host", ProxyNetwork.LISTEN_HOST);
+        values.put("listen.port", getPort(nodeId));
+        values.put("advertised.host", getHostName(nodeId));
+        values.put("kafka.port", getPort(nodeId) + 2);
+        values.put("data.directory", getDataDirectory(nodeId));
+        values.put(
+                "object-store.endpoint",
+                "http://%s:%d"
+                        .formatted(
+                                ProxyNetwork.getProxyHost(nodeId, ProxyNetwork.OBJECT_STORE_ID), getObjectStorePort()));
+        values.put("object-store.region", "us-east-1");
+        values.put("object-store.bucket", BUCKET);
+        values.put("object-store.access-key-id", "local");
+        values.put("object-store.secret-access-key", "local");
+        return Files.write(
+                directory.resolve("node-" + nodeId + ".properties"),
+                values.entrySet().stream()
+                        .map(entry -> entry.getKey() + "=" + entry.getValue())
+                        .toList());
+    }
+
+    /** Starts every process that is not running. */
+    public void startProcesses() {
+        objectStore.startProcess();
+        nodes.forEach(ServerProcess::startProcess);
+    }
+
+    void killNodes(List<Integer> killedIds) {
+        killedIds.stream()
+                .map(nodeId -> getNode(nodeId).stopProcess(true))
+                .toList()
+                .forEach(CompletableFuture::join);
+    }
+
+    /** Destroys all nodes with their disks, and starts an empty cluster that may restore from the bucket. */
+    public void replaceCluster() throws IOException {
+        killNodes(nodeIds);
+        var owner = new Properties();
+        try (InputStream content = Files.newInputStream(getBucketDirectory().resolve("owner/0"))) {
+            owner.load(content);
+        }
+        settings.put("restore.cluster-id", owner.getProperty("cluster_id"));
+        for (int nodeId : nodeIds) {
+            deleteDisk(nodeId);
+            writeConfigFile(nodeId);
+        }
+        startProcesses();
+    }
+
+    void deleteDisk(int nodeId) {
+        Launcher.runProgram("rm", "-rf", getDataDirectory(nodeId));
+    }
+
+    /** Copies the disk of a node that is stopped or paused. */
+    void saveDisk(int nodeId) {
+        Launcher.runProgram("cp", "-a", getDataDirectory(nodeId), getDataDirectory(nodeId) + ".old");
+    }
+
+    void restoreSavedDisk(int nodeId) {
+        deleteDisk(nodeId);
+        Launcher.runProgram("mv", getDataDirectory(nodeId) + ".old", getDataDirectory(nodeId));
+    }
+
+    /** Sets faults of the emulator, or removes all if {@code query} is empty. Returns false if it does not answer. */
+    boolean setObjectStoreFaults(String query) {
+        HttpURLConnection connection = Endpoints.createConnection(
+                "http://%s:%d/_admin/faults?%s".formatted(ProxyNetwork.LISTEN_HOST, getObjectStorePort(), query),
+                5_000);
+        try {
+            connection.setRequestMethod(query.isEmpty() ? "DELETE" : "PUT");
+            return connection.getResponseCode() == HttpURLConnection.HTTP_OK;
+        } catch (IOException exception) {
+            return false;
+        } finally {
+            connection.disconnect();
+        }
+    }
+
+    JsonNode fetchStatus(int nodeId) {
+        return Endpoints.fetchStatus("http://%s:%d".formatted(ProxyNetwork.LISTEN_HOST, getPort(nodeId) + 3));
+    }
+
+    /** Returns the names of the chunks in the bucket. */
+    public List<String> listChunks() {
+        return listFiles(getBucketDirectory().resolve("data").toFile()).toList();
+    }
+
+    /** Unlike {@link Files#walk}, it tolerates concurrent deletions. */
+    private static Stream<String> listFiles(File file) {
+        File[] children = file.listFiles();
+        return children == null
+                ? Stream.of(file).filter(File::isFile).map(File::getPath)
+                : Arrays.stream(children).flatMap(LocalCluster::listFiles);
+    }
+
+    public String getNativeEndpoints() {
+        return nodeIds.stream().map(this::getAddress).collect(Collectors.joining(","));
+    }
+
+    public Path getObjectDirectory() {
+        return directory.resolve("objects");
+    }
+
+    List<Integer> getNodeIds() {
+        return nodeIds;
+    }
+
+    ServerProcess getNode(int nodeId) {
+        return nodes.get(nodeId - 1);
+    }
+
+    ServerProcess getObjectStore() {
+        return objectStore;
+    }
+
+    ProxyNetwork getNetwork() {
+        return network;
+    }
+
+    private Path getBucketDirectory() {
+        return getObjectDirectory().resolve(BUCKET);
+    }
+
+    private String getDataDirectory(int nodeId) {
+        return directory.resolve("node-" + nodeId).toString();
+    }
+
+    private static String getHostName(int nodeId) {
+        return "node-" + nodeId + ".test";
+    }
+
+    private String getAddress(int nodeId) {
+        return getHostName(nodeId) + ":" + getPort(nodeId);
+    }
+
+    private int getPort(int nodeId) {
+        return basePort + 10 * (nodeId - 1);
+    }
+
+    private int getObjectStorePort() {
+        return basePort + 9;
+    }
+
+    @Override
+    public void close() {
+        killNodes(nodeIds);
+        objectStore.stopProcess(true).join();
+    }
+}

@@ -1,0 +1,145 @@
+package io.tierstream.checker.workload;
+
+import io.tierstream.checker.history.Interval;
+import io.tierstream.checker.history.Promise;
+import io.tierstream.checker.history.RunClock;
+import io.tierstream.checker.history.StreamHistory;
+import io.tierstream.client.Admin;
+import io.tierstream.client.EventWriter;
+import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.model.TierstreamException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+
+/** Scales, moves, truncates, creates and deletes streams. */
+final class AdminClients {
+    private AdminClients() {}
+
+    /** Splits or merges an ordered stream at a random key, and records the segment that this has sealed. */
+    static void scaleStream(ClientContext context) {
+        Admin admin = context.client().getAdmin();
+        List<SegmentInfo> segments = admin.getLayout(context.getStreamName()).segments();
+        boolean isSplit = segments.size() < 2 || context.random().nextInt(3) == 0;
+        Bytes key = isSplit
+                ? Bytes.ofUtf8(EventSource.chooseTruckPrefix(context.random()))
+                : context.chooseElement(segments.subList(1, segments.size()))
+                        .range()
+                        .start();
+        List<SegmentInfo> newSegments;
+        try {
+            newSegments = admin.scaleStream(
+                            context.getStreamName(),
+                            isSplit ? List.of(key) : List.of(),
+                            isSplit ? List.of() : List.of(key))
+                    .segments();
+        } catch (TierstreamException exception) {
+            if (!isSplit && exception.getCode() == ErrorCode.INVALID_ARGUMENT) {
+                return; // An automatic merge has removed the boundary first.
+            }
+            throw exception;
+        }
+        for (SegmentInfo segment : segments) {
+            if (segment.range().contains(key) && !newSegments.contains(segment)) {
+                context.stream().recordSeal(segment.segmentId(), RunClock.getMicros());
+            }
+        }
+    }
+
+    static void movePartition(ClientContext context) {
+        context.client()
+                .getAdmin()
+                .movePartitions(
+                        context.getStreamName(), List.of(context.random().nextInt(Workload.PARTITION_COUNT)));
+    }
+
+    static void truncateStream(ClientContext context) {
+        long requestMicros = RunClock.getMicros();
+        long beforeMicros = requestMicros - context.random().nextLong(3_000_000, 20_000_000);
+        context.stream().recordTruncation(beforeMicros, new Interval(requestMicros, Interval.NEVER));
+        context.client().getAdmin().truncateStream(context.getStreamName(), RunClock.toInstant(beforeMicros));
+        context.stream().recordTruncation(beforeMicros, RunClock.getIntervalSince(requestMicros));
+    }
+
+    /** Creates a stream under the name of a deleted one, appends to it, reads it and deletes it. */
+    static void recreateStream(ClientContext parent) {
+        String name = parent.getStreamName();
+        StreamHistory stream = parent.history().addStream(name, Duration.ZERO);
+        var context = new ClientContext(
+                parent.name(),
+                parent.history(),
+                stream,
+                parent.endpoints(),
+                parent.client(),
+                parent.random(),
+                parent.stopSignal());
+        Admin admin = context.client().getAdmin();
+        changeExistence(context, true, () -> admin.createStream(name));
+        context.tryOperation(() -> {
+            try (EventWriter writer = context.client().createWriter(name)) {
+                new EventSource(stream, context.random(), 1_000, true)
+                        .awaitEvents(50)
+                        .forEach(event -> JavaWriters.appendEvent(context, writer, event));
+            }
+            RunClock.sleepMillis(context.random().nextInt(2_000));
+            JavaReaders.readWholeStream(context);
+        });
+        changeExistence(context, false, () -> admin.deleteStream(name));
+    }
+
+    private static void changeExistence(ClientContext context, boolean shouldExist, Runnable change) {
+        if (!context.tryOperation(change)) {
+            context.retryOperation(() -> {
+                if (isListed(context) != shouldExist) {
+                    change.run();
+                }
+            });
+        }
+        context.retryOperation(() -> context.history()
+                .recordObservation(
+                        Promise.METADATA,
+                        "stream=%s is listed at %s".formatted(context.getStreamName(), Instant.now()),
+                        shouldExist,
+                        isListed(context)));
+    }
+
+    private static boolean isListed(ClientContext context) {
+        return context.client().getAdmin().listStreams().stream()
+                .anyMatch(stream -> stream.name().equals(context.getStreamName()));
+    }
+
+    /** Records the totals of a stream that has no writer, has been flushed, and has been read to its end. */
+    static void recordTotals(ClientContext context) {
+        var description = context.client().getAdmin().describeStream(context.getStreamName());
+        context.history()
+                .recordObservation(
+                        Promise.METADATA,
+                        "untieredBytes of stream=" + context.getStreamName(),
+                        0L,
+                        description.untieredBytes());
+        if (!context.stream().canExpire()) { // An unacknowledged event can expire before any reader confirms it.
+            context.history()
+                    .recordObservation(
+                            Promise.METADATA,
+                            "eventCount of stream=" + context.getStreamName(),
+                            context.stream().getConfirmedCount(),
+                            description.eventCount());
+        }
+    }
+
+    /** Waits until retention has expired the events that are now older than the limit, and records that start time. */
+    static void awaitRetention(ClientContext context) {
+        long requestMicros = RunClock.getMicros();
+        long beforeMicros =
+                RunClock.getMicrosAfter(context.stream().getRetention().negated());
+        while (context.isRunning()) {
+            if (context.client().getAdmin().getLayout(context.getStreamName()).startTimeMicros() >= beforeMicros) {
+                context.stream().recordTruncation(beforeMicros, RunClock.getIntervalSince(requestMicros));
+                return;
+            }
+            RunClock.sleepMillis(500);
+        }
+    }
+}

@@ -1,0 +1,100 @@
+package io.tierstream.checker.workload;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tierstream.checker.history.Delivery;
+import io.tierstream.checker.history.Position;
+import io.tierstream.client.Event;
+import io.tierstream.client.EventWriter;
+import io.tierstream.protocol.event.Header;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Generates events whose every byte follows from their stream, key and numbers, so that any reader can verify them. */
+final class EventCodec {
+    /** The event time and the headers of an event. */
+    record Metadata(long eventTimeMicros, List<Map.Entry<String, String>> headers) {
+        static final Metadata NONE = new Metadata(EventWriter.NO_EVENT_TIME, List.of());
+
+        /** The time is in whole milliseconds, which Kafka preserves. */
+        static Metadata ofSequence(long sequence) {
+            return new Metadata(
+                    (1_700_000_000_000L + sequence) * 1_000, List.of(Map.entry("sequence", Long.toString(sequence))));
+        }
+
+        List<Header> toNativeHeaders() {
+            return headers.stream()
+                    .map(header -> new Header(header.getKey(), header.getValue().getBytes(UTF_8)))
+                    .toList();
+        }
+    }
+
+    static final String KEY_FIELD = "k";
+    static final String SEQUENCE_FIELD = "n";
+
+    private static final Pattern PREFIX = Pattern.compile("\\{\"n\":(\\d{1,18}),\"i\":(\\d{1,9}),\"m\":(true|false),");
+    private static final int MAX_PREFIX_LENGTH = 56;
+    private static final int MAX_PADDING_LENGTH = 1 << 20;
+    private static final byte[] PADDING = createPadding();
+
+    private EventCodec() {}
+
+    private static byte[] createPadding() {
+        var random = new Random(0);
+        byte[] padding = new byte[2 * MAX_PADDING_LENGTH];
+        for (int index = 0; index < padding.length; index++) {
+            padding[index] = (byte) ('a' + random.nextInt(26));
+        }
+        return padding;
+    }
+
+    /** Returns one line of JSON. Most are under 600 bytes, 1 in 100 has up to 16 KiB, and 1 in 10,000 up to 1 MiB. */
+    static byte[] encodeValue(String streamName, String key, long sequence, int index, boolean hasMetadata) {
+        String prefix =
+                "{\"n\":" + sequence + ",\"i\":" + index + ",\"m\":" + hasMetadata + ",\"k\":\"" + key + "\",\"p\":\"";
+        var random = new SplittableRandom(((long) streamName.hashCode() << 32) + prefix.hashCode());
+        int sizeClass = random.nextInt(10_000);
+        int paddingLength = random.nextInt(8, sizeClass == 0 ? MAX_PADDING_LENGTH : sizeClass <= 100 ? 16_384 : 512);
+        byte[] prefixBytes = prefix.getBytes(UTF_8);
+        byte[] value = Arrays.copyOf(prefixBytes, prefixBytes.length + paddingLength + 2);
+        System.arraycopy(PADDING, random.nextInt(MAX_PADDING_LENGTH), value, prefixBytes.length, paddingLength);
+        value[value.length - 2] = '"';
+        value[value.length - 1] = '}';
+        return value;
+    }
+
+    /** Identifies a received event. Its index is {@link Delivery#CORRUPT} unless all its parts are as generated. */
+    static Delivery decodeDelivery(
+            String streamName, String key, byte @Nullable [] value, Metadata metadata, Position position) {
+        var matcher = PREFIX.matcher(
+                value == null ? "" : new String(value, 0, Math.min(value.length, MAX_PREFIX_LENGTH), UTF_8));
+        if (!matcher.lookingAt()) {
+            return new Delivery(key, Delivery.CORRUPT, position);
+        }
+        long sequence = Long.parseLong(matcher.group(1));
+        int index = Integer.parseInt(matcher.group(2));
+        boolean hasMetadata = Boolean.parseBoolean(matcher.group(3));
+        boolean isIntact = metadata.equals(hasMetadata ? Metadata.ofSequence(sequence) : Metadata.NONE)
+                && Arrays.equals(value, encodeValue(streamName, key, sequence, index, hasMetadata));
+        return new Delivery(key, isIntact ? index : Delivery.CORRUPT, position);
+    }
+
+    static Delivery decodeDelivery(String streamName, Event event) {
+        var metadata = new Metadata(
+                event.eventTimeMicros(),
+                event.headers().stream()
+                        .map(header -> Map.entry(header.name(), decodeText(header.value())))
+                        .toList());
+        var position = new Position.Native(event.segmentId(), event.offset(), event.appendTimeMicros());
+        return decodeDelivery(streamName, decodeText(event.key()), event.value(), metadata, position);
+    }
+
+    static String decodeText(byte @Nullable [] bytes) {
+        return bytes == null ? "" : new String(bytes, UTF_8);
+    }
+}

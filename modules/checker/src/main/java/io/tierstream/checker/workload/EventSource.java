@@ -1,0 +1,101 @@
+package io.tierstream.checker.workload;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tierstream.checker.history.KeyHistory;
+import io.tierstream.checker.history.RunClock;
+import io.tierstream.checker.history.StreamHistory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * Generates the events of one writer, on keys that no other source has, and records them as sent. Half of them go to a hot
+ * region that moves, a few keys of each region get most events, and the rate has bursts.
+ */
+final class EventSource {
+    /** A generated event, which is the one at {@code index} of its key. */
+    record SentEvent(KeyHistory key, int index, long sequence, byte[] value, EventCodec.Metadata metadata) {
+        byte[] getKeyBytes() {
+            return key.getKey().getBytes(UTF_8);
+        }
+
+        void recordAcknowledgement() {
+            key.recordConfirmation(index, RunClock.getMicros());
+        }
+    }
+
+    private static final int REGION_COUNT = 10;
+    private static final int KEYS_PER_REGION = 24;
+    private static final long HOT_REGION_PERIOD_MICROS = 13_000_000;
+    private static final long BURST_MICROS = 2_000_000;
+    private static final long MAX_BACKLOG_MICROS = 3_000_000;
+    private static final AtomicInteger NEXT_SOURCE_ID = new AtomicInteger();
+
+    private final StreamHistory stream;
+    private final Random random;
+    private final double eventsPerSecond;
+    private final boolean hasMetadata;
+    private final String writerId = "writer-" + NEXT_SOURCE_ID.getAndIncrement();
+    private long previousMicros = RunClock.getMicros();
+    private double dueCount;
+    private long nextSequence;
+
+    EventSource(StreamHistory stream, Random random, double eventsPerSecond, boolean hasMetadata) {
+        this.stream = stream;
+        this.random = random;
+        this.eventsPerSecond = eventsPerSecond;
+        this.hasMetadata = hasMetadata;
+    }
+
+    static String chooseRegionPrefix(Random random) {
+        return getRegionPrefix(random.nextInt(REGION_COUNT));
+    }
+
+    /** Returns a prefix of one key of each source. */
+    static String chooseTruckPrefix(Random random) {
+        return chooseRegionPrefix(random) + chooseTruck(random);
+    }
+
+    private static String getRegionPrefix(long region) {
+        return "region-" + region + "/";
+    }
+
+    private static String chooseTruck(Random random) {
+        return "truck-" + (int) (KEYS_PER_REGION * Math.pow(random.nextDouble(), 3)) + "/";
+    }
+
+    String getWriterId() {
+        return writerId;
+    }
+
+    /** Sleeps for {@code delayMillis}, and returns the events that have become due since the previous call. */
+    List<SentEvent> awaitEvents(long delayMillis) {
+        RunClock.sleepMillis(delayMillis);
+        long nowMicros = RunClock.getMicros();
+        double rateFactor = nowMicros / BURST_MICROS % 10 == 0 ? 3.25 : 0.75; // The mean is 1.
+        dueCount += Math.min(nowMicros - previousMicros, MAX_BACKLOG_MICROS) / 1e6 * eventsPerSecond * rateFactor;
+        previousMicros = nowMicros;
+        List<SentEvent> events = new ArrayList<>();
+        for (; dueCount >= 1; dueCount--) {
+            events.add(createEvent(nowMicros));
+        }
+        return events;
+    }
+
+    private SentEvent createEvent(long nowMicros) {
+        String regionPrefix = random.nextBoolean()
+                ? getRegionPrefix(nowMicros / HOT_REGION_PERIOD_MICROS * 3 % REGION_COUNT)
+                : chooseRegionPrefix(random);
+        KeyHistory key = stream.getOrAddKey(regionPrefix + chooseTruck(random) + writerId);
+        int index = key.recordSend(nowMicros);
+        long sequence = nextSequence++;
+        return new SentEvent(
+                key,
+                index,
+                sequence,
+                EventCodec.encodeValue(stream.getName(), key.getKey(), sequence, index, hasMetadata),
+                hasMetadata ? EventCodec.Metadata.ofSequence(sequence) : EventCodec.Metadata.NONE);
+    }
+}

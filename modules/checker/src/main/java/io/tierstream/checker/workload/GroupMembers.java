@@ -1,0 +1,66 @@
+package io.tierstream.checker.workload;
+
+import io.tierstream.checker.history.Delivery;
+import io.tierstream.checker.history.ReadHistory;
+import io.tierstream.checker.history.RunClock;
+import io.tierstream.client.ClientOptions;
+import io.tierstream.client.GroupOptions;
+import io.tierstream.client.GroupReader;
+import io.tierstream.client.TierstreamClient;
+import io.tierstream.protocol.model.TierstreamException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/** Runs members of reader groups. Each call is one member, from its join until it leaves. */
+final class GroupMembers {
+    private static final Duration MAX_MEMBERSHIP = Duration.ofSeconds(20);
+    private static final Duration MAX_COMMIT_INTERVAL = Duration.ofSeconds(4);
+
+    private GroupMembers() {}
+
+    /** Runs a member whose session outlasts every fault and that leaves in order, so that nothing may be repeated. */
+    static void runOrderlyMember(ClientContext context, ReadHistory group) {
+        GroupOptions options = GroupOptions.DEFAULT.withSessionTimeout(Duration.ofMinutes(2));
+        try (GroupReader reader =
+                context.client().joinReaderGroup(context.getStreamName(), group.getClientName(), options)) {
+            consumeEvents(context, group, () -> JavaReaders.pollEvents(context, reader, group), reader::commit);
+        } catch (TierstreamException exception) {
+            group.recordMemberFailure();
+            throw exception;
+        }
+    }
+
+    /** Runs a member with a short session, which ends with an abort or with the loss of its client. */
+    static void runFailingMember(ClientContext context, ReadHistory group) {
+        group.recordMemberFailure();
+        GroupOptions options = GroupOptions.DEFAULT.withSessionTimeout(Duration.ofSeconds(3));
+        try (var client = TierstreamClient.connect(
+                context.endpoints().nativeEndpoints(), ClientOptions.DEFAULT.withThreadCount(1))) {
+            GroupReader reader = client.joinReaderGroup(context.getStreamName(), group.getClientName(), options);
+            consumeEvents(context, group, () -> JavaReaders.pollEvents(context, reader, group), reader::commit);
+            if (context.random().nextBoolean()) {
+                reader.abort();
+            }
+        }
+    }
+
+    /** Polls and commits for a random time. After the stop signal, it continues until the group has every event. */
+    static void consumeEvents(
+            ClientContext context, ReadHistory group, Supplier<List<Delivery>> poll, Runnable commit) {
+        long leaveMicros = context.chooseDeadlineMicros(MAX_MEMBERSHIP);
+        long commitMicros = context.chooseDeadlineMicros(MAX_COMMIT_INTERVAL);
+        Map<String, Integer> endIndexes = new HashMap<>();
+        while (context.isRunning() ? RunClock.getMicros() < leaveMicros : !group.hasReachedTail()) {
+            poll.get().forEach(delivery -> endIndexes.merge(delivery.key().intern(), delivery.index() + 1, Math::max));
+            if (RunClock.getMicros() > commitMicros) {
+                commit.run();
+                group.recordCommit(new ReadHistory.Commit(RunClock.getMicros(), Map.copyOf(endIndexes)));
+                endIndexes.clear();
+                commitMicros = context.chooseDeadlineMicros(MAX_COMMIT_INTERVAL);
+            }
+        }
+    }
+}

@@ -1,0 +1,134 @@
+package io.tierstream.checker.workload;
+
+import io.tierstream.checker.history.Delivery;
+import io.tierstream.checker.history.Interval;
+import io.tierstream.checker.history.ReadHistory;
+import io.tierstream.checker.history.RunClock;
+import io.tierstream.checker.history.Selection;
+import io.tierstream.client.Event;
+import io.tierstream.client.EventReader;
+import io.tierstream.client.GroupStart;
+import io.tierstream.client.ReaderOptions;
+import io.tierstream.client.ResumableReader;
+import io.tierstream.protocol.model.TierstreamException;
+import java.time.Duration;
+import java.util.List;
+
+/** Reads through the Java client. Readers are closed at random times, and continued from the text of their cut. */
+final class JavaReaders {
+    private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
+
+    private JavaReaders() {}
+
+    /** Follows the stream from its start until the stop signal, and then until it has every confirmed event. */
+    static void followStream(ClientContext context, Duration maxResumeInterval) {
+        runRead(
+                context,
+                ReadHistory.Kind.READER,
+                Selection.ALL,
+                ReaderOptions.DEFAULT.withFollow(true),
+                maxResumeInterval);
+    }
+
+    static void readWholeStream(ClientContext context) {
+        runRead(context, ReadHistory.Kind.FINAL, Selection.ALL, ReaderOptions.DEFAULT, Duration.ofDays(365));
+    }
+
+    static void readRandomSelection(ClientContext context) {
+        Selection selection = Selections.chooseKeysAndTimes(context);
+        ReaderOptions options = ReaderOptions.DEFAULT;
+        ReadHistory.Kind kind = ReadHistory.Kind.READER;
+        int variant = context.random().nextInt(8);
+        if (variant < 2) {
+            long toMicros = context.chooseDeadlineMicros(Duration.ofSeconds(2));
+            selection = variant == 0
+                    ? selection.withTimes(Long.MIN_VALUE, toMicros).withFromTail()
+                    : selection.withTimes(toMicros - 2_000_000, toMicros);
+            options = options.withFollow(true);
+        } else if (variant == 2 && selection.hasFromTime()) {
+            options = options.withSpeed(5);
+            kind = ReadHistory.Kind.KEY_ORDERED;
+        } else if (variant == 3) {
+            options = options.withBufferBytes(1 << 20);
+        }
+        runRead(context, kind, selection, options, Duration.ofSeconds(1));
+    }
+
+    private static void runRead(
+            ClientContext context,
+            ReadHistory.Kind kind,
+            Selection selection,
+            ReaderOptions baseOptions,
+            Duration maxResumeInterval) {
+        ReaderOptions options = addFilters(baseOptions, selection);
+        long requestMicros = RunClock.getMicros();
+        ResumableReader reader = context.client().createReader(context.getStreamName(), addStart(options, selection));
+        try {
+            Interval opening = RunClock.getIntervalSince(requestMicros);
+            ReadHistory read = context.stream().addRead(context.name(), kind, selection, opening);
+            long resumeMicros = context.chooseDeadlineMicros(maxResumeInterval.dividedBy(4));
+            while (!reader.isEndOfStream()) {
+                boolean hasEvents = !pollEvents(context, reader, read).isEmpty();
+                if (options.follow()
+                        && !selection.hasToTime()
+                        && !context.isRunning()
+                        && !hasEvents
+                        && (context.stream().canExpire() || read.hasReachedTail())) {
+                    return;
+                }
+                if (hasEvents && RunClock.getMicros() > resumeMicros) {
+                    GroupStart.Cut cut =
+                            GroupStart.Cut.decodeText(reader.getCut().encodeText());
+                    reader.close();
+                    requestMicros = RunClock.getMicros();
+                    reader = reopenReader(context, options.withFromCut(cut));
+                    opening = RunClock.getIntervalSince(requestMicros);
+                    resumeMicros = context.chooseDeadlineMicros(maxResumeInterval);
+                }
+            }
+            // No selected event may appear after a follower has ended.
+            read.recordEnd(options.follow() ? new Interval(Interval.NEVER, Interval.NEVER) : opening);
+        } finally {
+            reader.close();
+        }
+    }
+
+    private static ResumableReader reopenReader(ClientContext context, ReaderOptions options) {
+        while (true) {
+            try {
+                return context.client().createReader(context.getStreamName(), options);
+            } catch (TierstreamException exception) {
+                if (!exception.isRetryable()) {
+                    throw exception;
+                }
+                context.recordFailure(exception);
+            }
+        }
+    }
+
+    /** Polls once, and records the events. */
+    static List<Delivery> pollEvents(ClientContext context, EventReader reader, ReadHistory read) {
+        long requestMicros = RunClock.getMicros();
+        List<Event> events = reader.poll(POLL_TIMEOUT);
+        Interval poll = RunClock.getIntervalSince(requestMicros);
+        List<Delivery> deliveries = events.stream()
+                .map(event -> EventCodec.decodeDelivery(context.getStreamName(), event))
+                .toList();
+        deliveries.forEach(delivery -> read.recordDelivery(delivery, poll));
+        return deliveries;
+    }
+
+    private static ReaderOptions addFilters(ReaderOptions options, Selection selection) {
+        ReaderOptions filtered = selection.isExactKey()
+                ? options.withKey(selection.keyText())
+                : options.withKeyPrefix(selection.keyText());
+        return selection.hasToTime() ? filtered.withToTime(RunClock.toInstant(selection.toMicros())) : filtered;
+    }
+
+    private static ReaderOptions addStart(ReaderOptions options, Selection selection) {
+        if (selection.isFromTail()) {
+            return options.withFromTail();
+        }
+        return selection.hasFromTime() ? options.withFromTime(RunClock.toInstant(selection.fromMicros())) : options;
+    }
+}

@@ -1,0 +1,182 @@
+package io.tierstream.checker.workload;
+
+import io.tierstream.checker.history.Delivery;
+import io.tierstream.checker.history.Position;
+import io.tierstream.checker.history.ReadHistory;
+import io.tierstream.checker.history.RunClock;
+import io.tierstream.checker.history.Selection;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RebalanceInProgressException;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+
+/** Produces and consumes with Apache Kafka's Java client. */
+final class KafkaClients {
+    private static final int REQUEST_TIMEOUT_MILLIS = 5_000;
+
+    private KafkaClients() {}
+
+    /** Runs an idempotent producer. It retries without limit, because Kafka permits a gap after an expired batch. */
+    static void runProducer(ClientContext context, double eventsPerSecond) {
+        Map<String, Object> settings = Map.of(
+                "bootstrap.servers",
+                context.endpoints().kafkaEndpoints(),
+                "enable.idempotence",
+                true,
+                "compression.type",
+                context.chooseElement(List.of("none", "gzip", "snappy", "lz4", "zstd")),
+                "max.request.size",
+                2 << 20,
+                "request.timeout.ms",
+                REQUEST_TIMEOUT_MILLIS,
+                "max.block.ms",
+                Integer.MAX_VALUE,
+                "delivery.timeout.ms",
+                Integer.MAX_VALUE);
+        var source = new EventSource(context.stream(), context.random(), eventsPerSecond, true);
+        try (var producer = new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer())) {
+            while (context.isRunning()) {
+                source.awaitEvents(10).forEach(event -> sendEvent(context, producer, event));
+            }
+        }
+    }
+
+    private static void sendEvent(
+            ClientContext context, KafkaProducer<byte[], byte[]> producer, EventSource.SentEvent event) {
+        var record = new ProducerRecord<>(
+                context.getStreamName(),
+                null,
+                event.metadata().eventTimeMicros() / 1_000,
+                event.getKeyBytes(),
+                event.value());
+        event.metadata().toNativeHeaders().forEach(header -> record.headers().add(header.name(), header.value()));
+        producer.send(record, (result, exception) -> {
+            if (exception != null) {
+                context.recordFailure(exception);
+                return;
+            }
+            event.recordAcknowledgement();
+            if (result.hasOffset()) {
+                event.key().recordPosition(event.index(), new Position.Kafka(result.partition(), result.offset()));
+            }
+        });
+    }
+
+    /** Runs the only member of a consumer group, so that no replaced member can return a committed record. */
+    static void runGroupMember(ClientContext context, ReadHistory group) {
+        group.recordMemberFailure(); // It leaves without committing its last polls.
+        Map<String, Object> settings = Map.of(
+                "group.id",
+                context.getStreamName(),
+                "auto.offset.reset",
+                "earliest",
+                "session.timeout.ms",
+                4_000,
+                "heartbeat.interval.ms",
+                1_000,
+                "max.poll.interval.ms",
+                20_000);
+        try (var consumer = createConsumer(context, settings)) {
+            var hasLostPartitions = new AtomicBoolean();
+            consumer.subscribe(List.of(context.getStreamName()), new ConsumerRebalanceListener() {
+                @Override
+                public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
+                    hasLostPartitions.set(true);
+                }
+
+                @Override
+                public void onPartitionsAssigned(Collection<TopicPartition> partitions) {}
+            });
+            GroupMembers.consumeEvents(context, group, () -> pollRecords(context, consumer, group, Map.of()), () -> {
+                if (hasLostPartitions.get()) {
+                    throw new RebalanceInProgressException(
+                            "a rebalance has reset the positions that were to be committed");
+                }
+                consumer.commitSync();
+            });
+        }
+    }
+
+    /** Reads up to the latest offsets, from the earliest ones or from the latest ones of a second before. */
+    static void readToLatestOffsets(ClientContext context, boolean isFromTail) {
+        try (var consumer = createConsumer(context, Map.of("auto.offset.reset", "none"))) {
+            List<TopicPartition> partitions = IntStream.range(0, Workload.PARTITION_COUNT)
+                    .mapToObj(partition -> new TopicPartition(context.getStreamName(), partition))
+                    .toList();
+            consumer.assign(partitions);
+            long requestMicros = RunClock.getMicros();
+            (isFromTail ? consumer.endOffsets(partitions) : consumer.beginningOffsets(partitions))
+                    .forEach(consumer::seek);
+            ReadHistory read = context.stream()
+                    .addRead(
+                            context.name(),
+                            ReadHistory.Kind.READER,
+                            isFromTail ? Selection.ALL.withFromTail() : Selection.ALL,
+                            RunClock.getIntervalSince(requestMicros));
+            RunClock.sleepMillis(1_000);
+            requestMicros = RunClock.getMicros();
+            Map<TopicPartition, Long> endOffsets = consumer.endOffsets(partitions);
+            while (endOffsets.entrySet().stream().anyMatch(end -> consumer.position(end.getKey()) < end.getValue())) {
+                pollRecords(context, consumer, read, endOffsets);
+            }
+            read.recordEnd(RunClock.getIntervalSince(requestMicros));
+        }
+    }
+
+    private static KafkaConsumer<byte[], byte[]> createConsumer(
+            ClientContext context, Map<String, Object> extraSettings) {
+        Map<String, Object> settings = new HashMap<>(extraSettings);
+        settings.put("bootstrap.servers", context.endpoints().kafkaEndpoints());
+        settings.put("enable.auto.commit", false);
+        settings.put("request.timeout.ms", REQUEST_TIMEOUT_MILLIS);
+        return new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+    }
+
+    /** Polls once, and records the events, except those at or after an entry of {@code endOffsets}. */
+    private static List<Delivery> pollRecords(
+            ClientContext context,
+            KafkaConsumer<byte[], byte[]> consumer,
+            ReadHistory read,
+            Map<TopicPartition, Long> endOffsets) {
+        long requestMicros = RunClock.getMicros();
+        List<Delivery> deliveries = new ArrayList<>();
+        for (ConsumerRecord<byte[], byte[]> record : consumer.poll(Duration.ofMillis(100))) {
+            if (record.offset()
+                    < endOffsets.getOrDefault(new TopicPartition(record.topic(), record.partition()), Long.MAX_VALUE)) {
+                deliveries.add(decodeRecord(context, record));
+                read.recordDelivery(deliveries.getLast(), RunClock.getIntervalSince(requestMicros));
+            }
+        }
+        return deliveries;
+    }
+
+    private static Delivery decodeRecord(ClientContext context, ConsumerRecord<byte[], byte[]> record) {
+        List<Map.Entry<String, String>> headers = Arrays.stream(record.headers().toArray())
+                .map(header -> Map.entry(header.key(), EventCodec.decodeText(header.value())))
+                .toList();
+        // An event without metadata shows its append time as the timestamp.
+        var metadata = headers.isEmpty()
+                ? EventCodec.Metadata.NONE
+                : new EventCodec.Metadata(record.timestamp() * 1_000, headers);
+        return EventCodec.decodeDelivery(
+                context.getStreamName(),
+                EventCodec.decodeText(record.key()),
+                record.value(),
+                metadata,
+                new Position.Kafka(record.partition(), record.offset()));
+    }
+}

@@ -1,0 +1,73 @@
+package io.tierstream.checker.workload;
+
+import io.tierstream.checker.cluster.LocalCluster;
+import io.tierstream.checker.history.Delivery;
+import io.tierstream.checker.history.Interval;
+import io.tierstream.checker.history.Position;
+import io.tierstream.checker.history.ReadHistory;
+import io.tierstream.checker.history.RunClock;
+import io.tierstream.checker.history.Selection;
+import io.tierstream.client.Admin;
+import io.tierstream.protocol.model.Bytes;
+import java.nio.file.Path;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+
+/** Flushes a stream, and queries its SQL view with DuckDB, which reads the bucket's files without any node. */
+final class SqlClient {
+    private static final String QUERY = """
+            SELECT decode(key), value, segment_id, event_offset, epoch_us(append_time), epoch_us(event_time),
+                headers[1].name, decode(headers[1].value)
+            FROM "%s" ORDER BY segment_id, event_offset""";
+
+    private SqlClient() {}
+
+    static void queryAfterFlush(ClientContext context, Path objectDirectory) {
+        long flushMicros = RunClock.getMicros();
+        Admin admin = context.client().getAdmin();
+        admin.flushStream(context.getStreamName());
+        RunClock.sleepMillis(context.random().nextInt(3_000));
+        Selection selection = Selection.ALL
+                .withKeys(EventSource.chooseRegionPrefix(context.random()), false)
+                .withTimes(flushMicros - 30_000_000, Long.MAX_VALUE);
+        long requestMicros = RunClock.getMicros();
+        String view = admin.createSqlView(
+                context.getStreamName(),
+                Bytes.ofUtf8(selection.keyText()),
+                RunClock.toInstant(selection.fromMicros()),
+                null,
+                objectDirectory + "/");
+        Interval listing = RunClock.getIntervalSince(requestMicros);
+        try (var connection = DriverManager.getConnection("jdbc:duckdb:");
+                var statement = connection.createStatement()) {
+            statement.execute("SET threads = 1; SET autoinstall_known_extensions = false");
+            statement.execute(view);
+            try (ResultSet rows = statement.executeQuery(QUERY.formatted(context.getStreamName()))) {
+                ReadHistory read =
+                        context.stream().addRead(context.name(), ReadHistory.Kind.KEY_ORDERED, selection, listing);
+                while (rows.next()) {
+                    read.recordDelivery(decodeRow(context.getStreamName(), rows), listing);
+                }
+                read.recordEnd(new Interval(flushMicros, listing.responseMicros()));
+            }
+        } catch (SQLException exception) {
+            boolean mayBeDeleted = RunClock.getMicrosAfter(LocalCluster.DELETION_DELAY.negated()) > requestMicros;
+            throw new RequestException("SQL_ERROR", mayBeDeleted, exception.toString());
+        }
+    }
+
+    private static Delivery decodeRow(String streamName, ResultSet row) throws SQLException {
+        var metadata = row.getString(7) == null
+                ? EventCodec.Metadata.NONE
+                : new EventCodec.Metadata(row.getLong(6), List.of(Map.entry(row.getString(7), row.getString(8))));
+        return EventCodec.decodeDelivery(
+                streamName,
+                row.getString(1),
+                row.getBytes(2),
+                metadata,
+                new Position.Native(row.getLong(3), row.getLong(4), row.getLong(5)));
+    }
+}

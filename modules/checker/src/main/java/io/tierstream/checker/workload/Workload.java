@@ -1,0 +1,236 @@
+package io.tierstream.checker.workload;
+
+import io.tierstream.checker.cluster.Endpoints;
+import io.tierstream.checker.history.History;
+import io.tierstream.checker.history.Interval;
+import io.tierstream.checker.history.ReadHistory;
+import io.tierstream.checker.history.RunClock;
+import io.tierstream.checker.history.Selection;
+import io.tierstream.checker.history.StreamHistory;
+import io.tierstream.client.ClientOptions;
+import io.tierstream.client.TierstreamClient;
+import io.tierstream.client.WriterOptions;
+import io.tierstream.protocol.model.Priority;
+import io.tierstream.protocol.model.Routing;
+import io.tierstream.protocol.model.StreamConfig;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.BiConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The streams of a run, and the clients of each. */
+public final class Workload {
+    static final int PARTITION_COUNT = 6;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(Workload.class);
+    private static final Duration RETENTION = Duration.ofSeconds(20);
+    /** Outlasts every fault, so that a member of the orderly group never fails. */
+    private static final ClientOptions CLIENT_OPTIONS = ClientOptions.DEFAULT.withRequestTimeout(Duration.ofMinutes(2));
+
+    private final History history;
+    private final Endpoints endpoints;
+    private final Random random;
+    private final int eventsPerSecond;
+    private final Duration progressTimeout;
+    private final TierstreamClient client;
+    private final String namePrefix = "check-" + Long.toString(RunClock.getMicros(), Character.MAX_RADIX) + "-";
+    /** Writers, bounded reads and administration. */
+    private final ClientThreads load;
+    /** Readers that must reach the final tail. */
+    private final ClientThreads followers;
+
+    private final List<ReadHistory> groups = new ArrayList<>();
+    private final StreamHistory ordered;
+    private final StreamHistory hashed;
+    private final StreamHistory partitioned;
+    private final StreamHistory truncated;
+    private final StreamHistory retained;
+
+    /** Creates the streams. Their segment targets are low, so that the load splits and merges them. */
+    public Workload(History history, Endpoints endpoints, long seed, int eventsPerSecond, Duration progressTimeout) {
+        this.history = history;
+        this.endpoints = endpoints;
+        this.random = new Random(seed);
+        this.eventsPerSecond = eventsPerSecond;
+        this.progressTimeout = progressTimeout;
+        client = TierstreamClient.connect(endpoints.nativeEndpoints(), CLIENT_OPTIONS);
+        load = new ClientThreads(history, endpoints, client, random);
+        followers = new ClientThreads(history, endpoints, client, random);
+        long targetBytesPerSecond = 15L * eventsPerSecond;
+        var config = new StreamConfig(Routing.ORDERED, targetBytesPerSecond, 0, Priority.NORMAL);
+        ordered = createStream("ordered", config);
+        hashed = createStream("hashed", new StreamConfig(Routing.HASHED, targetBytesPerSecond, 0, Priority.HIGH));
+        partitioned = createStream("partitioned", StreamConfig.DEFAULT.withPartitions(PARTITION_COUNT));
+        truncated = createStream("truncated", new StreamConfig(Routing.ORDERED, targetBytesPerSecond, 0, Priority.LOW));
+        retained = createStream("retained", config.withRetention(RETENTION.toMillis(), 0));
+    }
+
+    private StreamHistory createStream(String suffix, StreamConfig config) {
+        client.getAdmin().createStream(namePrefix + suffix, config, List.of());
+        return history.addStream(namePrefix + suffix, Duration.ofMillis(config.retentionMillis()));
+    }
+
+    private List<StreamHistory> getStreams() {
+        return List.of(ordered, hashed, partitioned, truncated, retained);
+    }
+
+    public void startClients() {
+        startWriters();
+        startReaders();
+        startGroups();
+        for (StreamHistory stream : List.of(ordered, truncated, retained)) {
+            load.startLoop("scale", stream, 700, AdminClients::scaleStream);
+        }
+        load.startLoop("move", partitioned, 2_000, AdminClients::movePartition);
+        load.startLoop("truncate", truncated, 3_000, AdminClients::truncateStream);
+        load.startLoop("retention", retained, 2_000, AdminClients::awaitRetention);
+        load.startLoop(
+                "recreate",
+                history.addStream(namePrefix + "recreated", Duration.ZERO),
+                200,
+                AdminClients::recreateStream);
+    }
+
+    /** Starts the queries, which need the files of the bucket in {@code objectDirectory}. */
+    public void startSqlClients(Path objectDirectory) {
+        for (StreamHistory stream : List.of(ordered, truncated)) {
+            load.startLoop("sql", stream, 4_000, context -> SqlClient.queryAfterFlush(context, objectDirectory));
+        }
+    }
+
+    /** Starts 20 shares of the rate. */
+    private void startWriters() {
+        double share = eventsPerSecond / 20.0;
+        for (StreamHistory stream : getStreams()) {
+            load.startLoop(
+                    "java-writer",
+                    stream,
+                    0,
+                    context -> JavaWriters.runWriter(context, WriterOptions.DEFAULT, 1.5 * share));
+        }
+        for (boolean isDedicated : List.of(false, true)) {
+            WriterOptions options = WriterOptions.DEFAULT.withDedicatedConnections(isDedicated);
+            load.startLoop("java-writer", ordered, 0, context -> JavaWriters.runWriter(context, options, 3 * share));
+        }
+        load.startLoop(
+                "failing-writer",
+                ordered,
+                0,
+                context -> JavaWriters.runWriter(context, JavaWriters.SHORT_TIMEOUTS, share / 2));
+        for (StreamHistory stream : List.of(ordered, partitioned, truncated)) {
+            load.startLoop(
+                    "restarting-writer",
+                    stream,
+                    0,
+                    context -> BatchWriter.runWriter(context, JavaWriters::sendBatchWithCrashes, share / 2, 1_000));
+        }
+        for (StreamHistory stream : List.of(ordered, hashed)) {
+            load.startLoop(
+                    "http-writer",
+                    stream,
+                    0,
+                    context -> BatchWriter.runWriter(context, HttpClients::sendBatch, share / 2, 200));
+        }
+        load.startLoop(
+                "cli-writer",
+                ordered,
+                0,
+                context -> BatchWriter.runWriter(context, CommandClients::sendBatch, share / 2, 5_000));
+        for (StreamHistory stream : List.of(ordered, partitioned, partitioned)) {
+            load.startLoop("kafka-producer", stream, 0, context -> KafkaClients.runProducer(context, share));
+        }
+    }
+
+    private void startReaders() {
+        followers.startLoop("follower", ordered, 0, context -> JavaReaders.followStream(context, Duration.ofDays(365)));
+        for (StreamHistory stream : getStreams()) {
+            followers.startLoop(
+                    "resuming-follower",
+                    stream,
+                    0,
+                    context -> JavaReaders.followStream(context, Duration.ofSeconds(10)));
+            load.startLoop(
+                    "java-reader", stream, stream.equals(ordered) ? 200 : 1_000, JavaReaders::readRandomSelection);
+        }
+        for (StreamHistory stream : List.of(ordered, truncated)) {
+            load.startLoop("http-reader", stream, 700, HttpClients::readRandomSelection);
+        }
+        load.startLoop("cli-reader", ordered, 6_000, CommandClients::readRandomSelection);
+        load.startLoop("kafka-reader", partitioned, 500, context -> KafkaClients.readToLatestOffsets(context, true));
+    }
+
+    private void startGroups() {
+        startGroup("orderly-group", ordered, 3, GroupMembers::runOrderlyMember);
+        startGroup("failing-group", hashed, 3, GroupMembers::runFailingMember);
+        startGroup("kafka-group", partitioned, 1, KafkaClients::runGroupMember);
+    }
+
+    private void startGroup(
+            String name, StreamHistory stream, int memberCount, BiConsumer<ClientContext, ReadHistory> member) {
+        ReadHistory group = stream.addRead(
+                name, ReadHistory.Kind.GROUP, Selection.ALL, RunClock.getIntervalSince(RunClock.getMicros()));
+        groups.add(group);
+        for (int index = 0; index < memberCount; index++) {
+            followers.startLoop(name, stream, 200, context -> member.accept(context, group));
+        }
+    }
+
+    /** Returns whether every stream has confirmed an event that was sent after {@code micros}. */
+    public boolean hasAppendedSince(long micros) {
+        return getStreams().stream()
+                .allMatch(stream -> stream.getKeys().stream()
+                        .anyMatch(key -> key.getConfirmedCount() > 0
+                                && key.getSendMicros(key.getConfirmedCount() - 1) > micros));
+    }
+
+    /** Stops the clients, and reads each stream before and after a flush. Returns false if a client does not finish. */
+    public boolean finishClients() {
+        LOGGER.info("Stopping the clients");
+        if (!load.stopThreads(progressTimeout)) {
+            return false;
+        }
+        var end = new Interval(RunClock.getMicros(), Interval.NEVER);
+        boolean haveFollowersFinished = followers.stopThreads(progressTimeout);
+        groups.forEach(group -> group.recordEnd(end));
+        LOGGER.info("Reading every stream");
+        var readers = new ClientThreads(history, endpoints, client, random);
+        for (StreamHistory stream : getStreams()) {
+            readers.startOperation("final-reader", stream, context -> {
+                JavaReaders.readWholeStream(context);
+                client.getAdmin().flushStream(stream.getName());
+                JavaReaders.readWholeStream(context);
+                AdminClients.recordTotals(context);
+            });
+        }
+        readers.startOperation(
+                "final-kafka-reader", partitioned, context -> KafkaClients.readToLatestOffsets(context, false));
+        if (!readers.stopThreads(progressTimeout) || !haveFollowersFinished) {
+            return false;
+        }
+        client.close();
+        return true;
+    }
+
+    /** Restores the flushed streams into a new cluster at the same endpoints, and reads them. */
+    public void restoreStreams() {
+        LOGGER.info("Restoring from the bucket");
+        try (var newClient = TierstreamClient.connect(endpoints.nativeEndpoints(), CLIENT_OPTIONS)) {
+            newClient.getAdmin().restoreCluster();
+            var readers = new ClientThreads(history, endpoints, newClient, random);
+            getStreams()
+                    .forEach(stream -> readers.startOperation("restored-reader", stream, JavaReaders::readWholeStream));
+            readers.startOperation(
+                    "restored-kafka-reader", partitioned, context -> KafkaClients.readToLatestOffsets(context, false));
+            if (readers.stopThreads(progressTimeout)) {
+                newClient
+                        .getAdmin()
+                        .listStreams()
+                        .forEach(stream -> newClient.getAdmin().deleteStream(stream.name()));
+            }
+        }
+    }
+}
