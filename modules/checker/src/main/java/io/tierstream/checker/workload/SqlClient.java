@@ -18,10 +18,9 @@ import java.util.Map;
 
 /** Flushes a stream, and queries its SQL view with DuckDB, which reads the bucket's files without any node. */
 final class SqlClient {
-    private static final String QUERY = """
-            SELECT decode(key), value, segment_id, event_offset, epoch_us(append_time), epoch_us(event_time),
-                headers[1].name, decode(headers[1].value)
-            FROM "%s" ORDER BY segment_id, event_offset""";
+    private static final String COLUMNS = """
+            decode(key), value, segment_id, event_offset, epoch_us(append_time), epoch_us(event_time),
+                headers[1].name, decode(headers[1].value)""";
 
     private SqlClient() {}
 
@@ -45,7 +44,8 @@ final class SqlClient {
                 var statement = connection.createStatement()) {
             statement.execute("SET threads = 1; SET autoinstall_known_extensions = false");
             statement.execute(view);
-            try (ResultSet rows = statement.executeQuery(QUERY.formatted(context.getStreamName()))) {
+            try (ResultSet rows = statement.executeQuery("SELECT %s FROM \"%s\" ORDER BY segment_id, event_offset"
+                    .formatted(COLUMNS, context.getStreamName()))) {
                 ReadHistory read =
                         context.stream().addRead(context.name(), ReadHistory.Kind.KEY_ORDERED, selection, listing);
                 while (rows.next()) {
