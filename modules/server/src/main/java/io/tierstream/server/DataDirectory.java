@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * lock      empty; locked while a node runs
  * identity  format.version, node.id and, once the node has joined, cluster.id and the voters; replaced atomically
+ * tokens    the token table that a secured node last learned
  * journal/  the journal replica
  * raft/     a voter's log and snapshots
  * </pre>

@@ -23,6 +23,7 @@ import java.util.stream.IntStream;
 final class InProcessCluster implements AutoCloseable {
     private static final String HOST = "127.0.0.1";
     private static final int MAX_NODE_COUNT = 4;
+    static final int PORT_COUNT = 3 * MAX_NODE_COUNT;
 
     final BlockingQueue<Throwable> fatalErrors = new LinkedBlockingQueue<>();
 
@@ -30,11 +31,16 @@ final class InProcessCluster implements AutoCloseable {
     private final int voterCount;
     private final S3Emulator emulator;
     private final URI emulatorUrl;
-    private final int firstPort = LoopbackPorts.reserveRange(3 * MAX_NODE_COUNT);
+    private final int firstPort;
     private final Map<Integer, NodeProcess> nodes = new TreeMap<>();
     private final ResourceStack clients = new ResourceStack();
 
     InProcessCluster(Path directory, int voterCount) throws IOException {
+        this(directory, voterCount, LoopbackPorts.reserveRange(PORT_COUNT));
+    }
+
+    InProcessCluster(Path directory, int voterCount, int firstPort) throws IOException {
+        this.firstPort = firstPort;
         this.directory = directory;
         this.voterCount = voterCount;
         this.emulator = S3Emulator.start(HOST, 0, directory.resolve("objects"));
@@ -42,8 +48,10 @@ final class InProcessCluster implements AutoCloseable {
         createBucket("bucket");
     }
 
-    void createBucket(String name) throws IOException {
+    /** Creates a bucket unless it exists, and returns its URL. */
+    URI createBucket(String name) throws IOException {
         new S3EmulatorClient(emulatorUrl).createBucket(name);
+        return emulatorUrl.resolve("/" + name);
     }
 
     /** Returns a client that knows only one node at first. It is closed with the cluster. */

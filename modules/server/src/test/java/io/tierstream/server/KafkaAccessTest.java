@@ -16,7 +16,6 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -161,20 +160,7 @@ class KafkaAccessTest {
     }
 
     private Map<String, Object> getSettings(Token token) {
-        return new HashMap<>(Map.of(
-                "bootstrap.servers",
-                SecuredCluster.HOST + ":" + port,
-                "security.protocol",
-                "SASL_SSL",
-                "ssl.truststore.type",
-                "PEM",
-                "ssl.truststore.location",
-                secured.authority.getCaFile().toString(),
-                "sasl.mechanism",
-                "PLAIN",
-                "sasl.jaas.config",
-                "org.apache.kafka.common.security.plain.PlainLoginModule required username=\"token\" password=\"%s\";"
-                        .formatted(token.formatWithSecret())));
+        return secured.getKafkaSettings(port, token);
     }
 
     private Socket connectTls() throws IOException {

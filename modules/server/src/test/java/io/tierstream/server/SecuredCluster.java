@@ -10,7 +10,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -26,12 +28,17 @@ final class SecuredCluster implements AutoCloseable {
     private final ResourceStack clients = new ResourceStack();
 
     SecuredCluster(Path directory, int voterCount, String... settings) throws IOException {
-        this.settings = List.of(settings);
+        this(directory, new InProcessCluster(directory, voterCount), List.of(settings));
+        IntStream.rangeClosed(1, voterCount).forEach(this::startNode);
+    }
+
+    /** Starts no node. */
+    SecuredCluster(Path directory, InProcessCluster cluster, List<String> settings) throws IOException {
+        this.cluster = cluster;
+        this.settings = settings;
         authority = new ClusterAuthority(directory.resolve("security"));
         authority.generateFiles(List.of(HOST));
         adminToken = Token.parse(Files.readString(authority.getAdminTokenFile()));
-        cluster = new InProcessCluster(directory, voterCount);
-        IntStream.rangeClosed(1, voterCount).forEach(this::startNode);
     }
 
     void startNode(int nodeId) {
@@ -53,6 +60,24 @@ final class SecuredCluster implements AutoCloseable {
                         .withThreadCount(1)
                         .withConnectTimeout(Duration.ofSeconds(60))
                         .withCredentials(new Credentials(authority.getCaFile(), token))));
+    }
+
+    /** Returns the modifiable settings of a Kafka client for the listener on {@code port}. */
+    Map<String, Object> getKafkaSettings(int port, Token token) {
+        return new HashMap<>(Map.of(
+                "bootstrap.servers",
+                HOST + ":" + port,
+                "security.protocol",
+                "SASL_SSL",
+                "ssl.truststore.type",
+                "PEM",
+                "ssl.truststore.location",
+                authority.getCaFile().toString(),
+                "sasl.mechanism",
+                "PLAIN",
+                "sasl.jaas.config",
+                "org.apache.kafka.common.security.plain.PlainLoginModule required username=\"token\" password=\"%s\";"
+                        .formatted(token.formatWithSecret())));
     }
 
     /** Returns a new token once node 1 accepts it. */

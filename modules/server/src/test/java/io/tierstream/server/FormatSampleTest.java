@@ -1,0 +1,125 @@
+package io.tierstream.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierstream.client.EventWriter;
+import io.tierstream.client.WriterOptions;
+import io.tierstream.protocol.netty.LoopbackPorts;
+import io.tierstream.server.config.NodeConfig;
+import io.tierstream.server.security.ClusterAuthority;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Opens the committed samples of every format version. {@code docs/formats.md} says what to do when a format changes. */
+@Timeout(120)
+class FormatSampleTest {
+    static final Path SAMPLES_DIRECTORY = Path.of("src/test/samples");
+    static final String RECORDS_FILE = "records.tsv";
+    static final String ARCHIVE_FILE = "cluster.zip";
+    static final String EVENTS_FILE = "expected-events.txt";
+    static final String TIERED_EVENTS_FILE = "expected-tiered-events.txt";
+    static final String METADATA_FILE = "expected-metadata.txt";
+
+    @TempDir
+    Path directory;
+
+    /** Returns the directory of each version, oldest first. */
+    static List<Path> listVersions() throws IOException {
+        try (Stream<Path> versions = Files.list(SAMPLES_DIRECTORY)) {
+            return versions.sorted(Comparator.comparing(
+                            path -> Integer.valueOf(path.getFileName().toString())))
+                    .toList();
+        }
+    }
+
+    @Test
+    void newestVersionHasEveryStoredRecordType() throws IOException {
+        List<String> missingSamples = new ArrayList<>(RecordSamples.createSamples());
+        missingSamples.removeAll(Files.readAllLines(listVersions().getLast().resolve(RECORDS_FILE)));
+
+        assertThat(missingSamples)
+                .as("changed stored types; see docs/formats.md")
+                .isEmpty();
+    }
+
+    @ParameterizedTest
+    @MethodSource("listVersions")
+    void decodesEveryRecord(Path version) throws IOException {
+        assertThat(Files.readAllLines(version.resolve(RECORDS_FILE)))
+                .isNotEmpty()
+                .allSatisfy(sample -> {
+                    String[] fields = sample.split("\t", -1);
+                    assertThat(RecordSamples.decodeSample(fields[0], fields[1])).isEqualTo(fields[2]);
+                });
+    }
+
+    @ParameterizedTest
+    @MethodSource("listVersions")
+    void nodeRecoversDataDirectoryAndBuckets(Path version) throws Exception {
+        extractArchive(version, _ -> true);
+
+        try (SampleCluster cluster = startCluster()) {
+            assertThat(cluster.describeEvents()).containsExactlyElementsOf(readLines(EVENTS_FILE));
+            assertThat(cluster.describeMetadata()).containsExactlyElementsOf(readLines(METADATA_FILE));
+
+            WriterOptions options = WriterOptions.DEFAULT.withCallerSequences(SampleCluster.WRITER_ID);
+            try (EventWriter writer = cluster.client.createWriter(SampleCluster.MAIN_STREAM, options)) {
+                writer.appendWithSequence(0, "key-1".getBytes(UTF_8), null).join();
+                assertThat(writer.getDuplicateCount()).isEqualTo(1);
+            }
+            cluster.admin.flushStream(SampleCluster.MAIN_STREAM);
+            assertThat(cluster.describeEvents()).containsExactlyElementsOf(readLines(EVENTS_FILE));
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("listVersions")
+    void newClusterRestoresBuckets(Path version) throws IOException {
+        extractArchive(version, name -> !name.startsWith("node-1/"));
+        String clusterId = NodeConfig.readSettings(directory.resolve("objects/bucket/owner/0"))
+                .get("cluster_id");
+
+        try (SampleCluster cluster = startCluster("restore.cluster-id=" + clusterId)) {
+            cluster.admin.restoreCluster();
+
+            assertThat(cluster.describeEvents()).containsExactlyElementsOf(readLines(TIERED_EVENTS_FILE));
+        }
+    }
+
+    private SampleCluster startCluster(String... settings) throws IOException {
+        return new SampleCluster(directory, LoopbackPorts.reserveRange(InProcessCluster.PORT_COUNT + 1), settings);
+    }
+
+    private List<String> readLines(String fileName) throws IOException {
+        return Files.readAllLines(directory.resolve(fileName));
+    }
+
+    /** Generates new certificates, and extracts the selected files over them. */
+    private void extractArchive(Path version, Predicate<String> nameFilter) throws IOException {
+        new ClusterAuthority(directory.resolve("security")).generateFiles(List.of(SecuredCluster.HOST));
+        try (var input = new ZipInputStream(Files.newInputStream(version.resolve(ARCHIVE_FILE)))) {
+            for (ZipEntry entry = input.getNextEntry(); entry != null; entry = input.getNextEntry()) {
+                if (nameFilter.test(entry.getName())) {
+                    Path file = directory.resolve(entry.getName());
+                    Files.createDirectories(file.getParent());
+                    Files.copy(input, file, StandardCopyOption.REPLACE_EXISTING);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,277 @@
+package io.tierstream.server;
+
+import static io.tierstream.server.SampleCluster.MAIN_STREAM;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.ssl.ClientAuth;
+import io.tierstream.client.EventWriter;
+import io.tierstream.client.GroupOptions;
+import io.tierstream.client.GroupReader;
+import io.tierstream.client.ReaderOptions;
+import io.tierstream.client.ResumableReader;
+import io.tierstream.client.WriterOptions;
+import io.tierstream.protocol.event.Header;
+import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.message.SegmentMessage;
+import io.tierstream.protocol.model.Address;
+import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.LineageMark;
+import io.tierstream.protocol.model.Priority;
+import io.tierstream.protocol.model.Routing;
+import io.tierstream.protocol.model.StreamConfig;
+import io.tierstream.protocol.netty.NettyRuntime;
+import io.tierstream.protocol.rpc.RequestChannel;
+import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.protocol.runtime.Service;
+import io.tierstream.protocol.security.Permission;
+import io.tierstream.protocol.security.Right;
+import io.tierstream.protocol.security.Token;
+import io.tierstream.server.security.SecurityDirectory;
+import io.tierstream.store.catalog.CatalogManifest;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
+import org.apache.kafka.clients.admin.AdminClient;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Writes the samples that {@link FormatSampleTest} opens. It runs only by name; {@code docs/formats.md} has the command. */
+class FormatSampleWriter {
+    /** Outside the range of {@code LoopbackPorts}, so that an address in a sample never belongs to another test. */
+    private static final int FIRST_PORT = 8380;
+
+    private static final String TOPIC = "partitioned";
+    private static final String TRUNCATED_STREAM = "truncated";
+
+    /** Enough streams with little data to share a chunk. */
+    private static final List<String> SMALL_STREAMS = List.of("hashed", TOPIC, TRUNCATED_STREAM, "small-1", "small-2");
+
+    @TempDir
+    Path directory;
+
+    private final List<String> appendedEvents = new ArrayList<>();
+    private SampleCluster cluster;
+    private int nextSequence;
+
+    @Test
+    @Timeout(600)
+    void writeSamples() throws Exception {
+        String version = requireNonNull(System.getProperty("sample.version"), "-Dsample.version=N is required");
+        Path outputDirectory = Files.createDirectories(FormatSampleTest.SAMPLES_DIRECTORY.resolve(version));
+        // Each start begins a Raft log segment, so the snapshot of the second run purges most of these entries.
+        try (var _ = startCluster()) {
+            createStreams();
+            addRaftEntries(8800);
+        }
+        try (var _ = startCluster()) {
+            writeHistory();
+            changeGroupsAndTokens("in-checkpoint", 0);
+            addRaftEntries(1300);
+            writeCheckpoint();
+
+            cluster.admin.scaleStream(MAIN_STREAM, List.of(Bytes.ofUtf8("key-2")), List.of());
+            appendToAllStreams();
+            flushStreams();
+            List<String> tieredEvents = cluster.describeEvents();
+
+            changeGroupsAndTokens("in-log", 1);
+            appendToAllStreams();
+            appendEvents(MAIN_STREAM, 8, 20_000);
+            appendEvents(MAIN_STREAM, 1, 5 << 20);
+            List<String> events = cluster.describeEvents();
+            assertThat(events.stream().map(line -> line.substring(0, line.lastIndexOf(" at "))))
+                    .containsExactlyInAnyOrderElementsOf(appendedEvents);
+            Files.write(directory.resolve(FormatSampleTest.TIERED_EVENTS_FILE), tieredEvents);
+            Files.write(directory.resolve(FormatSampleTest.EVENTS_FILE), events);
+            Files.write(directory.resolve(FormatSampleTest.METADATA_FILE), cluster.describeMetadata());
+        }
+        for (String name : List.of("snapshot.", "tokens", "-shared.parquet", ".pages", "lineage/")) {
+            assertThat(findFiles(name)).as(name).isNotEmpty();
+        }
+        writeArchive(outputDirectory.resolve(FormatSampleTest.ARCHIVE_FILE));
+        Files.write(outputDirectory.resolve(FormatSampleTest.RECORDS_FILE), RecordSamples.createSamples());
+    }
+
+    private SampleCluster startCluster() throws IOException {
+        cluster = new SampleCluster(directory, FIRST_PORT, "catalog.interval=100ms", "catalog.deletion-delay=0s");
+        return cluster;
+    }
+
+    private void createStreams() {
+        StreamConfig hashed = new StreamConfig(Routing.HASHED, 1_000_000, 0, Priority.HIGH).withQuota(50_000_000);
+        cluster.admin.createStream(
+                "hashed", hashed.withRetention(Duration.ofDays(36_500).toMillis(), 1L << 40), List.of());
+        cluster.admin.createStream(TOPIC, StreamConfig.DEFAULT.withPartitions(2), List.of());
+        List.of(MAIN_STREAM, TRUNCATED_STREAM, "small-1", "small-2", "deleted").forEach(cluster.admin::createStream);
+        cluster.admin.deleteStream("deleted");
+    }
+
+    /** Opening a named writer commits one entry. */
+    private void addRaftEntries(int entryCount) {
+        for (int index = 0; index < entryCount; index++) {
+            cluster.client
+                    .createWriter(MAIN_STREAM, WriterOptions.DEFAULT.withWriterId("idle"))
+                    .close();
+        }
+    }
+
+    /** Leaves a slice with several pages, a lineage mark, and the index pages of a truncation. */
+    private void writeHistory() throws Exception {
+        appendEvents(TRUNCATED_STREAM, 4, 10);
+        appendedEvents.clear();
+        Instant startTime = Instant.now();
+        appendEvents(MAIN_STREAM, 24, 100_000);
+        flushStreams();
+        List<Bytes> boundary = List.of(Bytes.ofUtf8("key-1"));
+        for (int epoch = 0; epoch < LineageMark.INTERVAL_EPOCHS; epoch += 2) {
+            cluster.admin.scaleStream(MAIN_STREAM, boundary, List.of());
+            appendEvents(MAIN_STREAM, 4, 10);
+            flushStreams();
+            cluster.admin.scaleStream(MAIN_STREAM, List.of(), boundary);
+        }
+        while (Files.notExists(
+                directory.resolve("objects/extra/data"))) { // A hash of its key selects a chunk's bucket.
+            appendEvents(MAIN_STREAM, 1, 10);
+            flushStreams();
+        }
+        try (ResumableReader reader = cluster.client.createReader(MAIN_STREAM, ReaderOptions.DEFAULT.withFromTail())) {
+            Files.writeString(
+                    directory.resolve(SampleCluster.CUT_FILE), reader.getCut().encodeText());
+        }
+        appendToAllStreams();
+        flushStreams();
+        cluster.admin.truncateStream(TRUNCATED_STREAM, startTime);
+        waitUntil(() -> !findFiles(".pages").isEmpty());
+    }
+
+    private void changeGroupsAndTokens(String name, int partition) throws Exception {
+        try (GroupReader reader =
+                cluster.client.joinReaderGroup(MAIN_STREAM, name, GroupOptions.DEFAULT.withFollow(false))) {
+            while (!reader.isEndOfStream()) {
+                reader.poll(Duration.ofSeconds(1));
+            }
+        }
+        try (var kafka = AdminClient.create(cluster.getKafkaSettings())) {
+            var offsets = Map.of(new TopicPartition(TOPIC, partition), new OffsetAndMetadata(partition + 1, name));
+            kafka.alterConsumerGroupOffsets(SampleCluster.KAFKA_GROUP, offsets)
+                    .all()
+                    .get();
+        }
+        Token token = cluster.secured.createToken(name, new Permission(Right.READ, MAIN_STREAM));
+        Files.writeString(directory.resolve(SampleCluster.READER_TOKEN_FILE), token.formatWithSecret() + "\n");
+    }
+
+    /** Sends the request that precedes the move of a container, with the node's certificate. */
+    private void writeCheckpoint() {
+        var security = new SecurityDirectory(cluster.secured.authority.getNodeDirectory(SecuredCluster.HOST));
+        var address = new Address(SecuredCluster.HOST, cluster.secured.cluster.getPort(1));
+        var result = new CompletableFuture<Message>();
+        try (var runtime = new NettyRuntime(result::completeExceptionally, security.createTls(ClientAuth.NONE))) {
+            EventLoop loop = runtime.createLoop("sample-writer");
+            loop.execute(() -> new RequestChannel(loop, address, Service.ofContainer(0))
+                    .sendRequest(
+                            new SegmentMessage.WriteCheckpoint(),
+                            Duration.ofMinutes(1).toNanos(),
+                            result::complete));
+            assertThat(result.join()).isInstanceOf(Message.Success.class);
+        }
+    }
+
+    private void appendToAllStreams() {
+        appendEvents(MAIN_STREAM, 8, 1000);
+        SMALL_STREAMS.forEach(name -> appendEvents(name, 8, 10));
+    }
+
+    /** Some of the small events have a null key or value. */
+    private void appendEvents(String streamName, int eventCount, int valueBytes) {
+        WriterOptions options = WriterOptions.DEFAULT.withCallerSequences(SampleCluster.WRITER_ID);
+        try (EventWriter writer = cluster.client.createWriter(streamName, options)) {
+            for (int index = 0; index < eventCount; index++) {
+                int sequence = nextSequence++;
+                byte[] key = index == 5 ? null : ("key-" + index % 4).getBytes(UTF_8);
+                byte[] value = index == 6
+                        ? null
+                        : "value-%04d"
+                                .formatted(sequence)
+                                .repeat(valueBytes / 10)
+                                .getBytes(UTF_8);
+                long timeMicros = index % 2 == 0 ? EventWriter.NO_EVENT_TIME : 1_700_000_000_000_000L + sequence;
+                List<Header> headers = index % 3 == 0
+                        ? List.of(new Header("unit", new byte[] {0, -1}), new Header("unit", null))
+                        : List.of();
+                writer.appendWithSequence(sequence, key, value, timeMicros, headers, (_, _) -> {}, 0);
+                appendedEvents.add(SampleCluster.describeContent(streamName, key, value, timeMicros, headers));
+            }
+        }
+    }
+
+    /** Returns when a manifest includes every event. */
+    private void flushStreams() throws Exception {
+        long flushMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+        cluster.admin.listStreams().forEach(stream -> cluster.admin.flushStream(stream.name()));
+        waitUntil(() -> {
+            for (Path file : findFiles("manifest/")) {
+                ByteBuf content = Unpooled.wrappedBuffer(Files.readAllBytes(directory.resolve(file)));
+                if (CatalogManifest.decodeManifest(file.toString(), content).completeBeforeMicros() >= flushMicros) {
+                    return true;
+                }
+            }
+            return false;
+        });
+    }
+
+    /** Returns the relative paths that contain {@code text}. */
+    private List<Path> findFiles(String text) throws IOException {
+        try (Stream<Path> files = Files.walk(directory)) {
+            return files.filter(Files::isRegularFile)
+                    .map(directory::relativize)
+                    .filter(file -> file.toString().contains(text))
+                    .sorted()
+                    .toList();
+        }
+    }
+
+    private void writeArchive(Path archive) throws IOException {
+        try (var output = new ZipOutputStream(Files.newOutputStream(archive))) {
+            for (Path file : findFiles("")) {
+                if (!file.startsWith("security") || SampleCluster.SECURITY_FILES.contains(file.toString())) {
+                    output.putNextEntry(new ZipEntry(file.toString()));
+                    Files.copy(directory.resolve(file), output);
+                }
+            }
+        }
+    }
+
+    private static void waitUntil(Callable<Boolean> condition) throws Exception {
+        while (true) {
+            try {
+                if (condition.call()) {
+                    return;
+                }
+            } catch (NoSuchFileException | UncheckedIOException _) {
+                // The node has deleted a file since it was listed.
+            }
+            Thread.sleep(50);
+        }
+    }
+}
