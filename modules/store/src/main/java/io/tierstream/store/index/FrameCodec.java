@@ -1,6 +1,7 @@
 package io.tierstream.store.index;
 
 import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
 import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.codec.RecordCodec;
 import io.tierstream.protocol.model.ErrorCode;
@@ -22,6 +23,7 @@ public final class FrameCodec {
     private static final int FORMAT_VERSION = 1;
     private static final int HEADER_BYTES = 9;
     private static final int COMPRESSION_LEVEL = 1;
+    private static final int MAX_CONTENT_BYTES = 1 << 30;
 
     private FrameCodec() {}
 
@@ -64,8 +66,17 @@ public final class FrameCodec {
             throw createCorruptionError(
                     description, "checksum=%08x, expected %08x".formatted(checksum, expectedChecksum));
         }
-        return RecordCodec.decode(
-                type, Zstd.decompress(compressed, Math.toIntExact(Zstd.getFrameContentSize(compressed))));
+        long contentLength = Zstd.getFrameContentSize(compressed);
+        if (contentLength <= 0 || contentLength > MAX_CONTENT_BYTES) {
+            throw createCorruptionError(
+                    description,
+                    "decompressed length=%d is outside the range [1, %d]".formatted(contentLength, MAX_CONTENT_BYTES));
+        }
+        try {
+            return RecordCodec.decode(type, Zstd.decompress(compressed, (int) contentLength));
+        } catch (ZstdException | TierstreamException exception) {
+            throw createCorruptionError(description, String.valueOf(exception.getMessage()));
+        }
     }
 
     static TierstreamException createCorruptionError(String description, String detail) {

@@ -89,8 +89,11 @@ public final class PageCache {
                 });
     }
 
-    private static IndexPage decodePage(PageReference reference, ByteBuf content) {
+    static IndexPage decodePage(PageReference reference, ByteBuf content) {
         IndexPage page = FrameCodec.decodeFrame(IndexPage.class, content, describePage(reference));
+        if (page.entries().isEmpty() == page.children().isEmpty()) {
+            throw FrameCodec.createCorruptionError(describePage(reference), "it must have either entries or children");
+        }
         PageReference actual =
                 page.createReference(reference.objectKey(), reference.byteOffset(), reference.byteLength());
         if (!actual.equals(reference)) {
