@@ -102,7 +102,8 @@ public final class PartitionAppender {
         if (!appendService.admitUnpacedBatch(segment, records.readableBytes())) {
             return refuseBatch(
                     ErrorCode.THROTTLED,
-                    "the journal has no space for stream=" + segment.getStream().name());
+                    "the journal has no space, or the quota is used up, for stream="
+                            + segment.getStream().name());
         }
         long offset = segment.getBaseOffset() + segment.getEndOffset();
         KeyRange ownRange = writer.getOwnRange();

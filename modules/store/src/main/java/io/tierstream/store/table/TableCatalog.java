@@ -7,6 +7,7 @@ import io.tierstream.protocol.message.TableMessage.Table;
 import io.tierstream.protocol.message.TableMessage.TableEntry;
 import io.tierstream.protocol.message.TableMessage.UpdateTable;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -21,6 +22,8 @@ public final class TableCatalog {
 
     private final NavigableMap<String, StoredTable> tables = new TreeMap<>();
 
+    private final Map<String, Long> bytesByOwner = new HashMap<>();
+
     /** Shared by all tables, so that a version is not repeated after a table is dropped and created again. */
     private long lastVersion;
 
@@ -32,6 +35,7 @@ public final class TableCatalog {
     private static final class StoredTable {
         final Map<String, TableEntry> entries = new TreeMap<>();
         long version;
+        long byteCount;
         long updateNanos;
         long timeToLiveMillis;
     }
@@ -64,6 +68,21 @@ public final class TableCatalog {
 
     long getByteCount() {
         return byteCount;
+    }
+
+    long getTableBytes(String name) {
+        StoredTable table = tables.get(name);
+        return table == null ? 0 : table.byteCount;
+    }
+
+    /** Returns the bytes of all tables that have the owner of the table {@code name}. */
+    long getOwnerBytes(String name) {
+        return bytesByOwner.getOrDefault(getOwner(name), 0L);
+    }
+
+    /** Returns the first component of a table's name: its principal, or without security, the kind of table. */
+    static String getOwner(String name) {
+        return name.substring(0, Math.max(name.indexOf('/'), 0));
     }
 
     long getVersion(String name) {
@@ -100,13 +119,14 @@ public final class TableCatalog {
 
     private void putEntries(UpdateTable update, long version, long nowNanos) {
         StoredTable table = tables.computeIfAbsent(update.name(), name -> {
-            byteCount += OVERHEAD_BYTES + name.length();
-            return new StoredTable();
+            var created = new StoredTable();
+            addBytes(name, created, (long) OVERHEAD_BYTES + name.length());
+            return created;
         });
         for (TableEntry entry : update.entries()) {
             TableEntry previous =
                     entry.value() == null ? table.entries.remove(entry.key()) : table.entries.put(entry.key(), entry);
-            byteCount += countBytes(entry) - countBytes(previous);
+            addBytes(update.name(), table, countBytes(entry) - countBytes(previous));
         }
         table.version = version;
         table.updateNanos = nowNanos;
@@ -117,8 +137,17 @@ public final class TableCatalog {
     }
 
     private void removeTable(String name) {
-        byteCount -= OVERHEAD_BYTES + name.length();
-        requireNonNull(tables.remove(name)).entries.values().forEach(entry -> byteCount -= countBytes(entry));
+        StoredTable table = requireNonNull(tables.remove(name));
+        addBytes(name, table, -table.byteCount);
+    }
+
+    private void addBytes(String name, StoredTable table, long growthBytes) {
+        if (growthBytes != 0) {
+            byteCount += growthBytes;
+            table.byteCount += growthBytes;
+            bytesByOwner.merge(getOwner(name), growthBytes, Long::sum);
+            bytesByOwner.remove(getOwner(name), 0L);
+        }
     }
 
     private static long countBytes(@Nullable TableEntry entry) {

@@ -13,11 +13,20 @@ import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.store.group.GroupLog;
 import io.tierstream.store.log.ContainerContext;
 import io.tierstream.store.state.StoreRecord;
+import org.jspecify.annotations.Nullable;
 
 /** Serves the tables of a recovered container. Confined to the container's event loop. */
 public record TableService(ContainerContext context) {
-    /** Every checkpoint repeats the tables, and a table must fit in one message. */
+    /** Every checkpoint repeats the tables. */
     private static final long MAX_CONTAINER_BYTES = 32 << 20;
+
+    private static final long MAX_TABLE_BYTES = 8 << 20;
+
+    /** An owner may hold this multiple of the container's free bytes, so it cannot take the space of the others. */
+    private static final int MAX_OWNER_TO_FREE_RATIO = 7;
+
+    /** New tables are refused earlier, so that existing ones can still grow. */
+    private static final int MAX_OWNER_TO_FREE_RATIO_AT_CREATION = 3;
 
     /** Returns the result of {@code request}, which the caller sends after an ownership check. */
     public Message executeRequest(TableMessage request) {
@@ -39,15 +48,34 @@ public record TableService(ContainerContext context) {
                     "table='%s' has version=%d, expected %d"
                             .formatted(update.name(), version, update.expectedVersion()));
         }
-        long growthBytes = tables.computeGrowth(update);
-        if (growthBytes > 0 && tables.getByteCount() + growthBytes > MAX_CONTAINER_BYTES) {
-            return new Failure(
-                    ErrorCode.EVENT_TOO_LARGE,
-                    "table='%s' would raise the container's tables to %d bytes, over the limit of %d"
-                            .formatted(update.name(), tables.getByteCount() + growthBytes, MAX_CONTAINER_BYTES));
+        String excess = findExceededLimit(tables, update);
+        if (excess != null) {
+            return new Failure(ErrorCode.EVENT_TOO_LARGE, "table='%s' %s".formatted(update.name(), excess));
         }
         new GroupLog(context).checkSpace();
         context.writer().appendRecord(new StoreRecord.TableChanged(update));
         return new TableUpdated(tables.getVersion(update.name()));
+    }
+
+    private static @Nullable String findExceededLimit(TableCatalog tables, UpdateTable update) {
+        long growthBytes = tables.computeGrowth(update);
+        if (growthBytes <= 0) {
+            return null;
+        }
+        long tableBytes = tables.getTableBytes(update.name());
+        if (tableBytes + growthBytes > MAX_TABLE_BYTES) {
+            return "would have %d bytes, over the limit of %d".formatted(tableBytes + growthBytes, MAX_TABLE_BYTES);
+        }
+        long ownerBytes = tables.getOwnerBytes(update.name());
+        long limitBytes = MAX_CONTAINER_BYTES - tables.getByteCount() + ownerBytes;
+        if (growthBytes
+                > (long) Long.BYTES * update.entries().size()) { // Offsets that only get longer may use all space.
+            int ratio = tableBytes == 0 ? MAX_OWNER_TO_FREE_RATIO_AT_CREATION : MAX_OWNER_TO_FREE_RATIO;
+            limitBytes = limitBytes * ratio / (ratio + 1);
+        }
+        return ownerBytes + growthBytes <= limitBytes
+                ? null
+                : "would raise the tables of owner='%s' to %d bytes, over the limit of %d"
+                        .formatted(TableCatalog.getOwner(update.name()), ownerBytes + growthBytes, limitBytes);
     }
 }
