@@ -47,11 +47,30 @@ An internal offsets topic needs compaction, and its coordinator could not start 
 container's checkpoint need neither. Their cost is that every checkpoint of container 0 repeats them, hence the 32 MiB limit.
 Containers are added as the cluster grows, so spreading groups by hash needs a directory, which does not exist yet.
 
+The first limit was one number for the container. A full one refused every rebalance that added a member, every principal's new
+groups, and the progress of each new keyed producer in container 0. An owner (a principal, or without security the kind of
+table) now gets a fraction of the space that the others have left, and new tables are refused before existing ones. Fixed quotas
+would waste most of the space in a cluster with one principal. With security, a principal's groups and producers share its part.
+
+## Memory
+
+The first listener counted fetched events only after they were decoded, and let each connection start one produce request
+whatever was in flight. Unread responses and incomplete frames, up to 16 MiB each, were not counted at all.
+
+- `ReadMemory` is one budget for the HTTP and Kafka readers of a node. Slices wait before the fetch, so that a waiting reader
+  holds nothing, and again before decoding. One reservation of the decoded size at the fetch would be simpler, but a stalled
+  reader's compressed read-ahead would then count about eight times.
+- `ProduceMemory` delays requests instead of refusing them, because a refusal reorders a producer without idempotence. It
+  counts by topic, since otherwise one stream over its quota would take the memory of all.
+- Kafka sockets joined the native port's `StallMonitor`.
+
 ## What went wrong
 
 - **A search by time found nothing in all but the last partition.** Its end cut was a `SegmentMap` of one segment, which
   counts as current only if its range is unbounded. The test used a topic with one partition. A Flink job that started at a
   timestamp showed it, by silently starting three of four partitions at their end. The tests now use several.
+- **A damaged snappy batch threw an `Error`**, which no handler caught, and snappy-java allocates whatever length a block states.
+  The first run of `ProducedBatchTest` found it. The lengths are now checked before decompression.
 - With `TRANSACTIONAL_ID_AUTHORIZATION_FAILED` the Java client drops the server's message. With `UNSUPPORTED_VERSION` it shows it.
 - An error in ListOffsets for a stream that is not partitioned would be retried by the Java consumer, so the error is in Fetch.
 

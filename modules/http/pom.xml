@@ -37,5 +37,10 @@
             <version>2.7</version>
             <scope>test</scope>
         </dependency>
+        <dependency>
+            <groupId>io.tierstream</groupId>
+            <artifactId>tierstream-testkit</artifactId>
+            <scope>test</scope>
+        </dependency>
     </dependencies>
 </project>

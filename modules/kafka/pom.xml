@@ -22,6 +22,12 @@
             <groupId>org.apache.kafka</groupId>
             <artifactId>kafka-clients</artifactId>
         </dependency>
+        <!-- A runtime dependency of kafka-clients, in the same version. The listener catches its error type. -->
+        <dependency>
+            <groupId>org.xerial.snappy</groupId>
+            <artifactId>snappy-java</artifactId>
+            <version>1.1.10.7</version>
+        </dependency>
         <dependency>
             <groupId>io.tierstream</groupId>
             <artifactId>tierstream-testkit</artifactId>

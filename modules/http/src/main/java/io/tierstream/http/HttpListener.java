@@ -1,5 +1,6 @@
 package io.tierstream.http;
 
+import io.tierstream.client.reader.ReadMemory;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.netty.NettyServer;
 import io.tierstream.protocol.runtime.EventLoop;
@@ -28,10 +29,11 @@ public final class HttpListener {
             Function<String, EventLoop> loopFactory,
             NettyServer server,
             EdgeSecurity security,
-            Executor workers)
+            Executor workers,
+            ReadMemory readMemory)
             throws IOException {
         for (int index = 0; index < config.loopCount(); index++) {
-            loops.add(new HttpLoop(config, loopFactory.apply("http-" + index), workers));
+            loops.add(new HttpLoop(config, loopFactory.apply("http-" + index), workers, readMemory));
         }
         monitor = new NodeMonitor(config.self(), loops.getFirst().getEventLoop(), workers);
         var router = new Router(config, security, monitor);

@@ -1,5 +1,6 @@
 package io.tierstream.http;
 
+import io.tierstream.client.reader.ReadMemory;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.security.EdgeSession;
@@ -17,17 +18,17 @@ final class HttpLoop {
     private final EventLoop loop;
     private final Executor workers;
     private final MemoryBudget inputBudget;
-    private final ReadMemory readMemory;
+    private final ReadAdmission readAdmission;
     private final Map<Long, TokenClients> clientsByToken = new HashMap<>();
     private @Nullable ClusterView view;
 
-    HttpLoop(HttpConfig config, EventLoop loop, Executor workers) {
+    HttpLoop(HttpConfig config, EventLoop loop, Executor workers, ReadMemory readMemory) {
         this.config = config;
         this.loop = loop;
         this.workers = workers;
         long budgetBytes = Runtime.getRuntime().maxMemory() / 16 / config.loopCount();
         this.inputBudget = new MemoryBudget("request bodies", budgetBytes);
-        this.readMemory = new ReadMemory(loop, workers, 2 * budgetBytes);
+        this.readAdmission = new ReadAdmission(loop, workers, readMemory, budgetBytes);
         loop.execute(this::sweepClients);
     }
 
@@ -43,8 +44,8 @@ final class HttpLoop {
         return inputBudget;
     }
 
-    ReadMemory getReadMemory() {
-        return readMemory;
+    ReadAdmission getReadAdmission() {
+        return readAdmission;
     }
 
     void setView(ClusterView newView) {

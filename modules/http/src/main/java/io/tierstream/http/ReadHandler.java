@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBufOutputStream;
 import io.tierstream.client.GroupStart;
 import io.tierstream.client.ReaderOptions;
 import io.tierstream.client.reader.EventBatch;
+import io.tierstream.client.reader.ReadMemory;
 import io.tierstream.client.reader.StreamReader;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.TierstreamException;
@@ -38,6 +39,7 @@ final class ReadHandler implements RequestHandler, StreamReader.Listener {
 
     private final Exchange exchange;
     private final EventLoop loop;
+    private final ReadAdmission.Permit permit;
     private final ReadMemory.Share memory;
     private final String streamName;
     private final ReaderOptions options;
@@ -76,9 +78,9 @@ final class ReadHandler implements RequestHandler, StreamReader.Listener {
         ReaderOptions selection = parseOptions(parameters);
         exchange.checkRight(Right.READ, streamName);
         boolean bulk = !selection.follow() && remainingEventCount > MAX_LIMIT_WITH_SMALL_BUFFER;
-        this.memory =
-                exchange.getLoop().getReadMemory().openShare(bulk, selection.speed() != null, exchange::sendError);
-        this.options = selection.withBufferBytes(memory.getBufferBytes());
+        this.permit = exchange.getLoop().getReadAdmission().admitRead(bulk, selection.speed() != null);
+        this.memory = permit.getShare();
+        this.options = selection.withBufferBytes(permit.getBufferBytes());
     }
 
     void start() {
@@ -121,7 +123,7 @@ final class ReadHandler implements RequestHandler, StreamReader.Listener {
 
     @Override
     public void checkProgress() {
-        memory.checkProgress(exchange.isWritable());
+        permit.checkProgress(exchange.isWritable(), exchange.isStreaming());
     }
 
     @Override
@@ -133,7 +135,7 @@ final class ReadHandler implements RequestHandler, StreamReader.Listener {
             cutTimer.cancel();
         }
         batches.clear();
-        memory.close();
+        permit.close();
     }
 
     private static ReaderOptions parseOptions(Parameters parameters) {
@@ -174,7 +176,7 @@ final class ReadHandler implements RequestHandler, StreamReader.Listener {
             return;
         }
         if (!exchange.isWritable()) {
-            memory.checkTailLimit();
+            permit.checkTailLimit();
             return;
         }
         if (failure != null && batches.isEmpty()) {
@@ -191,7 +193,7 @@ final class ReadHandler implements RequestHandler, StreamReader.Listener {
             exchange.endResponse();
         } else if (!batches.isEmpty()) {
             exchange.sendPart(encodePart());
-            memory.recordProgress();
+            permit.recordProgress();
             scheduleWrite();
         }
     }

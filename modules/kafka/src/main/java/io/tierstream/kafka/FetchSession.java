@@ -2,6 +2,7 @@ package io.tierstream.kafka;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.tierstream.client.reader.ReadMemory;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.Timer;
 import java.util.ArrayList;
@@ -32,11 +33,19 @@ final class FetchSession {
 
     private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
 
+    /** How long a consumer may hold memory for which other readers wait. */
+    private static final long STALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
     private final KafkaLoop loop;
     private final EventLoop eventLoop;
+    private final ReadMemory.Share memory;
     private final PartitionReader reader;
     private @Nullable PendingFetch pending;
     private boolean checkQueued;
+    private long responseNanos;
+
+    /** When the consumer last finished a batch of events, or received one while it had none. */
+    private long progressNanos;
 
     private record Item(TopicPartition partition, FetchPartition request, PartitionCursor cursor) {}
 
@@ -46,7 +55,8 @@ final class FetchSession {
     FetchSession(Backend backend) {
         this.loop = backend.getLoop();
         this.eventLoop = loop.getEventLoop();
-        this.reader = new PartitionReader(backend, byteCount -> loop.addFetchBytes(this, byteCount), this::queueCheck);
+        this.memory = loop.openReadShare();
+        this.reader = new PartitionReader(backend, memory, this::countQueuedBytes, this::queueCheck);
     }
 
     CompletableFuture<FetchResponseData> fetchRecords(FetchRequestData request) {
@@ -82,6 +92,17 @@ final class FetchSession {
         }
     }
 
+    /** Gives the memory of a stalled or slow consumer to the readers that wait. Its next fetch queues behind them. */
+    void dropCursorsIfStalled() {
+        long nowNanos = eventLoop.getNanos();
+        boolean stalled = pending == null && nowNanos - responseNanos > STALL_TIMEOUT_NANOS;
+        boolean slow = memory.getQueuedBytes() > 0 && nowNanos - progressNanos > STALL_TIMEOUT_NANOS;
+        if ((stalled || slow) && memory.isDelayingOthers()) {
+            reader.dropCursors(_ -> true);
+            completeFetch();
+        }
+    }
+
     void dropIdleCursors() {
         reader.dropCursors(cursor -> eventLoop.getNanos() - cursor.requestNanos > IDLE_TIMEOUT_NANOS);
     }
@@ -90,6 +111,16 @@ final class FetchSession {
         reader.dropCursors(_ -> true);
         loop.removeFetchSession(this);
         completeFetch();
+    }
+
+    private void countQueuedBytes(long byteCount) {
+        if (byteCount < 0 || memory.getQueuedBytes() == 0) {
+            progressNanos = eventLoop.getNanos();
+        }
+        memory.addQueuedBytes(byteCount);
+        if (byteCount > 0) {
+            loop.enforceReadLimit(this);
+        }
     }
 
     private void dropPausedCursors() {
@@ -132,6 +163,7 @@ final class FetchSession {
     }
 
     private FetchResponseData createResponse(FetchRequestData request, List<Item> items) {
+        responseNanos = eventLoop.getNanos();
         var response = new FetchResponseData();
         int maxBytes = Math.min(request.maxBytes(), MAX_RESPONSE_BYTES);
         int byteCount = 0;

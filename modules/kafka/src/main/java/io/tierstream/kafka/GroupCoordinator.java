@@ -7,6 +7,7 @@ import io.tierstream.protocol.message.TableMessage.ScanTables;
 import io.tierstream.protocol.message.TableMessage.Table;
 import io.tierstream.protocol.message.TableMessage.TableEntry;
 import io.tierstream.protocol.message.TableMessage.TableValues;
+import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Limits;
 import java.time.Duration;
 import java.util.HashMap;
@@ -22,6 +23,8 @@ import java.util.stream.Stream;
 import org.apache.kafka.common.GroupState;
 import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
 import org.apache.kafka.common.protocol.Errors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The groups of one principal that this node coordinates. Each is a table in container 0, with its last generation and
@@ -29,6 +32,7 @@ import org.apache.kafka.common.protocol.Errors;
  * fails, and then loads the group again. Confined to its event loop.
  */
 final class GroupCoordinator {
+    private static final Logger LOGGER = LoggerFactory.getLogger(GroupCoordinator.class);
     private static final int CONTAINER_ID = 0;
     private static final String TABLE_PREFIX = "kafka-group/";
     private static final Duration TIME_TO_LIVE = Duration.ofDays(30);
@@ -93,6 +97,13 @@ final class GroupCoordinator {
             table.setCluster(backend.getCluster());
             return table.updateEntries(entries).whenComplete((_, error) -> {
                 if (error != null) {
+                    if (!closed && KafkaErrors.hasCode(error, ErrorCode.EVENT_TOO_LARGE)) {
+                        // Kafka's group responses have no field for a message.
+                        LOGGER.warn(
+                                "Cannot store the Kafka group '{}'; delete unused groups: {}",
+                                groupId,
+                                error.getMessage());
+                    }
                     close();
                 }
             });

@@ -13,6 +13,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
+import io.tierstream.protocol.netty.EdgeBacklog;
 import io.tierstream.protocol.security.EdgeSecurity;
 import io.tierstream.protocol.security.EdgeSession;
 import java.io.IOException;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
@@ -77,8 +79,11 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
     private @Nullable FetchSession fetchSession;
     private long unauthenticatedBytes;
 
-    /** Whether a produce request waits for a layout, before which no later one may reach a writer. */
-    private boolean awaitingLayouts;
+    /** The length of the complete requests that have not been decoded. */
+    private long frameBytes;
+
+    /** Whether a produce request waits for a layout or for memory, before which no later one may reach a writer. */
+    private boolean awaitingAdmission;
 
     /** A started request. A response of null is not sent. */
     private record Exchange(RequestHeader header, CompletableFuture<? extends @Nullable ApiMessage> response) {}
@@ -92,6 +97,9 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
     }
 
     void install() {
+        var splitter = new FrameSplitter();
+        channel.pipeline()
+                .addLast(new EdgeBacklog(loop.getEventLoop(), channel, () -> frameBytes + splitter.getBufferedBytes()));
         SslContext tls = security.getTlsContext();
         if (tls != null) {
             channel.pipeline().addLast(tls.newHandler(channel.alloc()));
@@ -101,12 +109,13 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
                 }
             });
         }
-        channel.pipeline().addLast(new IdleStateHandler(0, 0, IDLE_TIMEOUT_SECONDS), new FrameSplitter(), this);
+        channel.pipeline().addLast(new IdleStateHandler(0, 0, IDLE_TIMEOUT_SECONDS), splitter, this);
     }
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object frame) {
         frames.add((ByteBuf) frame);
+        frameBytes += frames.getLast().readableBytes();
         advanceRequests();
     }
 
@@ -156,7 +165,7 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
                 try {
                     startRequest(frame);
                 } finally {
-                    frame.release();
+                    releaseFrame(frame);
                 }
             }
             channel.config().setAutoRead(frames.isEmpty());
@@ -172,8 +181,7 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
         return isProduce(frame)
                 && exchanges.getLast().header.apiKey() == ApiKeys.PRODUCE
                 && exchanges.size() < MAX_PIPELINED_REQUESTS
-                && !awaitingLayouts
-                && !loop.isProduceMemoryFull();
+                && !awaitingAdmission;
     }
 
     private static boolean isProduce(ByteBuf frame) {
@@ -233,21 +241,27 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
     /** The records of {@code request} are views of {@code frame}. */
     private CompletableFuture<@Nullable ApiMessage> startProduce(ProduceRequestData request, ByteBuf frame) {
         var produce = new ProduceRequests(getBackend());
-        CompletableFuture<List<CompletableFuture<Layout>>> layouts = produce.fetchLayouts(request);
+        CompletableFuture<List<CompletableFuture<Layout>>> layouts = produce.admitRequest(request);
         if (layouts.isDone()) {
             return produce.appendRecords(request, layouts.join());
         }
-        awaitingLayouts = true;
-        frame.retain();
-        return layouts.thenCompose(results -> {
-            try {
-                return produce.appendRecords(request, results);
-            } finally {
-                frame.release();
-                awaitingLayouts = false;
-                queueAdvance();
-            }
-        });
+        awaitingAdmission = true;
+        frameBytes += frame.retain().readableBytes();
+        return layouts.thenApply(results -> produce.appendRecords(request, results))
+                .whenComplete((_, error) -> {
+                    releaseFrame(frame);
+                    awaitingAdmission = false;
+                    if (error != null) {
+                        closeChannel(String.valueOf(error.getMessage())); // A later request must not overtake this one.
+                    }
+                    queueAdvance();
+                })
+                .thenCompose(Function.identity());
+    }
+
+    private void releaseFrame(ByteBuf frame) {
+        frameBytes -= frame.readableBytes();
+        frame.release();
     }
 
     private EdgeSession getSession() {
@@ -303,7 +317,7 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
         if (channel.isActive()) {
             LOGGER.warn("Closing the Kafka connection of {}: {}", channel.remoteAddress(), reason);
         }
-        frames.forEach(ByteBuf::release);
+        frames.forEach(this::releaseFrame);
         frames.clear();
         channel.close();
     }
@@ -313,6 +327,10 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
         private static final int MIN_FRAME_BYTES = 8;
 
         private boolean invalid;
+
+        int getBufferedBytes() {
+            return actualReadableBytes();
+        }
 
         @Override
         protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {

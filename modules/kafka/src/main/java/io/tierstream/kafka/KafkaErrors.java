@@ -31,7 +31,7 @@ final class KafkaErrors {
     /** Converts the failure of a group. A temporary one makes the client find the coordinator again. */
     static ApiError convertGroupError(Throwable error) {
         return convertError(error, code -> switch (code) {
-            case EVENT_TOO_LARGE -> Errors.INVALID_COMMIT_OFFSET_SIZE;
+            case EVENT_TOO_LARGE -> Errors.GROUP_MAX_SIZE_REACHED;
             case PERMISSION_DENIED, UNAUTHENTICATED -> Errors.GROUP_AUTHORIZATION_FAILED;
             default -> Errors.NOT_COORDINATOR;
         });

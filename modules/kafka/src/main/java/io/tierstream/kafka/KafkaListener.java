@@ -1,5 +1,6 @@
 package io.tierstream.kafka;
 
+import io.tierstream.client.reader.ReadMemory;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.netty.NettyServer;
 import io.tierstream.protocol.runtime.EventLoop;
@@ -27,10 +28,11 @@ public final class KafkaListener {
             Function<String, EventLoop> loopFactory,
             NettyServer server,
             EdgeSecurity security,
-            Executor decoders)
+            Executor decoders,
+            ReadMemory readMemory)
             throws IOException {
         for (int index = 0; index < config.loopCount(); index++) {
-            loops.add(new KafkaLoop(config, loopFactory.apply("kafka-" + index), decoders));
+            loops.add(new KafkaLoop(config, loopFactory.apply("kafka-" + index), decoders, readMemory));
         }
         var groups = new GroupRequests(loops.getFirst());
         server.listenEdge(

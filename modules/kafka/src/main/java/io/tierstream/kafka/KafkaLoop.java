@@ -2,6 +2,7 @@ package io.tierstream.kafka;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.tierstream.client.reader.ReadMemory;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.security.EdgeSession;
@@ -15,26 +16,31 @@ import java.util.concurrent.TimeUnit;
 
 /** What the Kafka connections of one event loop share. Confined to that loop. */
 final class KafkaLoop {
-    /** The heap for unanswered produce requests, and again for records that are read ahead, on all loops together. */
-    private static final long MEMORY_BYTES = Runtime.getRuntime().maxMemory() / 8;
+    /** The heap for the unanswered produce requests of all loops together. */
+    private static final long PRODUCE_MEMORY_BYTES = Runtime.getRuntime().maxMemory() / 8;
+
+    private static final long STALL_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private static final long SWEEP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     private final KafkaConfig config;
     private final EventLoop loop;
     private final Executor decoders;
+    private final ReadMemory readMemory;
+    private final ProduceMemory produceMemory;
     private final Map<Long, Backend> backendsByToken = new HashMap<>();
     private final Set<FetchSession> fetchSessions = new LinkedHashSet<>();
     private final ByteBuf scratchBuffer = Unpooled.buffer();
     private Brokers brokers = Brokers.of(new ClusterView("", -1, List.of(), List.of(), List.of()));
-    private long produceBytes;
-    private long fetchBytes;
 
-    KafkaLoop(KafkaConfig config, EventLoop loop, Executor decoders) {
+    KafkaLoop(KafkaConfig config, EventLoop loop, Executor decoders, ReadMemory readMemory) {
         this.config = config;
         this.loop = loop;
         this.decoders = decoders;
+        this.readMemory = readMemory;
+        this.produceMemory = new ProduceMemory(loop, PRODUCE_MEMORY_BYTES / config.loopCount());
         loop.execute(this::sweepBackends);
+        loop.execute(this::dropStalledCursors);
     }
 
     KafkaConfig getConfig() {
@@ -45,8 +51,12 @@ final class KafkaLoop {
         return loop;
     }
 
-    Executor getDecoders() {
-        return decoders;
+    ReadMemory.Share openReadShare() {
+        return readMemory.openShare(loop, decoders);
+    }
+
+    ProduceMemory getProduceMemory() {
+        return produceMemory;
     }
 
     Brokers getBrokers() {
@@ -70,20 +80,11 @@ final class KafkaLoop {
         return backendsByToken.computeIfAbsent(session.getTokenId(), _ -> new Backend(this, session));
     }
 
-    void addProduceBytes(long byteCount) {
-        produceBytes += byteCount;
-    }
-
-    boolean isProduceMemoryFull() {
-        return produceBytes > getMemoryBytes();
-    }
-
-    /** Counts records that are read ahead. Over the limit, other consumers lose theirs, least recently served first. */
-    void addFetchBytes(FetchSession session, long byteCount) {
-        fetchBytes += byteCount;
-        if (byteCount > 0 && fetchBytes > getMemoryBytes()) {
+    /** Over the node's limit, consumers other than {@code receiver} lose their read-ahead, least recently served first. */
+    void enforceReadLimit(FetchSession receiver) {
+        if (readMemory.isOverLimit()) {
             for (FetchSession other : List.copyOf(fetchSessions)) {
-                if (fetchBytes > getMemoryBytes() && !other.equals(session)) {
+                if (!other.equals(receiver) && readMemory.isOverLimit()) {
                     other.dropBufferedCursors();
                 }
             }
@@ -99,8 +100,11 @@ final class KafkaLoop {
         fetchSessions.remove(session);
     }
 
-    private long getMemoryBytes() {
-        return MEMORY_BYTES / config.loopCount();
+    private void dropStalledCursors() {
+        if (readMemory.countWaitingSlices() > 0) {
+            fetchSessions.forEach(FetchSession::dropCursorsIfStalled);
+        }
+        loop.schedule(STALL_CHECK_INTERVAL_NANOS, this::dropStalledCursors);
     }
 
     private void sweepBackends() {

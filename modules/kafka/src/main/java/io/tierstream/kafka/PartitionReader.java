@@ -17,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -37,6 +38,7 @@ final class PartitionReader implements SegmentReader.Listener {
 
     private final Backend backend;
     private final EventLoop loop;
+    private final Executor decoders;
     private final LongConsumer memoryListener;
     private final Runnable changeListener;
     private final Map<TopicPartition, PartitionCursor> cursors = new HashMap<>();
@@ -53,9 +55,10 @@ final class PartitionReader implements SegmentReader.Listener {
      * @param memoryListener receives each change of the buffered bytes
      * @param changeListener runs when a cursor has received events or an error
      */
-    PartitionReader(Backend backend, LongConsumer memoryListener, Runnable changeListener) {
+    PartitionReader(Backend backend, Executor decoders, LongConsumer memoryListener, Runnable changeListener) {
         this.backend = backend;
         this.loop = backend.getCluster().getLoop();
+        this.decoders = decoders;
         this.memoryListener = memoryListener;
         this.changeListener = changeListener;
     }
@@ -178,8 +181,7 @@ final class PartitionReader implements SegmentReader.Listener {
     private void startSegment(PartitionCursor cursor, SegmentInfo segment, long baseOffset) {
         if (reader == null) {
             var filter = new EventFilter(ReaderOptions.DEFAULT, Routing.PARTITIONED);
-            reader = new SegmentReader(
-                    backend.getCluster(), backend.getLoop().getDecoders(), filter, BUFFER_BYTES, this);
+            reader = new SegmentReader(backend.getCluster(), decoders, filter, BUFFER_BYTES, this);
         }
         cursor.segment = segment;
         cursor.baseOffset = baseOffset;

@@ -72,12 +72,18 @@ record ProduceRequests(Backend backend) {
                 });
     }
 
-    /** Returns a future that completes normally once the layout of each topic is known or has failed. */
-    CompletableFuture<List<CompletableFuture<Layout>>> fetchLayouts(ProduceRequestData request) {
+    /**
+     * Returns a future that completes once the layout of each topic is known or has failed, and the loop has memory for
+     * the records. It fails only if that takes too long.
+     */
+    CompletableFuture<List<CompletableFuture<Layout>>> admitRequest(ProduceRequestData request) {
         List<CompletableFuture<Layout>> layouts =
                 new ArrayList<>(request.topicData().size());
         request.topicData().forEach(topic -> layouts.add(backend.getLayouts().getLayout(topic.name())));
-        return Futures.collectResults(layouts).handle((_, _) -> layouts);
+        return Futures.collectResults(layouts)
+                .handle((_, _) -> getFirstTopic(request))
+                .thenCompose(backend.getLoop().getProduceMemory()::admitRequest)
+                .thenApply(_ -> layouts);
     }
 
     /**
@@ -114,10 +120,12 @@ record ProduceRequests(Backend backend) {
         }
         long heldBytes = decodedBytes;
         boolean acknowledged = request.acks() != 0;
-        backend.getLoop().addProduceBytes(heldBytes);
+        String firstTopic = getFirstTopic(request);
+        ProduceMemory memory = backend.getLoop().getProduceMemory();
+        memory.addBytes(firstTopic, heldBytes);
         return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
                 .<@Nullable ApiMessage>handle((_, _) -> {
-                    backend.getLoop().addProduceBytes(-heldBytes);
+                    memory.addBytes(firstTopic, -heldBytes);
                     if (acknowledged) {
                         return response;
                     }
@@ -125,6 +133,13 @@ record ProduceRequests(Backend backend) {
                             .forEach(topic -> topic.partitionResponses().forEach(ProduceRequests::throwError));
                     return null;
                 });
+    }
+
+    /** Returns the topic under which the memory of the whole request is counted. */
+    private static String getFirstTopic(ProduceRequestData request) {
+        return request.topicData().isEmpty()
+                ? ""
+                : request.topicData().iterator().next().name();
     }
 
     private ProducedBatch decodeBatch(PartitionProduceData partition, long earlierBytes) {

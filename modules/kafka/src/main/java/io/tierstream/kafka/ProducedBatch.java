@@ -7,12 +7,14 @@ import io.tierstream.protocol.event.Header;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.Limits;
 import io.tierstream.protocol.model.TierstreamException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.MutableRecordBatch;
@@ -20,6 +22,7 @@ import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.apache.kafka.common.utils.internals.CloseableIterator;
+import org.xerial.snappy.SnappyError;
 
 /**
  * A Kafka record batch, converted to event records.
@@ -46,14 +49,13 @@ record ProducedBatch(long producerId, short producerEpoch, int firstSequence, in
                     .formatted(batch.baseSequence(), batch.producerEpoch()));
         }
         int eventCount = 0;
-        try (CloseableIterator<Record> records =
-                batch.streamingIterator(BufferSupplier.NO_CACHING, Limits.MAX_APPEND_REQUEST_BYTES)) {
+        try (CloseableIterator<Record> records = openRecords(batch, input.buffer())) {
             for (; records.hasNext(); eventCount++) {
                 writeEvent(records.next(), scratch);
             }
         } catch (ApiException | TierstreamException exception) {
             throw exception;
-        } catch (RuntimeException exception) {
+        } catch (RuntimeException | SnappyError exception) {
             throw new InvalidRecordException(
                     "cannot decode a batch with compression=%s: %s".formatted(batch.compressionType(), exception),
                     exception);
@@ -72,6 +74,13 @@ record ProducedBatch(long producerId, short producerEpoch, int firstSequence, in
 
     boolean isIdempotent() {
         return producerId >= 0;
+    }
+
+    private static CloseableIterator<Record> openRecords(DefaultRecordBatch batch, ByteBuffer bytes) {
+        if (batch.compressionType() == CompressionType.SNAPPY) {
+            SnappyLengths.checkPayload(bytes.slice().position(DefaultRecordBatch.RECORD_BATCH_OVERHEAD));
+        }
+        return batch.streamingIterator(BufferSupplier.NO_CACHING, Limits.MAX_APPEND_REQUEST_BYTES);
     }
 
     private static void writeEvent(Record record, ByteBuf output) {

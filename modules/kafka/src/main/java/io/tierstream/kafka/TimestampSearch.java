@@ -42,7 +42,7 @@ final class TimestampSearch implements SegmentReader.Listener {
         ReaderOptions options = ReaderOptions.DEFAULT.withFromTime(Instant.EPOCH.plus(fromMicros, ChronoUnit.MICROS));
         this.reader = new SegmentReader(
                 backend.getCluster(),
-                backend.getLoop().getDecoders(),
+                backend.getLoop().openReadShare(),
                 new EventFilter(options, Routing.PARTITIONED),
                 BUFFER_BYTES,
                 this);

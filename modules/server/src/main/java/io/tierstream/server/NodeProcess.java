@@ -3,6 +3,7 @@ package io.tierstream.server;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.util.internal.PlatformDependent;
+import io.tierstream.client.reader.ReadMemory;
 import io.tierstream.controller.ControllerConfig;
 import io.tierstream.controller.ratis.RatisConfig;
 import io.tierstream.controller.ratis.RatisConsensus;
@@ -173,6 +174,7 @@ public final class NodeProcess implements AutoCloseable {
                     config.getValue(Settings.LISTEN_HOST),
                     config.getValue(Settings.LISTEN_PORT),
                     config.getValue(Settings.ADVERTISED_HOST));
+            var readMemory = new ReadMemory(Runtime.getRuntime().maxMemory() / 8);
             if (self.httpUrl() != null) {
                 var httpConfig = new HttpConfig(
                         self,
@@ -186,10 +188,11 @@ public final class NodeProcess implements AutoCloseable {
                         security.createEdgeSecurity(),
                         createDecoders(
                                 "http",
-                                Math.min(Runtime.getRuntime().availableProcessors(), 2 * httpConfig.loopCount())));
+                                Math.min(Runtime.getRuntime().availableProcessors(), 2 * httpConfig.loopCount())),
+                        readMemory);
             }
             if (self.kafkaPort() > 0) {
-                kafkaListener = openKafkaListener(self, runtime, server);
+                kafkaListener = openKafkaListener(self, runtime, server, readMemory);
             }
             return new NodeResources(
                     runtime::createLoop,
@@ -209,8 +212,8 @@ public final class NodeProcess implements AutoCloseable {
         }
     }
 
-    private KafkaListener openKafkaListener(NodeInfo self, NettyRuntime runtime, NettyServer server)
-            throws IOException {
+    private KafkaListener openKafkaListener(
+            NodeInfo self, NettyRuntime runtime, NettyServer server, ReadMemory readMemory) throws IOException {
         var kafkaConfig = new KafkaConfig(
                 self,
                 config.getValue(Settings.LISTEN_HOST),
@@ -221,7 +224,8 @@ public final class NodeProcess implements AutoCloseable {
                 runtime::createLoop,
                 server,
                 security.createEdgeSecurity(),
-                createDecoders("kafka", kafkaConfig.loopCount()));
+                createDecoders("kafka", kafkaConfig.loopCount()),
+                readMemory);
     }
 
     private ExecutorService createDecoders(String listenerName, int threadCount) {

@@ -7,14 +7,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tierstream.client.Admin;
 import io.tierstream.http.Route;
 import io.tierstream.protocol.model.StreamConfig;
+import io.tierstream.testkit.Mutations;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -121,6 +124,71 @@ class HttpProtocolTest {
                 .contains("line 1: its length exceeds");
     }
 
+    @Test
+    void answersMutatedRequestsWithoutAnInternalError() throws IOException {
+        var random = new Random(1);
+        List<List<String>> samples = List.of(
+                List.of(
+                        "PUT /v1/streams/new",
+                        "{\"routing\":\"ordered\",\"split_at\":[\"m\"],\"retention_ms\":86400000}"),
+                List.of(
+                        "PATCH /v1/streams/mutated",
+                        "{\"retention_ms\":86400000,\"segment_target_bytes_per_s\":1000000}"),
+                List.of("POST /v1/streams/mutated/scale", "{\"merge_at\":[\"m\"]}"),
+                List.of("POST /v1/streams/mutated/truncate", "{\"before\":\"2020-01-02T03:04:05Z\"}"),
+                List.of("PUT /v1/streams/mutated/groups/g", "{\"from\":\"15m\"}"),
+                List.of(
+                        "POST /v1/streams/mutated/events?key_field=a.b&writer_id=w&sequence_field=n",
+                        "{\"a\":{\"b\":1.0},\"n\":11}\r\n"),
+                List.of(
+                        "GET /v1/streams/mutated/events?from=2020-01-02&to=PT1H&key_prefix=%C3%A9&limit=10&format=json",
+                        ""),
+                List.of("GET /v1/streams/mutated/events?from=cut1-AgQCAAAA&speed=1e9", ""),
+                List.of("GET /v1/streams/mutated/files?from=100000d&to=now", ""));
+        admin.createStream("mutated", StreamConfig.DEFAULT, List.of());
+        for (int index = 0; index < 900; index++) {
+            List<String> sample = samples.get(index % samples.size());
+            String request = sample.getLast().isEmpty() || random.nextInt(3) == 0
+                    ? formatRequest(mutateText(sample.getFirst(), random), sample.getLast(), "close")
+                    : formatRequest(sample.getFirst(), mutateText(sample.getLast(), random), "close");
+            assertThat(exchangeText(request)).as(request).containsPattern("^HTTP/1.1 [24]");
+        }
+    }
+
+    @Test
+    void answersOrClosesAfterMutatedBytes() throws IOException {
+        var random = new Random(2);
+        for (int index = 0; index < 500; index++) {
+            byte[] request =
+                    ("POST /v1/streams/s/events?key_field=a HTTP/1.1\r\nHost: localhost\r\nOrigin: http://localhost\r\n"
+                                    + "Transfer-Encoding: chunked\r\n\r\n7\r\n{\"a\":1}\r\n0\r\n\r\n")
+                            .getBytes(UTF_8);
+            Mutations.mutateBytes(request, random);
+            try (Socket socket = connectSocket("")) {
+                socket.getOutputStream().write(request);
+                socket.shutdownOutput();
+                assertThat(socket.getInputStream().readAllBytes())
+                        .asString(UTF_8)
+                        .as(new String(request, UTF_8))
+                        .doesNotContain("HTTP/1.1 500");
+            }
+        }
+        assertThat(exchangeText(formatRequest("GET /v1/streams", "", "close"))).startsWith("HTTP/1.1 200");
+    }
+
+    @Test
+    void delaysAppendsBeyondTheQuotaAndLosesNone() throws IOException {
+        admin.createStream("limited", StreamConfig.DEFAULT.withQuota(100_000), List.of());
+        long startNanos = System.nanoTime();
+        for (int lineBytes : new int[] {200_000, 1}) {
+            assertThat(exchangeText(
+                            formatRequest("POST /v1/streams/limited/events?key=k", "x".repeat(lineBytes), "close")))
+                    .startsWith("HTTP/1.1 200");
+        }
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(Duration.ofMillis(800));
+        assertThat(admin.describeStream("limited").eventCount()).isEqualTo(2);
+    }
+
     /** Together, the lines exceed the heap. */
     @Test
     void refusesIncompleteLinesBeyondItsMemory() throws IOException {
@@ -174,6 +242,16 @@ class HttpProtocolTest {
             exchangeText(formatRequest("POST /v1/streams/interrupted/events?key=k", "next", "close"));
             assertThat(lines.readLine()).isEqualTo("next");
         }
+    }
+
+    /** Replaces up to two characters in the last two thirds of {@code text} by a token of JSON, URLs or numbers. */
+    private static String mutateText(String text, Random random) {
+        List<String> tokens = List.of(
+                "", "-", "0", "99999999999", "e99", ".", "%", "%00", "&", "=", "/", "\"", "\\", "[", "{", "null", ",");
+        int startIndex = random.nextInt(text.length() / 3, text.length());
+        return new StringBuilder(text)
+                .replace(startIndex, startIndex + random.nextInt(3), tokens.get(random.nextInt(tokens.size())))
+                .toString();
     }
 
     private static String formatRequest(String target, String body, String connection) {

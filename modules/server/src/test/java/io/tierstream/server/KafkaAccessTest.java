@@ -3,15 +3,11 @@ package io.tierstream.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.netty.handler.ssl.JdkSslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.netty.LoopbackPorts;
 import io.tierstream.protocol.security.Permission;
 import io.tierstream.protocol.security.Right;
 import io.tierstream.protocol.security.Token;
-import java.io.IOException;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -77,8 +73,7 @@ class KafkaAccessTest {
                         api, (short) Math.max(api.oldestVersion(), Math.min(api.latestVersion(), 1)), "test", 1);
                 ByteBuffer request = RequestUtils.serialize(
                         header.data(), header.headerVersion(), api.messageType.newRequest(), header.apiVersion());
-                try (Socket socket = connectTls()) {
-                    socket.setSoTimeout((int) TIMEOUT.toMillis());
+                try (Socket socket = secured.connectTls(port)) {
                     socket.getOutputStream()
                             .write(ByteBuffer.allocate(Integer.BYTES + request.remaining())
                                     .putInt(request.remaining())
@@ -161,13 +156,5 @@ class KafkaAccessTest {
 
     private Map<String, Object> getSettings(Token token) {
         return secured.getKafkaSettings(port, token);
-    }
-
-    private Socket connectTls() throws IOException {
-        var context = (JdkSslContext) SslContextBuilder.forClient()
-                .sslProvider(SslProvider.JDK)
-                .trustManager(secured.authority.getCaFile().toFile())
-                .build();
-        return context.context().getSocketFactory().createSocket(SecuredCluster.HOST, port);
     }
 }

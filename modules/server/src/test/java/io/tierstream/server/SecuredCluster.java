@@ -1,5 +1,8 @@
 package io.tierstream.server;
 
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import io.tierstream.client.ClientOptions;
 import io.tierstream.client.Credentials;
 import io.tierstream.client.TierstreamClient;
@@ -7,6 +10,7 @@ import io.tierstream.protocol.security.Permission;
 import io.tierstream.protocol.security.Token;
 import io.tierstream.server.security.ClusterAuthority;
 import java.io.IOException;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -15,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLSocket;
 
 /** An {@link InProcessCluster} of running voters with TLS and tokens. */
 final class SecuredCluster implements AutoCloseable {
@@ -78,6 +83,18 @@ final class SecuredCluster implements AutoCloseable {
                 "sasl.jaas.config",
                 "org.apache.kafka.common.security.plain.PlainLoginModule required username=\"token\" password=\"%s\";"
                         .formatted(token.formatWithSecret())));
+    }
+
+    /** Returns a socket that has completed its TLS handshake. */
+    Socket connectTls(int port) throws IOException {
+        var context = (JdkSslContext) SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .trustManager(authority.getCaFile().toFile())
+                .build();
+        var socket = (SSLSocket) context.context().getSocketFactory().createSocket(HOST, port);
+        socket.setSoTimeout(60_000);
+        socket.startHandshake();
+        return socket;
     }
 
     /** Returns a new token once node 1 accepts it. */

@@ -26,7 +26,8 @@ record ArchitectureRules(String rootPackage) {
             Map.entry("text", Set.of("protocol", "client")),
             Map.entry("http", Set.of("protocol", "client", "text")),
             Map.entry("kafka", Set.of("protocol", "client")),
-            Map.entry("server", Set.of("protocol", "text", "http", "kafka", "journal", "store", "controller")),
+            Map.entry(
+                    "server", Set.of("protocol", "client", "text", "http", "kafka", "journal", "store", "controller")),
             Map.entry("bench", Set.of("protocol", "client")),
             Map.entry("cli", Set.of("protocol", "client", "text", "server", "bench", "s3emulator")),
             Map.entry(

@@ -3,10 +3,18 @@ package io.tierstream.client.reader;
 import java.util.concurrent.Executor;
 
 /**
- * Workers that may delay the decoding of a slice, in order to bound the memory of many readers together. A reader's own
- * buffer cannot do that, since it always admits one slice.
+ * Workers that may delay the fetching and decoding of slices, in order to bound the memory of many readers together. A
+ * reader's own buffer cannot do that, since it always admits one slice. These methods are called on the reader's loop.
  */
-public interface SliceExecutor extends Executor {
-    /** Called on the reader's loop. {@code task} must run even if the reader closes, because it releases a buffer. */
-    void executeSlice(Runnable task, long decodedBytes);
+interface SliceExecutor extends Executor {
+    /** Reserves {@code storedBytes}, or returns false and runs {@code retry} in a later task. */
+    boolean tryStartFetch(long storedBytes, Runnable retry);
+
+    /** Replaces the reservation of a fetch by {@code decodedBytes}, or returns false and runs {@code retry} in a later task. */
+    boolean tryStartDecoding(long storedBytes, long decodedBytes, Runnable retry);
+
+    void finishDecoding(long decodedBytes);
+
+    /** Frees the reservations of the slices whose decoding has not started. */
+    void cancelSlices();
 }

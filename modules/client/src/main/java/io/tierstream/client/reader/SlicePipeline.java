@@ -39,6 +39,7 @@ final class SlicePipeline {
 
     private final EventLoop loop;
     private final Executor workers;
+    private final @Nullable SliceExecutor sharedMemory;
     private final SegmentReader reader;
     private final EventFilter filter;
     private final long budgetBytes;
@@ -95,6 +96,7 @@ final class SlicePipeline {
     SlicePipeline(ClusterClient cluster, Executor workers, SegmentReader reader, EventFilter filter, long budgetBytes) {
         this.loop = cluster.getLoop();
         this.workers = workers;
+        this.sharedMemory = workers instanceof SliceExecutor bounded ? bounded : null;
         this.reader = reader;
         this.filter = filter;
         this.budgetBytes = budgetBytes;
@@ -112,6 +114,9 @@ final class SlicePipeline {
     }
 
     void close() {
+        if (!closed && sharedMemory != null) {
+            sharedMemory.cancelSlices();
+        }
         closed = true;
         runsByTime.clear();
         undecodedReads.clear();
@@ -140,6 +145,9 @@ final class SlicePipeline {
                     && slice.firstOffset() < run.cursor.getEndOffset()
                     && slice.firstAppendTimeMicros() < filter.getTimes().toMicros();
             if (needed && reservedBytes > 0 && !hasRoomToFetch(slice)) {
+                return;
+            }
+            if (needed && sharedMemory != null && !sharedMemory.tryStartFetch(slice.byteLength(), this::advanceReads)) {
                 return;
             }
             runsByTime.remove();
@@ -191,31 +199,33 @@ final class SlicePipeline {
             if (reservedBytes > undecodedBytes && reservedBytes - read.reservedBytes + decodedBytes > budgetBytes) {
                 return;
             }
+            if (sharedMemory != null
+                    && !sharedMemory.tryStartDecoding(read.reservedBytes, decodedBytes, this::advanceReads)) {
+                return;
+            }
             iterator.remove();
             undecodedBytes -= read.reservedBytes;
             resizeReservation(read, decodedBytes);
             Futures.handleOutcome(
                     loop,
-                    CompletableFuture.supplyAsync(
-                            next.fetch().detachDecoding(next.decoder()), selectWorkers(decodedBytes)),
+                    CompletableFuture.supplyAsync(next.fetch().detachDecoding(next.decoder()), workers),
                     result -> {
                         read.result = result;
                         resizeReservation(read, result.byteCount());
-                        completeRead(next.run());
+                        completeRead(next.run(), decodedBytes);
                     },
                     error -> {
                         read.failure = error;
-                        completeRead(next.run());
+                        completeRead(next.run(), decodedBytes);
                     });
         }
     }
 
-    private Executor selectWorkers(long decodedBytes) {
-        return workers instanceof SliceExecutor bounded ? task -> bounded.executeSlice(task, decodedBytes) : workers;
-    }
-
-    private void completeRead(Run run) {
+    private void completeRead(Run run, long decodedBytes) {
         deliverReads(run);
+        if (sharedMemory != null) {
+            sharedMemory.finishDecoding(decodedBytes); // After the delivery, in which the consumer counts the events.
+        }
         advanceReads();
     }
 

@@ -32,7 +32,7 @@ import org.slf4j.event.Level;
  * <p>A closed connection lingers: it writes its queued output, sends FIN, and discards input until the peer closes or a
  * timeout expires. Closing a socket with unread input would send RST, which can destroy the last messages at the peer.
  */
-final class SocketConnection extends AbstractConnection implements ChannelInput.Receiver {
+final class SocketConnection extends AbstractConnection implements ChannelInput.Receiver, Backlog {
     private static final Logger LOG = LoggerFactory.getLogger(SocketConnection.class);
     private static final long LINGER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -135,8 +135,8 @@ final class SocketConnection extends AbstractConnection implements ChannelInput.
         return peerKind == PeerKind.NODE;
     }
 
-    /** Closes the socket at once, and discards its output. */
-    void abortConnection(String reason) {
+    @Override
+    public void abortConnection(String reason) {
         logRefusal(reason);
         if (channel != null) {
             channel.pipeline().firstContext().close(); // Bypasses the TLS handler, which would wait for its output.
@@ -145,13 +145,15 @@ final class SocketConnection extends AbstractConnection implements ChannelInput.
     }
 
     /** Returns the memory held by an incomplete frame and by considerable unread output. */
-    long getBacklogBytes() {
+    @Override
+    public long getBacklogBytes() {
         long queuedBytes = getQueuedBytes();
         return decoder.getHeldBytes() + (queuedBytes < StallMonitor.MIN_WATCHED_OUTPUT_BYTES ? 0 : queuedBytes);
     }
 
     /** Pauses or resumes the input by the unread output, and returns {@link #getBacklogBytes}. */
-    long refreshBacklog() {
+    @Override
+    public long refreshBacklog() {
         boolean backlogged = getQueuedBytes() > StallMonitor.PAUSE_OUTPUT_BYTES;
         if (backlogged != outputBacklogged) {
             outputBacklogged = backlogged;
@@ -162,16 +164,16 @@ final class SocketConnection extends AbstractConnection implements ChannelInput.
         return backlogBytes;
     }
 
-    /** Returns a number that changes while the peer reads its unread output or, without any, continues its input. */
-    long getTransferredBytes() {
+    @Override
+    public long getTransferredBytes() {
         long queuedBytes = getQueuedBytes();
         return queuedBytes >= StallMonitor.MIN_WATCHED_OUTPUT_BYTES
                 ? flushedBytes + encoder.getQueuedBytes() - queuedBytes
                 : receivedFrameCount + decoder.getReceivedBytes();
     }
 
-    /** Returns whether the input waits for the service, and not for the peer. */
-    boolean isWaitingForService() {
+    @Override
+    public boolean isWaitingForService() {
         return readPaused && getQueuedBytes() < StallMonitor.MIN_WATCHED_OUTPUT_BYTES;
     }
 

@@ -1,5 +1,6 @@
 package io.tierstream.protocol.netty;
 
+import io.tierstream.protocol.runtime.EventLoop;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -22,13 +23,13 @@ final class StallMonitor {
     static final int MAX_OUTPUT_BYTES = 256 << 20;
 
     /** Above this total, the connections that have made no progress for longest are closed. */
-    private static final long MAX_LOOP_BACKLOG_BYTES = 512 << 20;
+    static final long MAX_LOOP_BACKLOG_BYTES = 512 << 20;
 
     private static final long STALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
     private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-    private final NettyEventLoop loop;
-    private final Map<SocketConnection, Progress> progressByConnection = new HashMap<>();
+    private final EventLoop loop;
+    private final Map<Backlog, Progress> progressByConnection = new HashMap<>();
     private boolean checkScheduled;
 
     private static final class Progress {
@@ -36,12 +37,12 @@ final class StallMonitor {
         long changeNanos;
     }
 
-    StallMonitor(NettyEventLoop loop) {
+    StallMonitor(EventLoop loop) {
         this.loop = loop;
     }
 
-    /** Watches {@code connection} until {@link SocketConnection#refreshBacklog} returns 0. */
-    void watchConnection(SocketConnection connection) {
+    /** Watches {@code connection} until {@link Backlog#refreshBacklog} returns 0. */
+    void watchConnection(Backlog connection) {
         progressByConnection.put(connection, new Progress());
         scheduleCheck();
     }
@@ -56,7 +57,7 @@ final class StallMonitor {
     private void checkConnections() {
         long nowNanos = loop.getNanos();
         long totalBytes = 0;
-        for (SocketConnection connection : List.copyOf(progressByConnection.keySet())) {
+        for (Backlog connection : List.copyOf(progressByConnection.keySet())) {
             long backlogBytes = connection.refreshBacklog();
             Progress progress = Objects.requireNonNull(progressByConnection.get(connection));
             long transferredBytes = connection.getTransferredBytes();
@@ -79,12 +80,12 @@ final class StallMonitor {
     }
 
     private void closeSlowestConnections(long totalBytes) {
-        List<SocketConnection> slowestFirst = progressByConnection.entrySet().stream()
+        List<Backlog> slowestFirst = progressByConnection.entrySet().stream()
                 .sorted(Comparator.comparingLong(entry -> entry.getValue().changeNanos))
                 .map(Map.Entry::getKey)
                 .toList();
         long remainingBytes = totalBytes;
-        for (SocketConnection connection : slowestFirst) {
+        for (Backlog connection : slowestFirst) {
             if (remainingBytes > MAX_LOOP_BACKLOG_BYTES) {
                 remainingBytes -= connection.getBacklogBytes();
                 connection.abortConnection(

@@ -1,5 +1,6 @@
 package io.tierstream.server.scratch;
 
+import io.tierstream.client.reader.ReadMemory;
 import io.tierstream.controller.ControllerConfig;
 import io.tierstream.journal.JournalConfig;
 import io.tierstream.kafka.KafkaConfig;
@@ -98,7 +99,8 @@ public final class ScratchCluster {
                             resources.loopFactory(),
                             server,
                             EdgeSecurity.DISABLED,
-                            resources.workers())::onViewChanged;
+                            resources.workers(),
+                            new ReadMemory(MEMORY_BYTES))::onViewChanged;
             var assembly = new NodeAssembly(spec, resources, new AssemblyListener(viewListener));
             try {
                 load.accept(address.toString());

@@ -1,0 +1,74 @@
+package io.tierstream.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.tierstream.client.reader.ReadMemory;
+import io.tierstream.protocol.model.NodeInfo;
+import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.protocol.security.EdgeSecurity;
+import io.tierstream.testkit.SimulatedProcess;
+import io.tierstream.testkit.SimulatedWorld;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The timeouts of a connection's input, on a simulated clock. */
+class HttpTimeoutTest {
+    private final SimulatedWorld world = new SimulatedWorld(1);
+    private final EmbeddedChannel channel = new EmbeddedChannel();
+
+    @BeforeEach
+    void openConnection() {
+        SimulatedProcess process = world.startProcess("node");
+        EventLoop loop = process.createEventLoop();
+        var self = new NodeInfo(1, 1, process.getAddress(), "zone", List.of(NodeInfo.Role.STORE), 1);
+        var config = new HttpConfig(self, "127.0.0.1", 1, 1);
+        var router = new Router(config, EdgeSecurity.DISABLED, new NodeMonitor(self, loop, loop));
+        new HttpConnection(new HttpLoop(config, loop, loop, new ReadMemory(1 << 20)), channel, router).install(null);
+    }
+
+    @AfterEach
+    void closeConnection() {
+        channel.finishAndReleaseAll();
+    }
+
+    @Test
+    void closesAConnectionWhoseFirstHeadersArriveTooSlowly() {
+        sendText("GET /healthz HTTP/1.1\r\n");
+        world.runFor(Duration.ofSeconds(9));
+        sendText("Host: localhost\r\n");
+        world.runFor(Duration.ofSeconds(4));
+        assertThat(channel.isOpen()).isFalse();
+    }
+
+    @Test
+    void closesAnIdleConnection() {
+        sendText("GET /healthz HTTP/1.1\r\n\r\n");
+        world.runFor(Duration.ofSeconds(59));
+        assertThat(channel.isOpen()).isTrue();
+        world.runFor(Duration.ofSeconds(4));
+        assertThat(channel.isOpen()).isFalse();
+    }
+
+    @Test
+    void refusesAStalledBody() {
+        sendText("PUT /v1/streams/s HTTP/1.1\r\nContent-Length: 2\r\n\r\n{");
+        world.runFor(Duration.ofSeconds(59));
+        assertThat(channel.outboundMessages()).isEmpty();
+        world.runFor(Duration.ofSeconds(4));
+        assertThat(((ByteBuf) channel.outboundMessages().element()).toString(UTF_8))
+                .startsWith("HTTP/1.1 408");
+        world.runFor(Duration.ofSeconds(13));
+        assertThat(channel.isOpen()).isFalse();
+    }
+
+    private void sendText(String text) {
+        channel.writeInbound(Unpooled.copiedBuffer(text, UTF_8));
+    }
+}

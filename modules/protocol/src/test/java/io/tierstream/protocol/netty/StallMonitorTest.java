@@ -1,0 +1,90 @@
+package io.tierstream.protocol.netty;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelOutboundBuffer;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.tierstream.protocol.runtime.EventLoop;
+import java.lang.reflect.Proxy;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+/** The timeout and the memory limit of stalled sockets, on a manual clock. */
+class StallMonitorTest {
+    private final Deque<Runnable> timers = new ArrayDeque<>();
+    private long nowNanos;
+    private final StallMonitor monitor = new StallMonitor((EventLoop) Proxy.newProxyInstance(
+            getClass().getClassLoader(), new Class<?>[] {EventLoop.class}, (loop, method, arguments) -> {
+                if (method.getName().equals("getNanos")) {
+                    return nowNanos;
+                }
+                timers.add((Runnable) arguments[1]);
+                return null;
+            }));
+
+    @Test
+    void closesOnlyTheSocketWhoseFrameHasStalledFor30Seconds() {
+        EmbeddedChannel stalled = receiveIncompleteFrame(1);
+        EmbeddedChannel slow = receiveIncompleteFrame(1);
+        EmbeddedChannel idle = receiveIncompleteFrame(0);
+        EmbeddedChannel paused = receiveIncompleteFrame(1);
+        paused.config().setAutoRead(false);
+        advanceSeconds(0);
+        advanceSeconds(30);
+        assertThat(stalled.isOpen()).isTrue();
+
+        slow.writeInbound(Unpooled.wrappedBuffer(new byte[1]));
+        advanceSeconds(1);
+        assertThat(stalled.isOpen()).isFalse();
+        assertThat(List.of(slow, idle, paused)).allMatch(EmbeddedChannel::isOpen);
+    }
+
+    @Test
+    void closesASocketWhoseOutputIsUnreadFor30Seconds() {
+        var unread = new EmbeddedChannel() {
+            @Override
+            protected void doWrite(ChannelOutboundBuffer output) {}
+        };
+        unread.pipeline().addLast(new EdgeBacklog(monitor, unread, () -> 0));
+        ByteBuf response = Unpooled.wrappedBuffer(new byte[100]);
+        unread.writeAndFlush(response);
+        advanceSeconds(0);
+        advanceSeconds(31);
+        assertThat(unread.isOpen()).isFalse();
+        assertThat(response.refCnt()).isZero();
+        advanceSeconds(1);
+        assertThat(timers).isEmpty();
+    }
+
+    @Test
+    void closesTheLongestStalledSocketAboveTheLoopLimit() {
+        long frameBytes = StallMonitor.MAX_LOOP_BACKLOG_BYTES / 2;
+        EmbeddedChannel oldest = receiveIncompleteFrame(frameBytes);
+        advanceSeconds(1);
+        EmbeddedChannel newer = receiveIncompleteFrame(frameBytes);
+        advanceSeconds(1);
+        assertThat(oldest.isOpen()).isTrue();
+
+        EmbeddedChannel newest = receiveIncompleteFrame(1);
+        advanceSeconds(1);
+        assertThat(oldest.isOpen()).isFalse();
+        assertThat(List.of(newer, newest)).allMatch(EmbeddedChannel::isOpen);
+    }
+
+    private EmbeddedChannel receiveIncompleteFrame(long heldBytes) {
+        var channel = new EmbeddedChannel();
+        channel.pipeline().addLast(new EdgeBacklog(monitor, channel, () -> heldBytes));
+        channel.writeInbound(Unpooled.wrappedBuffer(new byte[1]));
+        return channel;
+    }
+
+    private void advanceSeconds(int seconds) {
+        nowNanos += TimeUnit.SECONDS.toNanos(seconds);
+        timers.remove().run();
+    }
+}

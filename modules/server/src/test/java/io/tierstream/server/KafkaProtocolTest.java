@@ -1,0 +1,288 @@
+package io.tierstream.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tierstream.client.Admin;
+import io.tierstream.protocol.model.StreamConfig;
+import io.tierstream.protocol.netty.LoopbackPorts;
+import io.tierstream.testkit.Mutations;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
+import org.apache.kafka.common.message.DeleteGroupsRequestData;
+import org.apache.kafka.common.message.DescribeGroupsRequestData;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
+import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
+import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
+import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.requests.RequestUtils;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.apache.kafka.common.utils.Utils;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What the Kafka port of an unsecured node does with malformed requests, stalled clients and input beyond its limits. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@Timeout(180)
+class KafkaProtocolTest {
+    private static final String TOPIC = "t";
+
+    private InProcessCluster cluster;
+    private Admin admin;
+    private int port;
+
+    @BeforeAll
+    void startCluster(@TempDir Path directory) throws IOException {
+        port = LoopbackPorts.reserveRange(1);
+        cluster = new InProcessCluster(directory, 1);
+        cluster.startNode(1, "kafka.port=" + port);
+        admin = cluster.connectClient(1).getAdmin();
+        admin.createStream(TOPIC, StreamConfig.DEFAULT.withPartitions(2), List.of());
+    }
+
+    @AfterAll
+    void stopCluster() {
+        cluster.close();
+    }
+
+    @Test
+    void answersOrClosesAfterMutatedRequests() throws IOException {
+        var random = new Random(1);
+        for (ApiMessage request : createSampleRequests()) {
+            for (int index = 0; index < 120; index++) {
+                byte[] frame = encodeRequest(request);
+                Mutations.mutateBytes(frame, random);
+                try (Socket socket = sendFrame(frame.length, frame)) {
+                    socket.shutdownOutput();
+                    ByteBuffer response =
+                            ByteBuffer.wrap(socket.getInputStream().readAllBytes());
+                    if (response.hasRemaining()) {
+                        assertThat(response.getInt()).isEqualTo(response.remaining());
+                        assertThat(response.getInt())
+                                .as("correlationId")
+                                .isEqualTo(ByteBuffer.wrap(frame).getInt(Integer.BYTES));
+                    }
+                }
+            }
+            assertThat(exchangeRequest(request).apiKey().id).isEqualTo(request.apiKey());
+        }
+    }
+
+    @Test
+    void closesAfterAFrameBeyondItsLimit() throws IOException {
+        byte[] metadata = encodeRequest(new MetadataRequestData());
+        byte[] produce = encodeRequest(createProduce(TOPIC, 1));
+        assertThat(isAnswered(4 << 20, Arrays.copyOf(metadata, 4 << 20))).isTrue();
+        assertThat(isAnswered((4 << 20) + 1, Arrays.copyOf(metadata, (4 << 20) + 1)))
+                .isFalse();
+        assertThat(isAnswered(16 << 20, Arrays.copyOf(produce, 16 << 20))).isTrue();
+        assertThat(isAnswered((16 << 20) + 1, new byte[0])).isFalse();
+    }
+
+    /** Together, the slices that the stalled consumers ask for exceed the heap. */
+    @Test
+    void servesAConsumerBehindManyThatNeverRead() throws IOException {
+        int recordCount = 200_000;
+        admin.createStream("stalled", StreamConfig.DEFAULT.withPartitions(1), List.of());
+        assertThat(exchangeRequest(createProduce("stalled", recordCount)).errorCounts())
+                .containsOnlyKeys(Errors.NONE);
+        admin.flushStream("stalled");
+        byte[] fetch = encodeRequest(createFetch("stalled"));
+        try (var sockets = new ResourceStack();
+                var consumer = createConsumer("reader")) {
+            for (int index = 0; index < 300; index++) {
+                sockets.addResource(sendFrame(fetch.length, fetch));
+            }
+            consumer.assign(List.of(new TopicPartition("stalled", 0)));
+            consumer.seekToBeginning(List.of());
+            long nextOffset = 0;
+            while (nextOffset < recordCount) {
+                for (var record : consumer.poll(Duration.ofMillis(100))) {
+                    assertThat(record.offset()).isEqualTo(nextOffset++);
+                }
+            }
+        }
+    }
+
+    @Test
+    void refusesNewGroupsAtTheLimitAndServesExistingGroupsAndProducers() throws Exception {
+        var offsets = Map.of(new TopicPartition(TOPIC, 0), new OffsetAndMetadata(1));
+        admin.createStream("wide", StreamConfig.DEFAULT.withPartitions(256), List.of());
+        admin.createStream("keyed", StreamConfig.DEFAULT, List.of());
+        try (var existing = createConsumer("existing");
+                var refused = createConsumer("refused-" + "x".repeat(200));
+                var producer = new KafkaProducer<>(
+                        Map.of("bootstrap.servers", "127.0.0.1:" + port),
+                        new StringSerializer(),
+                        new StringSerializer())) {
+            existing.commitSync(offsets);
+            List<String> fillerIds = new ArrayList<>();
+            for (int[] size : new int[][] {{256, 4096}, {16, 4096}, {1, 2048}, {1, 0}}) {
+                do {
+                    fillerIds.add("filler-" + fillerIds.size());
+                } while (exchangeRequest(
+                                createCommit(fillerIds.getLast(), size[0] > 1 ? "wide" : TOPIC, size[0], size[1]))
+                        .errorCounts()
+                        .containsKey(Errors.NONE));
+            }
+            assertThatThrownBy(() -> refused.commitSync(offsets)).hasMessageContaining("reached its maximum size");
+
+            existing.subscribe(List.of(TOPIC));
+            while (existing.assignment().isEmpty()) {
+                existing.poll(Duration.ofMillis(100));
+            }
+            existing.commitSync(Map.of(new TopicPartition(TOPIC, 1), new OffsetAndMetadata(1)));
+            producer.send(new ProducerRecord<>("keyed", "key", "value")).get();
+
+            exchangeRequest(new DeleteGroupsRequestData().setGroupsNames(fillerIds));
+            refused.commitSync(offsets);
+            assertThat(refused.committed(offsets.keySet())).isEqualTo(offsets);
+        }
+    }
+
+    private static List<ApiMessage> createSampleRequests() {
+        var join = new JoinGroupRequestData()
+                .setGroupId("g")
+                .setSessionTimeoutMs(1000)
+                .setProtocolType("consumer");
+        join.protocols().add(new JoinGroupRequestProtocol().setName("range"));
+        var creation = new CreateTopicsRequestData().setValidateOnly(true);
+        creation.topics().add(new CreatableTopic().setName("new").setNumPartitions(1));
+        return List.of(
+                createProduce(TOPIC, 2),
+                createFetch(TOPIC),
+                createCommit("g", TOPIC, 2, 1),
+                join,
+                creation,
+                new SyncGroupRequestData().setGroupId("g").setMemberId("m"),
+                new OffsetFetchRequestData().setGroupId("g").setTopics(null),
+                new DescribeGroupsRequestData().setGroups(List.of("g")),
+                new MetadataRequestData().setTopics(List.of(new MetadataRequestTopic().setName(TOPIC))),
+                new ListOffsetsRequestData()
+                        .setTopics(List.of(new ListOffsetsTopic()
+                                .setName(TOPIC)
+                                .setPartitions(List.of(new ListOffsetsPartition())))));
+    }
+
+    private static ProduceRequestData createProduce(String topic, int recordCount) {
+        var records = new SimpleRecord[recordCount];
+        Arrays.fill(records, new SimpleRecord(0, new byte[1], new byte[1]));
+        var request = new ProduceRequestData().setAcks((short) -1);
+        request.topicData()
+                .add(new TopicProduceData()
+                        .setName(topic)
+                        .setPartitionData(List.of(new PartitionProduceData()
+                                .setRecords(MemoryRecords.withRecords(Compression.NONE, records)))));
+        return request;
+    }
+
+    private static FetchRequestData createFetch(String topic) {
+        return new FetchRequestData()
+                .setMinBytes(1)
+                .setMaxWaitMs(500)
+                .setTopics(List.of(new FetchTopic()
+                        .setTopic(topic)
+                        .setPartitions(List.of(new FetchPartition().setPartitionMaxBytes(1 << 20)))));
+    }
+
+    private static OffsetCommitRequestData createCommit(
+            String groupId, String topic, int partitionCount, int metadataLength) {
+        List<OffsetCommitRequestPartition> partitions = IntStream.range(0, partitionCount)
+                .mapToObj(index -> new OffsetCommitRequestPartition()
+                        .setPartitionIndex(index)
+                        .setCommittedMetadata("x".repeat(metadataLength)))
+                .toList();
+        return new OffsetCommitRequestData()
+                .setGroupId(groupId)
+                .setTopics(List.of(new OffsetCommitRequestTopic().setName(topic).setPartitions(partitions)));
+    }
+
+    private KafkaConsumer<String, String> createConsumer(String groupId) {
+        return new KafkaConsumer<>(
+                Map.of("bootstrap.servers", "127.0.0.1:" + port, "group.id", groupId, "enable.auto.commit", false),
+                new StringDeserializer(),
+                new StringDeserializer());
+    }
+
+    private static RequestHeader createHeader(ApiMessage request) {
+        ApiKeys api = ApiKeys.forId(request.apiKey());
+        return new RequestHeader(api, (short) (api == ApiKeys.DELETE_GROUPS ? 1 : api == ApiKeys.FETCH ? 5 : 3), "", 1);
+    }
+
+    private static byte[] encodeRequest(ApiMessage request) {
+        RequestHeader header = createHeader(request);
+        return Utils.toArray(
+                RequestUtils.serialize(header.data(), header.headerVersion(), request, header.apiVersion()));
+    }
+
+    private AbstractResponse exchangeRequest(ApiMessage request) throws IOException {
+        byte[] frame = encodeRequest(request);
+        try (Socket socket = sendFrame(frame.length, frame)) {
+            var input = new DataInputStream(socket.getInputStream());
+            return AbstractResponse.parseResponse(
+                    ByteBuffer.wrap(input.readNBytes(input.readInt())), createHeader(request));
+        }
+    }
+
+    private boolean isAnswered(int length, byte[] frame) throws IOException {
+        try (Socket socket = sendFrame(length, frame)) {
+            return socket.getInputStream().read() >= 0;
+        }
+    }
+
+    private Socket sendFrame(int length, byte[] frame) throws IOException {
+        var socket = new Socket(InetAddress.getLoopbackAddress(), port);
+        socket.setSoTimeout(60_000);
+        socket.getOutputStream()
+                .write(ByteBuffer.allocate(Integer.BYTES + frame.length)
+                        .putInt(length)
+                        .put(frame)
+                        .array());
+        return socket;
+    }
+}
