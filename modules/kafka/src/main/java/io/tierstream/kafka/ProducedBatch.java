@@ -56,9 +56,7 @@ record ProducedBatch(long producerId, short producerEpoch, int firstSequence, in
         } catch (ApiException | TierstreamException exception) {
             throw exception;
         } catch (RuntimeException | SnappyError exception) {
-            throw new InvalidRecordException(
-                    "cannot decode a batch with compression=%s: %s".formatted(batch.compressionType(), exception),
-                    exception);
+            throw new InvalidRecordException("cannot decode the records of a batch: " + exception, exception);
         }
         if (eventCount == 0 || eventCount != batch.lastOffset() - batch.baseOffset() + 1) {
             throw new InvalidRecordException("a batch has %d records, but offsets [%d, %d]"

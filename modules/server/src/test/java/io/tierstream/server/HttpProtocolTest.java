@@ -159,10 +159,17 @@ class HttpProtocolTest {
     void answersOrClosesAfterMutatedBytes() throws IOException {
         var random = new Random(2);
         for (int index = 0; index < 500; index++) {
-            byte[] request =
-                    ("POST /v1/streams/s/events?key_field=a HTTP/1.1\r\nHost: localhost\r\nOrigin: http://localhost\r\n"
-                                    + "Transfer-Encoding: chunked\r\n\r\n7\r\n{\"a\":1}\r\n0\r\n\r\n")
-                            .getBytes(UTF_8);
+            byte[] request = """
+                    POST /v1/streams/s/events?key_field=a HTTP/1.1
+                    Host: localhost
+                    Origin: http://localhost
+                    Transfer-Encoding: chunked
+
+                    7
+                    {"a":1}
+                    0
+
+                    """.replace("\n", "\r\n").getBytes(UTF_8);
             Mutations.mutateBytes(request, random);
             try (Socket socket = connectSocket("")) {
                 socket.getOutputStream().write(request);
