@@ -77,7 +77,7 @@ final class RestoreCommand implements Callable<Integer> {
         Output.printTable(rows);
         if (!result.omittedStreamNames().isEmpty()) {
             System.out.printf(
-                    "Omitted, since they were being created or deleted: %s.%n",
+                    "Omitted, since they are newer than their manifests: %s.%n",
                     String.join(", ", result.omittedStreamNames()));
         }
         System.out.println(

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param completeBefore no stream that existed at this time is missing, nor any of its earlier events; null if the bucket
  *     has no manifest
- * @param omittedStreamNames the streams that were being created or deleted when the last manifests were written
+ * @param omittedStreamNames streams that were created after {@code completeBefore}, of which no key has its first event in a manifest
  */
 public record RestoreResult(
         @Nullable Instant completeBefore, List<RestoredStream> streams, List<String> omittedStreamNames) {

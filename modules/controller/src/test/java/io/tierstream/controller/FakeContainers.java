@@ -160,6 +160,9 @@ final class FakeContainers {
     private void createSegments(int containerId, CreateSegments request) {
         streamsByContainer.putIfAbsent(containerId, request.stream());
         for (SegmentInfo info : request.segments()) {
+            if (request.active() && info.containerId() != containerId) {
+                continue;
+            }
             segments.putIfAbsent(
                     info.segmentId(),
                     new FakeSegment(request.stream(), info, request.active() ? Status.ACTIVE : Status.PENDING));

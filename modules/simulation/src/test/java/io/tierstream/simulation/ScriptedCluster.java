@@ -40,7 +40,7 @@ final class ScriptedCluster {
 
     ScriptedCluster(long seed, int nodeCount, StreamConfig config, List<Bytes> splitKeys) {
         world = new SimulatedWorld(seed);
-        cluster = new SimulatedCluster(world, createConfig(nodeCount));
+        cluster = new SimulatedCluster(world, createConfig(nodeCount, StoreConfig.createDefault(64 << 20)));
         admin = new AdminOperations(createClient(ADMIN_ADDRESS));
         world.runFor(Duration.ofSeconds(20));
         awaitResult(admin.createStream(STREAM_NAME, config, splitKeys));
@@ -76,7 +76,7 @@ final class ScriptedCluster {
                 world.startProcess(address).createEventLoop(), cluster.getAddresses(), Duration.ofSeconds(30));
     }
 
-    private static ClusterConfig createConfig(int nodeCount) {
+    static ClusterConfig createConfig(int nodeCount, StoreConfig store) {
         List<Voter> voters = IntStream.rangeClosed(1, 3)
                 .mapToObj(nodeId -> new Voter(nodeId, ClusterConfig.getAddress(nodeId)))
                 .toList();
@@ -86,7 +86,7 @@ final class ScriptedCluster {
                 2,
                 ControllerConfig.createDefault(voters),
                 JournalConfig.createSmall(3, 32 << 20),
-                StoreConfig.createDefault(64 << 20),
+                store,
                 16 << 20);
     }
 }

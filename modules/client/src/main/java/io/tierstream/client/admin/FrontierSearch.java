@@ -8,6 +8,7 @@ import io.tierstream.protocol.message.SegmentMessage.SegmentTails;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.KeyRange;
+import io.tierstream.protocol.model.LineageMark;
 import io.tierstream.protocol.model.SegmentInfo;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -24,12 +25,14 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Finds the latest layout of a stream whose whole ancestry is in the manifests, which were written at different times. It
- * passes a scaling operation only if every parent is sealed and tiered, and every successor was activated. Confined to its
- * cluster client's loop.
+ * passes a scaling operation only if every parent is sealed and tiered, and every successor was activated. A segment of
+ * the start that is newer than its container's manifest counts as empty. Confined to its cluster client's loop.
  */
 final class FrontierSearch {
     private final ClusterClient cluster;
     private final long streamId;
+    private final LineageMark start;
+    private final Map<Integer, Long> timesByContainer;
     private final NavigableMap<Bytes, SegmentInfo> frontier = new TreeMap<>();
     private final Map<Long, SegmentTail> tails = new HashMap<>();
     private final Set<Long> requestedIds = new HashSet<>();
@@ -37,21 +40,27 @@ final class FrontierSearch {
     private final Set<Integer> containerIds = new TreeSet<>();
     private long operationCount;
 
-    FrontierSearch(ClusterClient cluster, long streamId) {
+    /** {@code timesByContainer} has the time before which each manifest is complete, and omits containers without one. */
+    FrontierSearch(ClusterClient cluster, long streamId, LineageMark start, Map<Integer, Long> timesByContainer) {
         this.streamId = streamId;
         this.cluster = cluster;
+        this.start = start;
+        this.timesByContainer = timesByContainer;
     }
 
-    /** Returns false if the manifests lack a part of {@code start}, or show that the stream has been deleted. */
-    CompletableFuture<Boolean> searchFrom(List<SegmentInfo> start) {
-        addSegments(start);
+    /** Returns false if a manifest proves that the stream has been deleted. */
+    CompletableFuture<Boolean> findFrontier() {
+        addSegments(start.segments());
         var result = new CompletableFuture<Boolean>();
-        if (coversRange(KeyRange.ALL)) {
-            fetchTails(start, result);
-        } else {
-            result.complete(false);
-        }
+        fetchTails(start.segments(), result);
         return result;
+    }
+
+    /** Returns the segments of the frontier that no manifest has as activated. */
+    List<SegmentInfo> getMissingSegments() {
+        return frontier.values().stream()
+                .filter(segment -> !tails.containsKey(segment.segmentId()))
+                .toList();
     }
 
     List<SegmentInfo> getFrontier() {
@@ -63,27 +72,25 @@ final class FrontierSearch {
         return keptIds.contains(segmentId);
     }
 
-    /** Returns the containers of all segments that the search has seen, kept or not. */
-    Set<Integer> getContainerIds() {
-        return containerIds;
-    }
-
     long getOperationCount() {
         return operationCount;
     }
 
     /**
-     * Returns a time before which the frontier lacks no event, given that of each container's manifest. A successor that
-     * has events although another parent's seal is missing can be older than every manifest.
+     * Returns a time before which the frontier lacks no event. A successor that has events
+     * although another parent's seal is missing can be older than every manifest.
      */
-    long computeCompleteTime(Map<Integer, Long> timesByContainer) {
+    long computeCompleteTime() {
         long timeMicros = containerIds.stream()
                 .mapToLong(id -> timesByContainer.getOrDefault(id, Long.MAX_VALUE))
                 .min()
                 .orElseThrow();
         for (SegmentInfo segment : frontier.values()) {
-            SegmentTail tail = Objects.requireNonNull(tails.get(segment.segmentId()));
+            if (!timesByContainer.containsKey(segment.containerId())) {
+                timeMicros = Math.min(timeMicros, Math.max(start.timeMicros(), 0));
+            }
             for (SegmentInfo successor : getSuccessors(segment)) {
+                SegmentTail tail = Objects.requireNonNull(tails.get(segment.segmentId()));
                 SegmentTail next = tails.get(successor.segmentId());
                 boolean independent =
                         tail.successors().size() > 1 && !segment.range().encloses(getRange(tail.successors()));
@@ -102,7 +109,7 @@ final class FrontierSearch {
     private void fetchTails(List<SegmentInfo> segments, CompletableFuture<Boolean> result) {
         Map<Integer, List<Long>> idsByContainer = new TreeMap<>();
         for (SegmentInfo segment : segments) {
-            if (requestedIds.add(segment.segmentId())) {
+            if (requestedIds.add(segment.segmentId()) && timesByContainer.containsKey(segment.containerId())) {
                 idsByContainer
                         .computeIfAbsent(segment.containerId(), id -> new ArrayList<>())
                         .add(segment.segmentId());
@@ -129,10 +136,6 @@ final class FrontierSearch {
     }
 
     private void advanceFrontier(CompletableFuture<Boolean> result) {
-        if (!frontier.values().stream().allMatch(segment -> tails.containsKey(segment.segmentId()))) {
-            result.complete(false);
-            return;
-        }
         long previousCount = operationCount;
         getOperations().forEach(this::passOperation);
         List<SegmentInfo> unknown = getOperations().stream()
@@ -191,7 +194,8 @@ final class FrontierSearch {
     }
 
     private List<SegmentInfo> getSuccessors(SegmentInfo segment) {
-        return Objects.requireNonNull(tails.get(segment.segmentId())).successors();
+        SegmentTail tail = tails.get(segment.segmentId());
+        return tail == null ? List.of() : tail.successors();
     }
 
     private static KeyRange getRange(List<SegmentInfo> successors) {

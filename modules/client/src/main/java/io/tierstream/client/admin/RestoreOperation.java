@@ -16,8 +16,10 @@ import io.tierstream.protocol.message.RestoreMessage.DiscardSegments;
 import io.tierstream.protocol.message.RestoreMessage.FinishRestore;
 import io.tierstream.protocol.message.RestoreMessage.ListManifestStreams;
 import io.tierstream.protocol.message.RestoreMessage.ListSegmentIds;
+import io.tierstream.protocol.message.RestoreMessage.LowerRestoreTime;
 import io.tierstream.protocol.message.RestoreMessage.ManifestStream;
 import io.tierstream.protocol.message.RestoreMessage.ManifestStreams;
+import io.tierstream.protocol.message.RestoreMessage.RecreateSegments;
 import io.tierstream.protocol.message.RestoreMessage.SegmentIds;
 import io.tierstream.protocol.model.LineageMark;
 import io.tierstream.protocol.model.SegmentInfo;
@@ -25,7 +27,6 @@ import io.tierstream.protocol.model.StreamInfo;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -125,51 +126,65 @@ final class RestoreOperation {
                     new RestoredStream(stream.name(), convertTime(Collections.min(timesByContainer.values()))));
             return CompletableFuture.completedFuture(null);
         }
-        LineageMark start = mergeStarts(parts.values());
-        var search = new FrontierSearch(cluster, stream.streamId());
-        return search.searchFrom(start.segments()).thenCompose(found -> {
-            if (!found) {
-                omittedNames.add(stream.name());
-                return dropStream(stream, parts.keySet());
-            }
-            restoredStreams.put(
-                    stream.name(),
-                    new RestoredStream(stream.name(), convertTime(search.computeCompleteTime(timesByContainer))));
-            int homeContainerId = parts.entrySet().stream()
-                    .filter(part -> part.getValue().hasGroups())
-                    .map(Map.Entry::getKey)
-                    .findFirst()
-                    .orElse(start.segments().get(0).containerId());
-            var request = new AddRestoredStream(
-                    stream,
-                    search.getOperationCount()
-                            + (start.timeMicros() == Long.MIN_VALUE ? 0 : LineageMark.INTERVAL_EPOCHS),
-                    homeContainerId,
-                    start,
-                    search.getFrontier(),
-                    List.copyOf(parts.keySet()));
-            return discardSegments(stream.streamId(), parts.keySet(), search)
-                    .thenCompose(ignored -> discardMarks(stream, search.getFrontier()))
-                    .thenCompose(ignored -> cluster.callController(request, Success.class))
-                    .thenRun(() -> {});
-        });
+        LineageMark start = parts.values().stream()
+                .map(ManifestStream::start)
+                .max(Comparator.comparingLong(LineageMark::timeMicros)
+                        .thenComparingLong(LineageMark::getSegmentIdLimit))
+                .orElseThrow();
+        if (start.segments().isEmpty()) { // The stream is newer than the manifests of all its first segments.
+            omittedNames.add(stream.name());
+            return dropStream(stream, parts.keySet());
+        }
+        var search = new FrontierSearch(cluster, stream.streamId(), start, timesByContainer);
+        return search.findFrontier()
+                .thenCompose(
+                        found -> found ? addStream(stream, parts, start, search) : dropStream(stream, parts.keySet()));
     }
 
-    /** Returns the latest truncation, or without one the first segments of all containers. */
-    private static LineageMark mergeStarts(Collection<ManifestStream> parts) {
-        LineageMark latest = parts.stream()
-                .map(ManifestStream::start)
-                .max(Comparator.comparingLong(LineageMark::timeMicros))
-                .orElseThrow();
-        return latest.timeMicros() != Long.MIN_VALUE
-                ? latest
-                : new LineageMark(
-                        Long.MIN_VALUE,
-                        parts.stream()
-                                .flatMap(part -> part.start().segments().stream())
-                                .sorted(Comparator.comparing(
-                                        segment -> segment.range().start()))
-                                .toList());
+    private CompletableFuture<Void> addStream(
+            StreamInfo stream, Map<Integer, ManifestStream> parts, LineageMark start, FrontierSearch search) {
+        long completeBeforeMicros = search.computeCompleteTime();
+        restoredStreams.put(stream.name(), new RestoredStream(stream.name(), convertTime(completeBeforeMicros)));
+        int homeContainerId = parts.entrySet().stream()
+                .filter(part -> part.getValue().hasGroups())
+                .map(Map.Entry::getKey)
+                .findFirst()
+                .orElse(start.segments().get(0).containerId());
+        Set<Integer> containerIds = new TreeSet<>(parts.keySet());
+        start.segments().forEach(segment -> containerIds.add(segment.containerId()));
+        var request = new AddRestoredStream(
+                stream,
+                search.getOperationCount() + (start.timeMicros() == Long.MIN_VALUE ? 0 : LineageMark.INTERVAL_EPOCHS),
+                homeContainerId,
+                start,
+                search.getFrontier(),
+                List.copyOf(containerIds));
+        return recreateSegments(stream, search.getMissingSegments(), start.timeMicros())
+                .thenCompose(ignored -> saveCompleteTime(completeBeforeMicros))
+                .thenCompose(ignored -> discardSegments(stream.streamId(), containerIds, search))
+                .thenCompose(ignored -> discardMarks(stream, search.getFrontier()))
+                .thenCompose(ignored -> cluster.callController(request, Success.class))
+                .thenRun(() -> {});
+    }
+
+    /** The container of a segment can be one that never wrote a manifest, and that this cluster does not have yet. */
+    private CompletableFuture<?> recreateSegments(StreamInfo stream, List<SegmentInfo> segments, long startMicros) {
+        List<CompletableFuture<Success>> calls = new ArrayList<>();
+        segments.stream()
+                .collect(Collectors.groupingBy(SegmentInfo::containerId, TreeMap::new, Collectors.toList()))
+                .forEach((id, part) ->
+                        calls.add(cluster.callController(new BeginRestore(generation, id + 1), Success.class)
+                                .thenCompose(ignored -> cluster.callContainer(
+                                        id, new RecreateSegments(stream, part, startMicros), Success.class))));
+        return Futures.collectResults(calls);
+    }
+
+    /** A later run reports the earliest time of any container for the streams that this one has added. */
+    private CompletableFuture<Success> saveCompleteTime(long timeMicros) {
+        Map.Entry<Integer, Long> earliest = Collections.min(timesByContainer.entrySet(), Map.Entry.comparingByValue());
+        return timeMicros < earliest.getValue()
+                ? cluster.callContainer(earliest.getKey(), new LowerRestoreTime(timeMicros), Success.class)
+                : CompletableFuture.completedFuture(new Success());
     }
 
     private CompletableFuture<?> discardSegments(long streamId, Set<Integer> containerIds, FrontierSearch search) {

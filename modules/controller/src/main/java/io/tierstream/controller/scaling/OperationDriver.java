@@ -156,7 +156,9 @@ public final class OperationDriver {
                 .collect(Collectors.groupingBy(SegmentInfo::containerId, TreeMap::new, Collectors.toList()));
         boolean active = operation.parents().isEmpty();
         return segmentsByContainer.entrySet().stream()
-                .map(entry -> new Step(entry.getKey(), new CreateSegments(stream, entry.getValue(), active)))
+                .map(entry -> new Step(
+                        entry.getKey(),
+                        new CreateSegments(stream, active ? operation.successors() : entry.getValue(), active)))
                 .toList();
     }
 

@@ -195,7 +195,7 @@ public final class ClusterState {
                 : Generations.getGeneration(view.containers().getFirst().epoch());
     }
 
-    /** Grants every container the first epoch of {@code generation}, and adds containers up to {@code containerCount}. */
+    /** Grants every container at least the first epoch of {@code generation}, and adds containers up to {@code containerCount}. */
     void enterGeneration(long generation, int containerCount) {
         List<Ownership> containers = new ArrayList<>();
         for (int containerId = 0;
@@ -204,7 +204,10 @@ public final class ClusterState {
             Ownership owner =
                     view.containers().get(containerId % view.containers().size());
             containers.add(new Ownership(
-                    containerId, Generations.getFirstId(generation), owner.nodeId(), owner.incarnation()));
+                    containerId,
+                    Math.max(owner.epoch(), Generations.getFirstId(generation)),
+                    owner.nodeId(),
+                    owner.incarnation()));
         }
         extentsByContainer.addAll(Collections.nCopies(containers.size() - extentsByContainer.size(), NO_EXTENTS));
         replaceView(view.clusterId(), view.members(), List.copyOf(containers), view.voterIds());

@@ -128,6 +128,9 @@ public final class MetadataState {
             }
             streams.enterGeneration(request.generation());
             cluster.enterGeneration(request.generation(), request.containerCount());
+        } else if (request.generation() == cluster.getGeneration()
+                && request.containerCount() > getView().containers().size()) {
+            cluster.enterGeneration(request.generation(), request.containerCount());
         }
     }
 }

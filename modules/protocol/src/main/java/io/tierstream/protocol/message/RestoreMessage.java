@@ -21,8 +21,8 @@ public sealed interface RestoreMessage extends Message {
     record BucketClaimed(long generation, int containerCount) implements RestoreMessage {}
 
     /**
-     * Makes the controller of an empty cluster enter a generation, in which each container starts from its manifest. The
-     * result is {@code Success}.
+     * Makes the controller of an empty cluster enter a generation, in which each container starts from its manifest. A
+     * repeat with a greater {@code containerCount} adds containers. The result is {@code Success}.
      */
     @TypeId(212)
     record BeginRestore(long generation, int containerCount) implements RestoreMessage {}
@@ -36,7 +36,7 @@ public sealed interface RestoreMessage extends Message {
     record ManifestStreams(@Nullable Long completeBeforeMicros, List<ManifestStream> streams)
             implements RestoreMessage {}
 
-    /** Before the stream's first truncation, {@code start} has only the container's part of its first segments. */
+    /** {@code start} has no segments if the container joined the stream after its creation and its last truncation. */
     record ManifestStream(StreamInfo stream, LineageMark start, boolean hasGroups, boolean deleted) {}
 
     /** Asks a container for the ids of its segments of a stream. The result is {@link SegmentIds}. */
@@ -52,6 +52,21 @@ public sealed interface RestoreMessage extends Message {
      */
     @TypeId(217)
     record FindSegmentTails(long streamId, List<Long> segmentIds) implements RestoreMessage {}
+
+    /**
+     * Makes a container create the segments of a stream's start that are newer than its manifest, as active and empty. The
+     * result is {@code Success}.
+     */
+    @TypeId(226)
+    record RecreateSegments(StreamInfo stream, List<SegmentInfo> segments, long startMicros)
+            implements RestoreMessage {}
+
+    /**
+     * Makes a container with a manifest report at most this time in {@link ManifestStreams}, so that a repeated restore
+     * claims no more than the interrupted one would have. The result is {@code Success}.
+     */
+    @TypeId(227)
+    record LowerRestoreTime(long completeBeforeMicros) implements RestoreMessage {}
 
     /**
      * Makes a container drop the segments of a stream that follow the restored cut. The

@@ -208,6 +208,8 @@ public final class AccessRules {
                 RestoreMessage.ListManifestStreams.class,
                 RestoreMessage.ListSegmentIds.class,
                 RestoreMessage.FindSegmentTails.class,
+                RestoreMessage.RecreateSegments.class,
+                RestoreMessage.LowerRestoreTime.class,
                 RestoreMessage.DiscardSegments.class,
                 RestoreMessage.AddRestoredStream.class,
                 RestoreMessage.FinishRestore.class,

@@ -33,12 +33,18 @@ public final class SimulatedCluster {
 
     /** Starts every node. */
     public SimulatedCluster(SimulatedWorld world, ClusterConfig config) {
+        this(world, config, new SimulatedObjectStore(world), "");
+    }
+
+    /** Starts every node on the bucket of the cluster {@code restoredClusterId}, whose machines must have been lost. */
+    public SimulatedCluster(
+            SimulatedWorld world, ClusterConfig config, SimulatedObjectStore objectStore, String restoredClusterId) {
         this.world = world;
         this.config = config;
-        this.objectStore = new SimulatedObjectStore(world);
+        this.objectStore = objectStore;
         this.consensus = new SimulatedConsensus(world, config.controller().getVoterIds());
         for (int nodeId = 1; nodeId <= config.nodeCount(); nodeId++) {
-            nodes.add(new SimulatedNode(world, nodeId, config, consensus, objectStore));
+            nodes.add(new SimulatedNode(world, nodeId, config, consensus, objectStore, restoredClusterId));
         }
         nodes.forEach(SimulatedNode::start);
     }

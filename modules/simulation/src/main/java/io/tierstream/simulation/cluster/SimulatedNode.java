@@ -28,6 +28,7 @@ public final class SimulatedNode {
     private final ClusterConfig config;
     private final SimulatedConsensus consensus;
     private final SimulatedObjectStore objectStore;
+    private final String restoredClusterId;
     private final SimulatedDisk disk;
     private @Nullable Incarnation incarnation;
     private String savedClusterId = "";
@@ -40,12 +41,14 @@ public final class SimulatedNode {
             int nodeId,
             ClusterConfig config,
             SimulatedConsensus consensus,
-            SimulatedObjectStore objectStore) {
+            SimulatedObjectStore objectStore,
+            String restoredClusterId) {
         this.world = world;
         this.nodeId = nodeId;
         this.config = config;
         this.consensus = consensus;
         this.objectStore = objectStore;
+        this.restoredClusterId = restoredClusterId;
         this.disk = new SimulatedDisk(world);
     }
 
@@ -86,7 +89,7 @@ public final class SimulatedNode {
         var spec = new NodeSpec(
                 self,
                 savedClusterId,
-                "",
+                restoredClusterId,
                 config.controller(),
                 config.journal(),
                 config.chooseProcessStoreConfig(new Choices(world.getRandom())),

@@ -164,6 +164,13 @@ public final class Catalog {
         return garbageCollector.awaitCurrentManifest();
     }
 
+    /** Completes when the bucket has some manifest of this container, and never fails. A tiered window proves that it has. */
+    public CompletableFuture<Void> storeFirstManifest() {
+        return context.getCatalogState().getWindowCount() > 0
+                ? CompletableFuture.completedFuture(null)
+                : Tasks.repeatWhileTrue(() -> awaitCurrentManifest().handle((_, failure) -> failure != null));
+    }
+
     public CompletableFuture<ChunkUrls> listChunks(ListChunks request) {
         return lister.listChunks(request);
     }

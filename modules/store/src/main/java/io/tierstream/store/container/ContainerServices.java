@@ -89,13 +89,13 @@ final class ContainerServices {
         this.appendService = new AppendService(context, loadMeter);
         this.partitionAppender = new PartitionAppender(context, appendService);
         this.readService = new ReadService(context, catalog);
-        this.tierer = new Tierer(context, target);
+        this.tierer = new Tierer(context, target, catalog.storeFirstManifest());
         this.truncator = new LogTruncator(context, catalog.getBucket());
         this.lifecycle = new SegmentLifecycle(context, appendService, readService);
         this.queries = new StreamQueries(context.state());
         this.groupService = new GroupService(context);
         this.retention = new RetentionService(context, appendService, groupService, readService, target.objectStore());
-        this.restore = new RestoreService(context, catalog, retention, target, clusterId);
+        this.restore = new RestoreService(context, catalog, lifecycle, retention, target, clusterId);
     }
 
     @Nullable
@@ -260,7 +260,7 @@ final class ContainerServices {
 
     private Message executeRequest(Message body) {
         return switch (body) {
-            case CreateSegments request -> runStep(() -> lifecycle.createSegments(request));
+            case CreateSegments request -> runStep(() -> lifecycle.createSegments(request, containerId));
             case ActivateSegment request ->
                 runStep(() -> lifecycle.activateSegment(request.segmentId(), request.handoffs()));
             case ReleaseHandoff request -> runStep(() -> lifecycle.releaseHandoff(request.segmentId()));

@@ -1,5 +1,6 @@
 package io.tierstream.store.container;
 
+import io.tierstream.protocol.message.RestoreMessage.RecreateSegments;
 import io.tierstream.protocol.message.SegmentMessage;
 import io.tierstream.protocol.message.SegmentMessage.CreateSegments;
 import io.tierstream.protocol.model.ErrorCode;
@@ -30,7 +31,7 @@ import java.util.Comparator;
 import java.util.List;
 
 /** The steps of a scaling operation in one container. Each is idempotent, and a delayed one cannot undo a later one. */
-final class SegmentLifecycle {
+public final class SegmentLifecycle {
     private final ContainerContext context;
     private final AppendService appendService;
     private final ReadService readService;
@@ -55,25 +56,38 @@ final class SegmentLifecycle {
         }
     }
 
-    void createSegments(CreateSegments request) {
+    void createSegments(CreateSegments request, int containerId) {
         if (request.segments().stream()
                 .allMatch(info -> context.state().getRetention().isRemoved(info.segmentId()))) {
             return; // A delayed repeat, which must not revive what has expired since.
         }
-        long streamId = request.stream().streamId();
+        List<SegmentInfo> segments = request.segments().stream()
+                .filter(info -> info.containerId() == containerId)
+                .toList();
+        addSegments(request.stream(), request.active() ? request.segments() : List.of(), segments);
+        if (request.active()) {
+            segments.forEach(info -> activateSegment(info.segmentId(), List.of()));
+        }
+    }
+
+    /** Creates and activates, without events, those segments of a restored stream's start that the manifest lacks. */
+    public void recreateSegments(RecreateSegments request) {
+        addSegments(request.stream(), List.of(), request.segments());
+        var handoff = new Handoff(0, request.startMicros(), List.of(), null);
+        request.segments().forEach(info -> activateSegment(info.segmentId(), List.of(handoff)));
+    }
+
+    private void addSegments(StreamInfo stream, List<SegmentInfo> firstSegments, List<SegmentInfo> segments) {
+        long streamId = stream.streamId();
         if (context.state().findStream(streamId) == null) {
-            var start = new LineageMark(Long.MIN_VALUE, request.active() ? request.segments() : List.of());
+            var start = new LineageMark(Long.MIN_VALUE, firstSegments);
             context.writer()
                     .appendRecord(new StoreRecord.RetentionChanged(new RetentionRecord.StartChanged(streamId, start)));
         }
-        configureStream(request.stream());
-        for (SegmentInfo info : request.segments()) {
+        configureStream(stream);
+        for (SegmentInfo info : segments) {
             if (context.state().findSegment(info.segmentId()) == null) {
-                context.writer()
-                        .appendRecord(new SegmentCreated(request.stream().streamId(), info));
-            }
-            if (request.active()) {
-                activateSegment(info.segmentId(), List.of());
+                context.writer().appendRecord(new SegmentCreated(streamId, info));
             }
         }
     }

@@ -12,8 +12,10 @@ import io.tierstream.protocol.message.RestoreMessage.FinishRestore;
 import io.tierstream.protocol.message.RestoreMessage.GetDiscardedSegments;
 import io.tierstream.protocol.message.RestoreMessage.ListManifestStreams;
 import io.tierstream.protocol.message.RestoreMessage.ListSegmentIds;
+import io.tierstream.protocol.message.RestoreMessage.LowerRestoreTime;
 import io.tierstream.protocol.message.RestoreMessage.ManifestStream;
 import io.tierstream.protocol.message.RestoreMessage.ManifestStreams;
+import io.tierstream.protocol.message.RestoreMessage.RecreateSegments;
 import io.tierstream.protocol.message.RestoreMessage.SegmentIds;
 import io.tierstream.protocol.message.SegmentMessage.SegmentTails;
 import io.tierstream.protocol.model.ErrorCode;
@@ -23,6 +25,7 @@ import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.runtime.ObjectStore;
 import io.tierstream.store.catalog.Catalog;
 import io.tierstream.store.catalog.CatalogManifest;
+import io.tierstream.store.container.SegmentLifecycle;
 import io.tierstream.store.index.BucketClient;
 import io.tierstream.store.index.Tasks;
 import io.tierstream.store.log.ContainerContext;
@@ -50,6 +53,7 @@ public final class RestoreService {
     private final ContainerContext context;
     private final ContainerState state;
     private final Catalog catalog;
+    private final SegmentLifecycle lifecycle;
     private final RetentionService retention;
     private final ObjectStore objectStore;
     private final BucketClient bucket;
@@ -58,12 +62,14 @@ public final class RestoreService {
     public RestoreService(
             ContainerContext context,
             Catalog catalog,
+            SegmentLifecycle lifecycle,
             RetentionService retention,
             TieringTarget target,
             String clusterId) {
         this.context = context;
         this.state = context.state();
         this.catalog = catalog;
+        this.lifecycle = lifecycle;
         this.retention = retention;
         this.objectStore = target.objectStore();
         this.bucket = new BucketClient(context.loop(), objectStore, target.workers());
@@ -79,6 +85,11 @@ public final class RestoreService {
             case ListSegmentIds(long streamId, long fromSegmentId) ->
                 catalog.listSegmentIds(streamId, fromSegmentId).thenApply(SegmentIds::new);
             case FindSegmentTails(long streamId, List<Long> segmentIds) -> findTails(streamId, segmentIds);
+            case RecreateSegments recreate -> {
+                lifecycle.recreateSegments(recreate);
+                yield CompletableFuture.completedFuture(new Success());
+            }
+            case LowerRestoreTime(long timeMicros) -> CompletableFuture.completedFuture(lowerRestoreTime(timeMicros));
             case DiscardSegments discard -> CompletableFuture.completedFuture(discardSegments(discard));
             case DiscardLineageMarks(long streamId, List<SegmentInfo> frontier) ->
                 returnToLoop(new LineageArchive(objectStore).deleteMarksAfter(streamId, frontier))
@@ -211,6 +222,15 @@ public final class RestoreService {
         long createdBelowId = state.getRetention().getRestorePoint().createdBelowSegmentId();
         return segmentId < createdBelowId
                 && Generations.getGeneration(segmentId) == Generations.getGeneration(createdBelowId);
+    }
+
+    private Success lowerRestoreTime(long timeMicros) {
+        Long previousMicros = state.getRetention().getRestorePoint().completeBeforeMicros();
+        if (previousMicros != null && timeMicros < previousMicros) {
+            context.writer()
+                    .appendRecord(new StoreRecord.RetentionChanged(new RetentionRecord.RestoreTimeLowered(timeMicros)));
+        }
+        return new Success();
     }
 
     private Success discardSegments(DiscardSegments request) {

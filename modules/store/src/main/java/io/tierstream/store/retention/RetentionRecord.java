@@ -10,7 +10,7 @@ public sealed interface RetentionRecord {
     /**
      * Sets the start of a stream.
      *
-     * @param start before the first truncation, only this container's part of the first segments
+     * @param start has no segments in a container that joined the stream after its creation and its last truncation
      */
     @TypeId(1)
     record StartChanged(long streamId, LineageMark start) implements RetentionRecord {}
@@ -26,4 +26,8 @@ public sealed interface RetentionRecord {
     /** Notes the segments that a restore has left out, of which shared chunks may still hold rows. */
     @TypeId(4)
     record SegmentsDiscarded(long streamId, List<Long> segmentIds) implements RetentionRecord {}
+
+    /** Lowers the time before which the last restore lacks no event. */
+    @TypeId(5)
+    record RestoreTimeLowered(long completeBeforeMicros) implements RetentionRecord {}
 }

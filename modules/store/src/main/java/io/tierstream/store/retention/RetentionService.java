@@ -15,7 +15,6 @@ import io.tierstream.protocol.message.RetentionMessage.StoredInterval;
 import io.tierstream.protocol.message.RetentionMessage.StreamUsage;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.LineageMark;
-import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.runtime.ObjectStore;
 import io.tierstream.protocol.runtime.Timer;
 import io.tierstream.store.append.AppendService;
@@ -112,7 +111,7 @@ public final class RetentionService {
             dropStream(streamId);
         } else if (context.state().findLiveStream(streamId) != null
                 && start.timeMicros() > retention.getStart(streamId).timeMicros()) {
-            truncateStream(streamId, start);
+            context.writer().appendRecord(new StoreRecord.StreamTruncated(streamId, start));
         }
     }
 
@@ -124,19 +123,6 @@ public final class RetentionService {
             stream.getUnfinishedSegments().forEach(segment -> readService.onSegmentSealed(segment.getId()));
             context.writer().appendRecord(new StoreRecord.StreamDropped(streamId));
         }
-    }
-
-    /** The start changes last, so that a repeat after a failover finishes what was only partly logged. */
-    private void truncateStream(long streamId, LineageMark start) {
-        context.writer().appendRecord(new StoreRecord.StreamTruncated(streamId, start.timeMicros()));
-        if (start.getSegmentIdLimit() > retention.getStart(streamId).getSegmentIdLimit()) {
-            List<Long> keptIds =
-                    start.segments().stream().map(SegmentInfo::segmentId).toList();
-            context.writer()
-                    .appendRecord(new StoreRecord.SegmentsRemoved(
-                            streamId, new StoreRecord.SegmentRemoval(0, start.getSegmentIdLimit(), keptIds)));
-        }
-        appendRecord(new RetentionRecord.StartChanged(streamId, start));
     }
 
     private void appendRecord(RetentionRecord record) {

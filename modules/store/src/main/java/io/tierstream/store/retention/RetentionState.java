@@ -89,6 +89,9 @@ public final class RetentionState {
                         stream.replacements,
                         stream.discardedSegmentIds));
             }
+            case RetentionRecord.RestoreTimeLowered(long timeMicros) ->
+                restorePoint =
+                        new RestorePoint(restorePoint.generation, timeMicros, restorePoint.createdBelowSegmentId);
             case SuccessorsReplaced replaced -> {
                 RetainedStream stream = getStream(replaced.streamId());
                 putStream(new RetainedStream(

@@ -5,6 +5,7 @@ import io.tierstream.protocol.codec.RecordCodec;
 import io.tierstream.protocol.event.EventBlock;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.KeyRange;
+import io.tierstream.protocol.model.LineageMark;
 import io.tierstream.protocol.model.PartitionState;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.Slice;
@@ -261,8 +262,7 @@ public final class ContainerState {
             case AppendTimeAdvanced advanced -> minAppendTimeMicros = advanced.minAppendTimeMicros();
             case WriterEntriesInherited(long segmentId, List<WriterEntry> writerEntries) ->
                 getSegmentForUpdate(segmentId).addWriterEntries(writerEntries, nowNanos);
-            case StreamTruncated(long streamId, long startMicros) ->
-                getStream(streamId).raiseStartTime(startMicros);
+            case StreamTruncated(long streamId, LineageMark start) -> truncateStream(streamId, start, entryIndex);
             case SegmentsRemoved(long streamId, SegmentRemoval removal) ->
                 removeSegments(getStream(streamId), removal, entryIndex);
             case StreamDropped(long streamId) -> {
@@ -433,6 +433,17 @@ public final class ContainerState {
             catalog.addEntry(new SegmentEntry(streamId, segment.getId(), Bytes.wrap(snapshot)));
             catalog.addEntry(new SegmentLink(streamId, segment.getId()));
         }
+    }
+
+    private void truncateStream(long streamId, LineageMark start, long entryIndex) {
+        StoredStream stream = getStream(streamId);
+        stream.raiseStartTime(start.timeMicros());
+        if (start.getSegmentIdLimit() > retention.getStart(streamId).getSegmentIdLimit()) {
+            List<Long> keptIds =
+                    start.segments().stream().map(SegmentInfo::segmentId).toList();
+            removeSegments(stream, new SegmentRemoval(0, start.getSegmentIdLimit(), keptIds), entryIndex);
+        }
+        retention.applyRecord(new RetentionRecord.StartChanged(streamId, start));
     }
 
     private void removeSegments(StoredStream stream, SegmentRemoval removal, long entryIndex) {

@@ -4,6 +4,7 @@ import io.tierstream.protocol.codec.TypeId;
 import io.tierstream.protocol.message.GroupMessage.GroupKey;
 import io.tierstream.protocol.message.TableMessage.UpdateTable;
 import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.LineageMark;
 import io.tierstream.protocol.model.PartitionState;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.Slice;
@@ -74,9 +75,13 @@ public sealed interface StoreRecord {
     @TypeId(10)
     record WriterEntriesInherited(long segmentId, List<WriterEntry> writerEntries) implements StoreRecord {}
 
-    /** Raises a stream's start time. Slices that end before it are dropped in the background, also if tiered later. */
+    /**
+     * Advances a stream's start, and removes the segments before it as {@link SegmentsRemoved} does. Slices that end before
+     * its time are dropped in the background, also if tiered later. It is one record, so that no manifest has a removal
+     * without the start that explains it.
+     */
     @TypeId(11)
-    record StreamTruncated(long streamId, long startMicros) implements StoreRecord {}
+    record StreamTruncated(long streamId, LineageMark start) implements StoreRecord {}
 
     /** Seals segments without successors. They and their slices are dropped in the background, once they are tiered. */
     @TypeId(12)

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,7 @@ public final class Tierer {
 
     private final ContainerContext context;
     private final TieringTarget target;
+    private final CompletableFuture<Void> firstManifest;
 
     /** Closed windows whose closing record has committed, and which wait for memory. */
     private final Deque<Window> queuedWindows = new ArrayDeque<>();
@@ -49,7 +51,9 @@ public final class Tierer {
 
     private record Waiter(Object owner, long endIndex, Runnable task) {}
 
-    public Tierer(ContainerContext context, TieringTarget target) {
+    /** Uploads wait for {@code firstManifest}, since a restore refuses a container that has chunks but no manifest. */
+    public Tierer(ContainerContext context, TieringTarget target, CompletableFuture<Void> firstManifest) {
+        this.firstManifest = firstManifest;
         this.context = context;
         this.target = target;
         this.limitPercent = context.loop().getRandom().nextInt(MIN_FIRST_LIMIT_PERCENT, 101);
@@ -60,6 +64,7 @@ public final class Tierer {
                 startUploads();
             });
         }
+        var _ = firstManifest.thenRun(this::startUploads);
     }
 
     /** Closes the open window if it is full, and starts uploads. Called after recovery and after each commit. */

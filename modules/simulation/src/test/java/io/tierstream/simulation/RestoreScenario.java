@@ -1,0 +1,300 @@
+package io.tierstream.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierstream.client.Event;
+import io.tierstream.client.ReaderOptions;
+import io.tierstream.client.RestoreResult;
+import io.tierstream.client.RestoreResult.RestoredStream;
+import io.tierstream.client.WriterOptions;
+import io.tierstream.client.admin.AdminOperations;
+import io.tierstream.client.cluster.ClusterClient;
+import io.tierstream.client.reader.EventBatch;
+import io.tierstream.client.reader.StreamReader;
+import io.tierstream.client.writer.StreamWriter;
+import io.tierstream.client.writer.WriterFactory;
+import io.tierstream.protocol.event.EventRecord;
+import io.tierstream.protocol.message.Message.Request;
+import io.tierstream.protocol.message.Message.Success;
+import io.tierstream.protocol.message.RestoreMessage;
+import io.tierstream.protocol.message.RestoreMessage.FinishRestore;
+import io.tierstream.protocol.message.SegmentMessage.AwaitTiered;
+import io.tierstream.protocol.message.SegmentMessage.FlushStarted;
+import io.tierstream.protocol.message.SegmentMessage.FlushStream;
+import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.StreamConfig;
+import io.tierstream.protocol.model.StreamInfo;
+import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.simulation.cluster.ClusterConfig;
+import io.tierstream.simulation.cluster.SimulatedCluster;
+import io.tierstream.simulation.cluster.SimulatedNode;
+import io.tierstream.simulation.history.BucketChecker;
+import io.tierstream.simulation.swarm.Choices;
+import io.tierstream.simulation.swarm.Coverage;
+import io.tierstream.simulation.swarm.ProgressWaiter;
+import io.tierstream.store.StoreConfig;
+import io.tierstream.store.catalog.CatalogConfig;
+import io.tierstream.testkit.SimulatedProcess;
+import io.tierstream.testkit.SimulatedWorld;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Successive simulated clusters on one bucket, and a model of the events that a restore must and may return. */
+final class RestoreScenario {
+    private static final Duration TIMEOUT = Duration.ofSeconds(60);
+    private static final List<Bytes> KEYS = Stream.of("a", "b", "c", "d", "e", "f")
+            .map(key -> Bytes.wrap(key.getBytes(StandardCharsets.UTF_8)))
+            .toList();
+
+    final SimulatedWorld world;
+    final Choices choices;
+    private final Duration manifestInterval;
+
+    /** The unexpired events of each live stream, as of the last loss of a cluster. */
+    private final Map<String, List<Event>> eventsByStream = new TreeMap<>();
+
+    /** Old manifests may still have these. */
+    private final Set<String> deletedNames = new TreeSet<>();
+
+    private SimulatedCluster cluster;
+    private Client client;
+    private long eventCount;
+
+    private record Client(SimulatedProcess process, ClusterClient cluster, AdminOperations admin) {}
+
+    RestoreScenario(long seed, Duration manifestInterval) {
+        this.world = new SimulatedWorld(seed);
+        this.choices = new Choices(world.createRandom());
+        this.manifestInterval = manifestInterval;
+        this.cluster = new SimulatedCluster(world, chooseConfig(choices, manifestInterval));
+        this.client = startClient(world, cluster);
+        waitUntilReady();
+    }
+
+    AdminOperations getAdmin() {
+        return client.admin;
+    }
+
+    /** Creates a stream with one segment for each of the first {@code segmentCount} keys. */
+    void createStream(String name, int segmentCount) {
+        awaitResult(getAdmin().createStream(name, StreamConfig.DEFAULT, KEYS.subList(1, segmentCount)));
+    }
+
+    List<String> listStreams() {
+        return awaitResult(getAdmin().listStreams()).stream()
+                .map(StreamInfo::name)
+                .toList();
+    }
+
+    /** Appends one event to each key. */
+    void appendEvents(String name) {
+        StreamWriter writer =
+                awaitResult(new WriterFactory(client.cluster, Duration.ZERO).openWriter(name, WriterOptions.DEFAULT));
+        for (Bytes key : KEYS) {
+            byte[] value = Long.toString(eventCount).getBytes(StandardCharsets.UTF_8);
+            writer.append(
+                    eventCount++,
+                    EventRecord.encode(key.getArray(), value, EventRecord.NO_EVENT_TIME, List.of()),
+                    (_, _) -> {},
+                    0);
+        }
+        awaitResult(writer.flush());
+        writer.close();
+    }
+
+    /** Splits or merges at up to two random keys, in one epoch. */
+    void scaleStream(String name) {
+        List<Bytes> boundaries = awaitResult(getAdmin().getLayout(name)).segments().stream()
+                .map(segment -> segment.range().start())
+                .toList();
+        Map<Boolean, List<Bytes>> keys = Stream.generate(() -> choices.chooseOne(KEYS.subList(1, KEYS.size())))
+                .limit(2)
+                .distinct()
+                .sorted()
+                .collect(Collectors.partitioningBy(boundaries::contains));
+        awaitResult(
+                getAdmin().scaleStream(name, keys.getOrDefault(false, List.of()), keys.getOrDefault(true, List.of())));
+    }
+
+    void truncateStream(String name) {
+        awaitResult(getAdmin()
+                .truncateStream(
+                        name, Instant.EPOCH.plus(client.cluster.getLoop().getWallTimeMicros(), ChronoUnit.MICROS)));
+    }
+
+    void deleteStream(String name) {
+        deletedNames.add(name);
+        awaitResult(getAdmin().deleteStream(name));
+    }
+
+    /** Tiers one container's events of a stream and stores its manifest, which is then newer than the others. */
+    void flushContainer(long streamId, int containerId) {
+        FlushStarted flush =
+                awaitResult(client.cluster.callContainer(containerId, new FlushStream(streamId), FlushStarted.class));
+        awaitResult(client.cluster.callContainer(containerId, new AwaitTiered(flush.endIndex()), Success.class));
+    }
+
+    /** Loses every machine, and starts a cluster of random size on the bucket. */
+    void replaceCluster() {
+        eventsByStream.clear();
+        listStreams().forEach(name -> eventsByStream.put(name, readEvents(name)));
+        String clusterId = awaitResult(getAdmin().getClusterStatus()).view().clusterId();
+        cluster.getNodes().forEach(SimulatedNode::loseMachine);
+        client.process.kill();
+        world.runFor(Duration.ofSeconds(5));
+        cluster = new SimulatedCluster(
+                world, chooseConfig(choices, manifestInterval), cluster.getObjectStore(), clusterId);
+        client = startClient(world, cluster);
+        waitUntilReady();
+    }
+
+    /** Kills the client and cuts a node's power at a random step of each run, until a run has fewer steps. */
+    RestoreResult restoreWithInterruptions() {
+        var remainingSteps = new AtomicInteger(choices.chooseMagnitude(20, 400));
+        Client interrupted = client;
+        world.getNetwork().addObserver((_, _, _, message) -> {
+            if (message instanceof Request request
+                    && request.body() instanceof RestoreMessage step
+                    && remainingSteps.decrementAndGet() == 0
+                    && !(step instanceof FinishRestore)) {
+                world.schedule(0, interrupted.process::kill);
+            }
+        });
+        CompletableFuture<RestoreResult> result = getAdmin().restoreCluster();
+        world.runUntil(() -> result.isDone() || !interrupted.process.isAlive(), TIMEOUT);
+        if (result.isDone()) {
+            return result.join();
+        }
+        SimulatedNode node = choices.chooseOne(cluster.getNodes());
+        node.getProcess().losePower();
+        node.start();
+        client = startClient(world, cluster);
+        return restoreWithInterruptions();
+    }
+
+    RestoreResult restoreCluster() {
+        return awaitResult(getAdmin().restoreCluster());
+    }
+
+    /** Checks that each key has a gap-free prefix with every event before the reported time. */
+    void checkResult(RestoreResult result) {
+        Map<String, Instant> timesByStream = result.streams().stream()
+                .collect(Collectors.toMap(RestoredStream::name, RestoredStream::completeBefore));
+        assertThat(listStreams())
+                .containsExactlyInAnyOrderElementsOf(timesByStream.keySet())
+                .allMatch(name -> eventsByStream.containsKey(name) || deletedNames.contains(name));
+        eventsByStream.forEach((name, original) -> checkPrefixes(
+                original,
+                timesByStream.containsKey(name) ? readEvents(name) : List.of(),
+                timesByStream.getOrDefault(name, Objects.requireNonNull(result.completeBefore()))));
+    }
+
+    /** Checks that every stream takes appends, and keeps its events while all unreferenced objects are deleted. */
+    void checkOperation() {
+        Map<String, Map<String, List<Long>>> expected = new TreeMap<>();
+        for (String name : listStreams()) {
+            int restoredCount = readEvents(name).size();
+            appendEvents(name);
+            awaitResult(getAdmin().flushStream(name));
+            List<Event> events = readEvents(name);
+            assertThat(events).hasSize(restoredCount + KEYS.size());
+            expected.put(name, groupByKey(events));
+        }
+        new BucketChecker(world, cluster.getObjectStore(), new Coverage()).waitForCollection();
+        expected.forEach(
+                (name, numbers) -> assertThat(groupByKey(readEvents(name))).isEqualTo(numbers));
+    }
+
+    List<Event> readEvents(String name) {
+        List<Event> events = new ArrayList<>();
+        var result = new CompletableFuture<List<Event>>();
+        StreamReader reader = awaitResult(StreamReader.open(
+                client.cluster, client.process.getWorkers(), name, ReaderOptions.DEFAULT, new StreamReader.Listener() {
+                    @Override
+                    public void onEvents(EventBatch batch) {
+                        events.addAll(batch.events());
+                        client.cluster.getLoop().execute(batch.releaseAction());
+                    }
+
+                    @Override
+                    public void onEnd() {
+                        result.complete(events);
+                    }
+
+                    @Override
+                    public void onFailure(TierstreamException error) {
+                        result.completeExceptionally(error);
+                    }
+                }));
+        awaitResult(result);
+        reader.close();
+        return events;
+    }
+
+    <T> T awaitResult(CompletableFuture<T> future) {
+        world.runUntil(future::isDone, TIMEOUT);
+        return future.join();
+    }
+
+    /** A truncation that no manifest has is undone, so {@code restored} may also have events before {@code original}. */
+    private static void checkPrefixes(List<Event> original, List<Event> restored, Instant completeBefore) {
+        long completeMicros = ChronoUnit.MICROS.between(Instant.EPOCH, completeBefore);
+        Map<String, List<Long>> restoredNumbers = groupByKey(restored);
+        Map<String, List<Long>> requiredNumbers = groupByKey(original.stream()
+                .filter(event -> event.appendTimeMicros() < completeMicros)
+                .toList());
+        groupByKey(original).forEach((key, numbers) -> {
+            List<Long> prefix = restoredNumbers.getOrDefault(key, List.of()).stream()
+                    .dropWhile(number -> number < numbers.getFirst())
+                    .toList();
+            assertThat(prefix)
+                    .isEqualTo(numbers.subList(0, prefix.size()))
+                    .hasSizeGreaterThanOrEqualTo(
+                            requiredNumbers.getOrDefault(key, List.of()).size());
+        });
+    }
+
+    private static Map<String, List<Long>> groupByKey(List<Event> events) {
+        return events.stream()
+                .collect(Collectors.groupingBy(
+                        event -> new String(Objects.requireNonNull(event.key()), StandardCharsets.UTF_8),
+                        Collectors.mapping(
+                                event -> Long.valueOf(
+                                        new String(Objects.requireNonNull(event.value()), StandardCharsets.UTF_8)),
+                                Collectors.toList())));
+    }
+
+    private void waitUntilReady() {
+        ProgressWaiter.waitForProgress(
+                world,
+                "a ready cluster",
+                () -> cluster.describeUnreadiness(awaitResult(getAdmin().getClusterStatus())));
+    }
+
+    private static Client startClient(SimulatedWorld world, SimulatedCluster cluster) {
+        SimulatedProcess process = world.startProcess("client");
+        var clusterClient = new ClusterClient(process.createEventLoop(), cluster.getAddresses(), TIMEOUT);
+        return new Client(process, clusterClient, new AdminOperations(clusterClient));
+    }
+
+    private static ClusterConfig chooseConfig(Choices choices, Duration manifestInterval) {
+        StoreConfig store = StoreConfig.createDefault(64 << 20)
+                .withWindow(1 << 20, Duration.ofMillis(300).toNanos())
+                .withCatalog(CatalogConfig.create(
+                        manifestInterval.toNanos(), 0, Duration.ofSeconds(2).toNanos(), 1 << 20));
+        return ScriptedCluster.createConfig(choices.chooseInt(3, 5), store);
+    }
+}

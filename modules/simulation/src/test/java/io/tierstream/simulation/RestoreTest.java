@@ -1,0 +1,115 @@
+package io.tierstream.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierstream.client.Event;
+import io.tierstream.protocol.message.ControllerMessage.Layout;
+import io.tierstream.protocol.model.LineageMark;
+import io.tierstream.simulation.swarm.Choices;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Clusters of three to five nodes are restored from manifests that were written at different times. */
+class RestoreTest {
+    private static final String STREAM_NAME = "fleet";
+
+    /** No periodic manifest is written before a scripted test loses its cluster. */
+    private static final Duration LONG_INTERVAL = Duration.ofSeconds(30);
+
+    @Test
+    void keepsAStreamThatWasTruncatedToASegmentNewerThanItsManifest() {
+        var scenario = new RestoreScenario(1, LONG_INTERVAL);
+        scenario.createStream(STREAM_NAME, 6);
+        scenario.appendEvents(STREAM_NAME);
+        scenario.awaitResult(scenario.getAdmin().flushStream(STREAM_NAME));
+        for (int epoch = 0; epoch < LineageMark.INTERVAL_EPOCHS; epoch++) {
+            scenario.scaleStream(STREAM_NAME);
+        }
+        scenario.world.runFor(Duration.ofSeconds(1));
+        scenario.truncateStream(STREAM_NAME);
+
+        assertFirstKeySurvivesWithOneCurrentManifest(scenario);
+    }
+
+    @Test
+    void keepsAStreamWhoseCreationOnlyOneManifestHas() {
+        var scenario = new RestoreScenario(2, LONG_INTERVAL);
+        scenario.createStream(STREAM_NAME, 6);
+
+        assertFirstKeySurvivesWithOneCurrentManifest(scenario);
+    }
+
+    @Test
+    void dropsAStreamWhoseDeletionOnlyOneManifestHas() {
+        var scenario = new RestoreScenario(3, LONG_INTERVAL);
+        scenario.createStream(STREAM_NAME, 6);
+        scenario.appendEvents(STREAM_NAME);
+        scenario.awaitResult(scenario.getAdmin().flushStream(STREAM_NAME));
+        Layout layout = scenario.awaitResult(scenario.getAdmin().getLayout(STREAM_NAME));
+        scenario.deleteStream(STREAM_NAME);
+        scenario.flushContainer(layout.stream().streamId(), layout.homeContainerId());
+
+        scenario.replaceCluster();
+        scenario.checkResult(scenario.restoreCluster());
+
+        assertThat(scenario.listStreams()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void keepsAGapFreePrefixThroughRepeatedLossesAndInterruptedRestores(long seed) {
+        var scenario = new RestoreScenario(seed, Duration.ofSeconds(1 + seed % 4));
+        for (int generation = 0; generation < 3; generation++) {
+            for (int stepCount = scenario.choices.chooseInt(0, 40); stepCount > 0; stepCount--) {
+                runRandomStep(scenario, "stream-%d-%d".formatted(generation, stepCount));
+            }
+            scenario.replaceCluster();
+            scenario.checkResult(scenario.restoreWithInterruptions());
+        }
+        scenario.checkOperation();
+    }
+
+    static LongStream listSeeds() {
+        return LongStream.range(0, Long.getLong("tierstream.restoreSeeds", 6));
+    }
+
+    private static void runRandomStep(RestoreScenario scenario, String unusedName) {
+        Choices choices = scenario.choices;
+        List<String> names = scenario.listStreams();
+        if (names.isEmpty() || choices.chooseBoolean(0.05)) {
+            scenario.createStream(unusedName, choices.chooseInt(1, 6));
+            return;
+        }
+        String name = choices.chooseOne(names);
+        scenario.appendEvents(name);
+        scenario.scaleStream(name);
+        if (choices.chooseBoolean(0.1)) {
+            scenario.truncateStream(name);
+        } else if (choices.chooseBoolean(0.03)) {
+            scenario.deleteStream(name);
+        }
+        scenario.world.runFor(Duration.ofMillis(choices.chooseMagnitude(1, 1000)));
+    }
+
+    private static void assertFirstKeySurvivesWithOneCurrentManifest(RestoreScenario scenario) {
+        scenario.appendEvents(STREAM_NAME);
+        Event expected = scenario.readEvents(STREAM_NAME).stream()
+                .min(Comparator.comparing(Event::key, Arrays::compare))
+                .orElseThrow();
+        Layout layout = scenario.awaitResult(scenario.getAdmin().getLayout(STREAM_NAME));
+        scenario.flushContainer(
+                layout.stream().streamId(), layout.segments().getFirst().containerId());
+
+        scenario.replaceCluster();
+        scenario.checkResult(scenario.restoreCluster());
+
+        assertThat(scenario.readEvents(STREAM_NAME)).map(Event::value).contains(expected.value());
+        scenario.checkOperation();
+    }
+}
