@@ -118,7 +118,7 @@ class TieringTest extends StoreFixture {
     void tiersAnIdleWindowByAge() {
         connect().openWriter(SESSION).append(ROOT, "a:1");
         world.runFor(WINDOW_AGE.dividedBy(11));
-        assertThat(bucket.getKeys()).isEmpty();
+        assertThat(bucket.getKeys()).singleElement().asString().startsWith("manifest/");
 
         world.runFor(WINDOW_AGE.multipliedBy(10).dividedBy(11).plusSeconds(1));
 
