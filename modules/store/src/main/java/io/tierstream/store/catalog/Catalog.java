@@ -42,6 +42,7 @@ public final class Catalog {
     private static final int PAGE_CACHE_DIVISOR = 16;
 
     private static final int FLUSH_CHECKS_PER_INTERVAL = 30;
+    private static final int MAX_DROP_UPDATES_PER_INTERVAL = 300;
 
     private final CatalogContext context;
     private final IndexUpdater updater;
@@ -75,7 +76,7 @@ public final class Catalog {
                 "retention",
                 () -> dropper.dropSlices()
                         .whenComplete((due, error) -> retentionBehind = error == null && due)
-                        .thenApply(due -> due ? shortDelayNanos : intervalNanos));
+                        .thenApply(due -> due ? intervalNanos / MAX_DROP_UPDATES_PER_INTERVAL : intervalNanos));
         startTask("compaction", () -> runAfterRetention(compactor::compactNextStream));
         startTask("garbage collection", () -> garbageCollector.collectGarbage().thenApply(_ -> intervalNanos));
         startTask("orphan collection", () -> runAfterRetention(orphanCollector::advanceCollection));

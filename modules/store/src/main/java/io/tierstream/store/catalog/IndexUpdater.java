@@ -20,7 +20,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Collectors;
 
 /**
  * Makes new versions of the index tree, one at a time: writes the changed pages as one pack, and then commits the new root
@@ -59,25 +59,28 @@ final class IndexUpdater {
                         + context.getState().getStreams().size();
     }
 
-    /** Applies {@code changes}, within {@link #runExclusively}. After a failure, the index is unchanged. */
+    /** Like {@link #commitWithoutCopies}, but also copies the live pages of some sparse packs. */
     CompletableFuture<Void> commitChanges(IndexChanges changes) {
         List<String> packKeys = new ArrayList<>();
         while (!sparsePackKeys.isEmpty() && packKeys.size() < SPARSE_PACKS_PER_UPDATE) {
             packKeys.add(sparsePackKeys.removeFirst());
         }
-        return Tasks.mapInParallel(packKeys, this::findLivePageKeys).thenCompose(livePageKeys -> {
-            CatalogState state = context.getCatalogState();
-            List<IndexEntry> flushedEntries = state.copyRecentEntries();
-            state.getPackChanges().forEach(changes::changeReferences);
-            return context.bucket()
-                    .runOnWorker(() -> {
-                        flushedEntries.forEach(changes::flushEntry);
-                        livePageKeys.forEach(keys -> keys.forEach(changes::rewritePath));
-                        return changes.createTreeChanges();
-                    })
-                    .thenCompose(this::storeTree)
-                    .thenCompose(tree -> commitTree(changes, flushedEntries.size(), tree));
-        });
+        return Tasks.mapInParallel(packKeys, packKey -> copyLivePages(packKey, changes))
+                .thenCompose(_ -> commitWithoutCopies(changes));
+    }
+
+    /** Applies {@code changes}, within {@link #runExclusively}. After a failure, the index is unchanged. */
+    CompletableFuture<Void> commitWithoutCopies(IndexChanges changes) {
+        CatalogState state = context.getCatalogState();
+        List<IndexEntry> flushedEntries = state.copyRecentEntries();
+        state.getPackChanges().forEach(changes::changeReferences);
+        return context.bucket()
+                .runOnWorker(() -> {
+                    flushedEntries.forEach(changes::flushEntry);
+                    return changes.createTreeChanges();
+                })
+                .thenCompose(this::storeTree)
+                .thenCompose(tree -> commitTree(changes, flushedEntries.size(), tree));
     }
 
     private CompletableFuture<TreeRewriter.Result> storeTree(NavigableMap<IndexKey, TreeRewriter.Change> treeChanges) {
@@ -123,15 +126,13 @@ final class IndexUpdater {
         return context.awaitCommit();
     }
 
-    /** Returns a key for each live page of a pack, whose path leads through that page. */
-    private CompletableFuture<List<IndexKey>> findLivePageKeys(String packKey) {
+    private CompletableFuture<Void> copyLivePages(String packKey, IndexChanges changes) {
         PageReference root = context.getCatalogState().getRoot();
-        List<IndexKey> liveKeys = new ArrayList<>();
-        return context.bucket()
-                .readObject(packKey, pack -> readLastKeys(packKey, pack))
-                .thenCompose(keys -> Tasks.mapInParallel(
-                        keys, key -> isPathInPack(root, key, packKey).thenApply(live -> live && liveKeys.add(key))))
-                .thenApply(_ -> liveKeys);
+        return root == null
+                ? CompletableFuture.completedFuture(null)
+                : context.bucket()
+                        .readObject(packKey, pack -> readLastKeys(packKey, pack))
+                        .thenCompose(keys -> copyPagesOnPaths(root, keys, packKey, changes));
     }
 
     private static List<IndexKey> readLastKeys(String packKey, ByteBuf pack) {
@@ -143,13 +144,23 @@ final class IndexUpdater {
         return keys;
     }
 
-    private CompletableFuture<Boolean> isPathInPack(@Nullable PageReference page, IndexKey key, String packKey) {
-        if (page == null || page.level() == 0 || page.objectKey().equals(packKey)) {
-            return CompletableFuture.completedFuture(
-                    page != null && page.objectKey().equals(packKey));
+    /** Makes {@code changes} rewrite the pack's pages on the paths to {@code keys}. It reads each inner page once. */
+    private CompletableFuture<Void> copyPagesOnPaths(
+            PageReference page, List<IndexKey> keys, String packKey, IndexChanges changes) {
+        if (page.objectKey().equals(packKey)) {
+            changes.rewritePath(page.lastKey());
         }
-        return context.pages()
-                .loadPage(page)
-                .thenCompose(loaded -> isPathInPack(loaded.children().get(loaded.findChildIndex(key)), key, packKey));
+        if (page.level() == 0) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return context.pages().loadPage(page).thenCompose(loaded -> {
+            Map<Integer, List<IndexKey>> keysByChild = keys.stream()
+                    .collect(Collectors.groupingBy(loaded::findChildIndex, TreeMap::new, Collectors.toList()));
+            return Tasks.mapInParallel(
+                            List.copyOf(keysByChild.entrySet()),
+                            child -> copyPagesOnPaths(
+                                    loaded.children().get(child.getKey()), child.getValue(), packKey, changes))
+                    .thenAccept(_ -> {});
+        });
     }
 }

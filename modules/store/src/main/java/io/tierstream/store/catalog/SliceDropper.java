@@ -3,12 +3,19 @@ package io.tierstream.store.catalog;
 import io.tierstream.store.index.IndexEntry.SegmentLink;
 import io.tierstream.store.index.IndexKey;
 import io.tierstream.store.index.IndexRange;
+import io.tierstream.store.index.IndexSummary;
 import io.tierstream.store.index.Tasks;
 import io.tierstream.store.state.StoreRecord.SegmentRemoval;
 import io.tierstream.store.state.StoredStream;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Takes expired slices and removed segments out of the index, a bounded number in each update. */
 final class SliceDropper {
@@ -16,35 +23,53 @@ final class SliceDropper {
     private final IndexUpdater updater;
     private final int maxSliceCount;
 
+    /** Whether the running update leaves slices that are already due. */
+    private boolean behind;
+
     SliceDropper(CatalogContext context, IndexUpdater updater) {
         this.context = context;
         this.updater = updater;
         this.maxSliceCount = context.getConfig().maxBatchSlices();
     }
 
-    /** Makes one update, if any stream needs it. Returns whether that left work which is already due. */
+    /**
+     * Makes one update, if any stream needs it. Returns whether that left work which is already due. Sparse packs are then
+     * not copied, since the next updates supersede most of their pages.
+     */
     CompletableFuture<Boolean> dropSlices() {
         return updater.runExclusively(() -> {
-            Iterator<StoredStream> streams = context.getState().getStreams().stream()
+            Deque<StoredStream> streams = context.getState().getStreams().stream()
                     .filter(stream -> isRemovalDue(stream) || hasExpiredSlices(stream))
-                    .limit(maxSliceCount)
-                    .toList()
-                    .iterator();
-            if (!streams.hasNext()) {
+                    .limit(maxSliceCount + 1L)
+                    .collect(Collectors.toCollection(ArrayDeque::new));
+            if (streams.isEmpty()) {
                 return CompletableFuture.completedFuture(false);
             }
+            behind = streams.size() > maxSliceCount;
             var changes = new IndexChanges();
-            return Tasks.repeatWhileTrue(() -> {
-                        StoredStream stream = streams.next();
-                        return (isRemovalDue(stream)
-                                        ? removeSegments(stream, changes)
-                                        : dropExpiredSlices(stream, changes))
-                                .thenApply(_ -> streams.hasNext() && changes.getRemovedSliceCount() < maxSliceCount);
+            return Tasks.repeatWhileTrue(() -> searchNextStreams(streams, changes))
+                    .thenCompose(_ -> {
+                        behind |= !streams.isEmpty();
+                        return behind ? updater.commitWithoutCopies(changes) : updater.commitChanges(changes);
                     })
-                    .thenCompose(_ -> updater.commitChanges(changes))
-                    .thenApply(_ -> changes.getRemovedSliceCount() >= maxSliceCount
-                            || context.getState().getStreams().stream().anyMatch(SliceDropper::isRemovalDue));
+                    .thenApply(_ ->
+                            behind || context.getState().getStreams().stream().anyMatch(SliceDropper::isRemovalDue));
         });
+    }
+
+    /** Searches some streams concurrently, each for its share of the update. Returns whether more should follow. */
+    private CompletableFuture<Boolean> searchNextStreams(Deque<StoredStream> streams, IndexChanges changes) {
+        int freeCount = maxSliceCount - changes.getRemovedSliceCount();
+        List<StoredStream> selected = Stream.generate(streams::removeFirst)
+                .limit(Math.min(streams.size(), Math.min(freeCount, Tasks.MAX_PARALLEL_TASKS)))
+                .toList();
+        int maxCount = freeCount / selected.size();
+        return Tasks.mapInParallel(
+                        selected,
+                        stream -> isRemovalDue(stream)
+                                ? removeSegments(stream, maxCount, changes)
+                                : dropExpiredSlices(stream, maxCount, changes))
+                .thenApply(_ -> !streams.isEmpty() && changes.getRemovedSliceCount() < maxSliceCount);
     }
 
     private static boolean hasExpiredSlices(StoredStream stream) {
@@ -59,30 +84,27 @@ final class SliceDropper {
                         .noneMatch(segment -> removals.getFirst().containsSegment(segment.getId()));
     }
 
-    private CompletableFuture<Void> dropExpiredSlices(StoredStream stream, IndexChanges changes) {
+    private CompletableFuture<Void> dropExpiredSlices(StoredStream stream, int maxCount, IndexChanges changes) {
         var range = IndexRange.ofStream(stream.getInfo().streamId());
         long startMicros = stream.getStartMicros();
         stream.takeMinAddedTimeMicros();
-        return context.index()
-                .findSlices(range, summary -> summary.minLastTimeMicros() < startMicros, maxSliceCount)
-                .thenCompose(slices -> {
-                    slices.forEach(slice -> changes.removeSlice(stream, slice));
-                    return slices.size() == maxSliceCount
-                            ? CompletableFuture.completedFuture(null)
-                            : context.index()
-                                    .summarizeSlices(range, startMicros)
-                                    .thenAccept(remaining -> changes.editStream(stream).minLastTimeMicros =
-                                            remaining.minLastTimeMicros());
-                });
+        return removeSlices(stream, range, summary -> summary.minLastTimeMicros() < startMicros, maxCount, changes)
+                .thenCompose(freeCount -> freeCount < 0
+                        ? CompletableFuture.completedFuture(null)
+                        : context.index()
+                                .summarizeSlices(range, startMicros)
+                                .thenAccept(remaining ->
+                                        changes.editStream(stream).minLastTimeMicros = remaining.minLastTimeMicros()));
     }
 
-    private CompletableFuture<Void> removeSegments(StoredStream stream, IndexChanges changes) {
+    private CompletableFuture<Void> removeSegments(StoredStream stream, int maxCount, IndexChanges changes) {
         long streamId = stream.getInfo().streamId();
         SegmentRemoval removal = stream.getPendingRemovals().getFirst();
         var range = new IndexRange(
                 IndexKey.ofSegmentLink(streamId, removal.fromSegmentId()),
                 IndexKey.ofSegmentLink(streamId, Math.max(removal.fromSegmentId(), removal.toSegmentId())));
         int maxLinkCount = maxSliceCount + removal.keptIds().size() + 1;
+        var freeCount = new AtomicInteger(maxCount);
         return context.index().findEntries(range, _ -> true, maxLinkCount).thenCompose(links -> {
             Iterator<SegmentLink> segments = links.stream()
                     .map(SegmentLink.class::cast)
@@ -90,26 +112,36 @@ final class SliceDropper {
                     .iterator();
             return Tasks.repeatWhileTrue(() -> {
                 if (segments.hasNext()) {
-                    return removeSegment(stream, segments.next(), changes);
+                    return removeSegment(stream, segments.next(), freeCount, changes);
                 }
                 changes.editStream(stream).removalCompleted = links.size() < maxLinkCount;
+                behind |= links.size() == maxLinkCount;
                 return CompletableFuture.completedFuture(false);
             });
         });
     }
 
-    /** Returns whether the update has room for another segment, in which case this one is gone. */
-    private CompletableFuture<Boolean> removeSegment(StoredStream stream, SegmentLink link, IndexChanges changes) {
-        int maxCount = maxSliceCount - changes.getRemovedSliceCount();
-        return context.index()
-                .findSlices(IndexRange.ofSegmentFrom(link.streamId(), link.segmentId(), 0), _ -> true, maxCount)
-                .thenApply(slices -> {
-                    slices.forEach(slice -> changes.removeSlice(stream, slice));
-                    if (slices.size() < maxCount) {
-                        changes.removeEntry(link.getKey());
-                        changes.removeEntry(IndexKey.ofSegment(link.segmentId()));
-                    }
-                    return slices.size() < maxCount;
-                });
+    /** Returns whether {@code freeCount}, which it reduces, sufficed for all slices, in which case the segment is gone. */
+    private CompletableFuture<Boolean> removeSegment(
+            StoredStream stream, SegmentLink link, AtomicInteger freeCount, IndexChanges changes) {
+        var range = IndexRange.ofSegmentFrom(link.streamId(), link.segmentId(), 0);
+        return removeSlices(stream, range, _ -> true, freeCount.get(), changes).thenApply(remainingCount -> {
+            freeCount.set(remainingCount);
+            if (remainingCount >= 0) {
+                changes.removeEntry(link.getKey());
+                changes.removeEntry(IndexKey.ofSegment(link.segmentId()));
+            }
+            return remainingCount >= 0;
+        });
+    }
+
+    /** Removes up to {@code maxCount} slices. Returns the unused part of that count, or -1 if a matching slice remains. */
+    private CompletableFuture<Integer> removeSlices(
+            StoredStream stream, IndexRange range, Predicate<IndexSummary> filter, int maxCount, IndexChanges changes) {
+        return context.index().findSlices(range, filter, maxCount + 1).thenApply(slices -> {
+            slices.stream().limit(maxCount).forEach(slice -> changes.removeSlice(stream, slice));
+            behind |= slices.size() > maxCount;
+            return maxCount - slices.size();
+        });
     }
 }

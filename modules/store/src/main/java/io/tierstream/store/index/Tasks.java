@@ -11,7 +11,7 @@ import java.util.function.Supplier;
 
 /** Control flow for futures that complete on one event loop. */
 public final class Tasks {
-    private static final int MAX_PARALLEL_TASKS = 16;
+    public static final int MAX_PARALLEL_TASKS = 16;
 
     private Tasks() {}
 

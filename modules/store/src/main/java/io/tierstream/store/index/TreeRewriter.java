@@ -40,7 +40,7 @@ public final class TreeRewriter {
         Optional<IndexEntry> applyTo(Optional<IndexEntry> entry);
     }
 
-    /** {@code pageCapacity} is the greatest number of entries or children in a page, and at least 2. */
+    /** {@code pageCapacity} is the greatest number of entries or children in a page. The least value, 2, allows 3. */
     public TreeRewriter(@Nullable PageReference oldRoot, String packKey, int pageCapacity) {
         this.oldRoot = oldRoot;
         this.packKey = packKey;
@@ -149,7 +149,8 @@ public final class TreeRewriter {
     }
 
     private <T> List<PageReference> writePages(List<T> elements, Function<List<T>, IndexPage> pageFactory) {
-        int pageCount = Math.ceilDiv(elements.size(), pageCapacity);
+        // A cut that left one element in a page would leave the other page full, and each update would add a level.
+        int pageCount = Math.min(Math.ceilDiv(elements.size(), pageCapacity), Math.max(1, elements.size() / 2));
         List<PageReference> references = new ArrayList<>(pageCount);
         for (long index = 0; index < pageCount; index++) {
             IndexPage page = pageFactory.apply(List.copyOf(elements.subList(

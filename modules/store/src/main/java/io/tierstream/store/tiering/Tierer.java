@@ -123,7 +123,10 @@ public final class Tierer {
     }
 
     private void startUploads() {
-        while (firstManifest.isDone() && backlogTimer == null && !queuedWindows.isEmpty() && uploads.size() < MAX_UPLOADS) {
+        while (firstManifest.isDone()
+                && backlogTimer == null
+                && !queuedWindows.isEmpty()
+                && uploads.size() < MAX_UPLOADS) {
             long byteCount = queuedWindows.getFirst().getByteCount();
             if (uploadingBytes > 0
                     && uploadingBytes + byteCount > context.budget().getMemoryBytes()) {

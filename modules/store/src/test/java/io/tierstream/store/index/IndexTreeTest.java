@@ -10,6 +10,7 @@ import io.tierstream.testkit.SimulatedProcess;
 import io.tierstream.testkit.SimulatedWorld;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Random;
@@ -63,6 +64,17 @@ class IndexTreeTest implements IndexReader.Source {
 
         assertThat(root).isNull();
         assertThat(livePages).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void keepsALogarithmicHeightUnderAscendingInsertions(int pageCapacity) {
+        for (long segmentId = 0; segmentId < 64; segmentId++) {
+            var link = new IndexEntry.SegmentLink(1, segmentId);
+            updateTree("pack-" + segmentId, pageCapacity, new TreeMap<>(Map.of(link.getKey(), _ -> Optional.of(link))));
+        }
+
+        assertThat(root.level()).isLessThan(6);
     }
 
     private void checkSearches(long streamId, long sinceMicros, int maxCount) {
