@@ -82,8 +82,12 @@ final class Simulation {
         world.getNetwork().addObserver(this::observeMessage);
         waitUntilClusterIsReady();
 
-        var workload = new Workload(world, cluster.getAddresses(), coverage);
+        boolean wrongClocks = choices.chooseBoolean(0.15);
+        var workload = new Workload(world, cluster.getAddresses(), wrongClocks, coverage);
         faults = new FaultScheduler(world, cluster, workload.getMachines(), coverage);
+        if (wrongClocks) {
+            faults.injectWrongClocks();
+        }
         if (choices.chooseBoolean(0.5)) {
             tailProbe.start();
         }

@@ -32,6 +32,7 @@ public final class SimulatedNode {
     private final SimulatedDisk disk;
     private @Nullable Incarnation incarnation;
     private String savedClusterId = "";
+    private Duration clockOffset = Duration.ZERO;
     private boolean lost;
 
     private record Incarnation(SimulatedProcess process, NodeAssembly assembly) {}
@@ -73,12 +74,20 @@ public final class SimulatedNode {
         return lost;
     }
 
+    /** Sets the error of the wall clock with which later processes start. */
+    public void setClockOffset(Duration offset) {
+        clockOffset = offset;
+    }
+
     /** Starts a process, unless one is alive or the machine is lost. */
     public void start() {
         if (lost || (incarnation != null && incarnation.process.isAlive())) {
             return;
         }
         SimulatedProcess process = world.startProcess(getAddress());
+        if (!clockOffset.isZero()) {
+            process.jumpWallClock(clockOffset);
+        }
         var self = new NodeInfo(
                 nodeId,
                 world.getRandom().nextLong(),

@@ -69,6 +69,19 @@ final class FaultInjector {
         cluster.getNodes().forEach(node -> node.getDisk().setLatency(DISK_LATENCY));
     }
 
+    /** Until all faults are undone, a minority of the nodes start with clocks that are wrong by up to 20 days. */
+    void restartWithWrongClocks() {
+        for (int count = (cluster.getNodes().size() - 1) / 2; count > 0; count--) {
+            SimulatedNode node = choices.chooseOne(cluster.getNodes());
+            node.setClockOffset(chooseClockError());
+            world.schedule(choices.chooseNanos(1, 1500), node::restart);
+            undoActions.put(undoCount++, () -> {
+                node.setClockOffset(Duration.ZERO);
+                node.restart();
+            });
+        }
+    }
+
     /** Injects {@code fault}, at {@code node} if it affects one node and is allowed there. */
     void injectFault(Fault fault, SimulatedNode node) {
         switch (fault) {
@@ -100,10 +113,7 @@ final class FaultInjector {
                 network.setLatency(NETWORK_LATENCY.withSpikes(0.05, choices.chooseDuration(20, 800)));
                 scheduleUndo(() -> network.setLatency(NETWORK_LATENCY));
             }
-            case CLOCK_JUMP -> {
-                Duration delta = Duration.ofMillis(choices.chooseMagnitude(1, MAX_CLOCK_JUMP_MILLIS));
-                node.getProcess().jumpWallClock(choices.chooseBoolean(0.5) ? delta : delta.negated());
-            }
+            case CLOCK_JUMP -> node.getProcess().jumpWallClock(chooseClockError());
             case SLOW_DISK -> {
                 node.getDisk().setLatency(Latency.between(Duration.ofMillis(1), choices.chooseDuration(10, 1500)));
                 scheduleUndo(() -> node.getDisk().setLatency(DISK_LATENCY));
@@ -145,6 +155,11 @@ final class FaultInjector {
         List<Runnable> actions = List.copyOf(undoActions.values());
         undoActions.clear();
         actions.forEach(Runnable::run);
+    }
+
+    private Duration chooseClockError() {
+        Duration error = Duration.ofMillis(choices.chooseMagnitude(1, MAX_CLOCK_JUMP_MILLIS));
+        return choices.chooseBoolean(0.5) ? error : error.negated();
     }
 
     private void terminateNode(SimulatedNode node, Consumer<SimulatedProcess> termination) {

@@ -73,6 +73,12 @@ public final class FaultScheduler {
         }
     }
 
+    /** Makes append times days apart, so the workload must not wait for them in real time. */
+    public void injectWrongClocks() {
+        coverage.incrementCounter("fault.wrongClocksAtStart");
+        injector.restartWithWrongClocks();
+    }
+
     /** Injects a fault if {@code body} is of the awaited type. */
     public void observeMessage(Address source, Address destination, Service service, Message body) {
         replayer.recordRequest(destination, service, body);

@@ -43,7 +43,8 @@ public final class ExpiryVerifier {
             long streamId =
                     verifier.runOperation("getLayout", () -> verifier.getAdmin().getLayout(stream.name)).stream()
                             .streamId();
-            long startMicros = choices.chooseOne(events).appendTimeMicros();
+            long eventMicros = choices.chooseOne(events).appendTimeMicros();
+            long startMicros = stream.wrongClocks ? Math.min(eventMicros, verifier.getWallTimeMicros()) : eventMicros;
             truncateStream(stream, startMicros);
             injectFaults();
             waitForProgress(

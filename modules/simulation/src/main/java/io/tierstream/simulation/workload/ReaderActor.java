@@ -74,7 +74,7 @@ final class ReaderActor implements Actor {
                     .withFromTime(Instant.EPOCH.plus(stream.appendTimesMicros.getLast(), ChronoUnit.MICROS));
         }
         ReaderOptions options = ReaderOptions.DEFAULT.withBufferBytes(choices.chooseMagnitude(4 << 10, 1 << 20));
-        options = readerCount % 3 == 2 ? options.withSpeed(100) : options;
+        options = readerCount % 3 == 2 && !stream.wrongClocks ? options.withSpeed(100) : options;
         Instant firstTime = chooseTime();
         Instant secondTime = chooseTime();
         if (chooseOption("fromTail", 0.2)) {

@@ -31,6 +31,9 @@ final class TestStream {
     final Choices choices;
     final Coverage coverage;
 
+    /** Whether append times can be days apart or in the future: a paced reader waits for those, and a truncation refuses them. */
+    final boolean wrongClocks;
+
     /** A sample of the append times that readers have seen, from which later readers choose their bounds. */
     final List<Long> appendTimesMicros = new ArrayList<>();
 
@@ -41,7 +44,8 @@ final class TestStream {
     /** The encoded size of the events that have been acknowledged. */
     long acknowledgedBytes;
 
-    TestStream(String name, Choices choices, Coverage coverage) {
+    TestStream(String name, boolean wrongClocks, Choices choices, Coverage coverage) {
+        this.wrongClocks = wrongClocks;
         this.name = name;
         this.choices = choices;
         this.coverage = coverage;

@@ -33,6 +33,10 @@ public final class Verifier {
                 ClientProcess.create(world.startProcess("verifier"), endpoints, new Choices(world.createRandom()));
     }
 
+    long getWallTimeMicros() {
+        return client.loop().getWallTimeMicros();
+    }
+
     public ClusterStatus getClusterStatus() {
         return runOperation("getClusterStatus", client.admin()::getClusterStatus);
     }

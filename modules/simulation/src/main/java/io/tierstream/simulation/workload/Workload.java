@@ -22,14 +22,14 @@ public final class Workload {
     private final RetentionActor retention;
 
     /** Starts the client machines and their actors. */
-    public Workload(SimulatedWorld world, List<Address> endpoints, Coverage coverage) {
+    public Workload(SimulatedWorld world, List<Address> endpoints, boolean wrongClocks, Coverage coverage) {
         var choices = new Choices(world.createRandom());
         for (int index = choices.chooseInt(1, 3); index > 0; index--) {
             machines.add(new ClientMachine(world, "client" + index, endpoints, choices));
         }
         int streamCount = choices.chooseBoolean(0.03) ? MANY_STREAMS : choices.chooseOne(List.of(1, 1, 1, 2));
         for (int streamIndex = 0; streamIndex < streamCount; streamIndex++) {
-            var stream = new TestStream("stream" + streamIndex, choices, coverage);
+            var stream = new TestStream("stream" + streamIndex, wrongClocks, choices, coverage);
             streams.add(stream);
             int maxActorCount = Math.max(1, 4 / streamCount);
             for (int index = choices.chooseInt(1, maxActorCount); index > 0; index--) {
