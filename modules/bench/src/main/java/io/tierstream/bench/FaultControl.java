@@ -1,6 +1,8 @@
 package io.tierstream.bench;
 
 import io.tierstream.protocol.message.ControllerMessage.ClusterStatus;
+import io.tierstream.protocol.message.MetricsMessage.ContainerMetrics;
+import io.tierstream.protocol.model.ClusterView;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -64,6 +66,9 @@ public interface FaultControl {
 
     /** Returns the status if a voter answers within {@code timeout}. It includes the id of the controller's leader. */
     Optional<ClusterStatus> fetchStatus(Duration timeout);
+
+    /** Returns the metrics of the containers of {@code view} that answer within {@code timeout} each. */
+    List<ContainerMetrics> fetchContainerMetrics(ClusterView view, Duration timeout);
 
     Path getDataDirectory(int nodeId);
 

@@ -6,6 +6,8 @@ import io.tierstream.bench.Report;
 import io.tierstream.bench.chaos.SoakScenario;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Set;
+import java.util.TreeSet;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -23,6 +25,12 @@ final class BenchSoakCommand extends ScenarioCommand {
             description = "The mean time between a recovery and the next sample and kill. Default: 30s.")
     Duration killInterval = Duration.ofSeconds(30);
 
+    @Option(
+            names = "--exclude-node",
+            paramLabel = "ID",
+            description = "Never kill this node, so that a slow leak shows in its memory. Repeatable.")
+    Set<Integer> excludedNodeIds = new TreeSet<>();
+
     BenchSoakCommand() {
         rate = SoakScenario.DEFAULT_RATE;
         writerCount = 16;
@@ -30,6 +38,6 @@ final class BenchSoakCommand extends ScenarioCommand {
 
     @Override
     Report runScenario(BenchOptions options, BenchCluster.Launcher launcher) throws IOException, InterruptedException {
-        return SoakScenario.runScenario(options, retention, killInterval, launcher);
+        return SoakScenario.runScenario(options, retention, killInterval, excludedNodeIds, launcher);
     }
 }

@@ -53,12 +53,18 @@ final class ResourceSampler {
             sample.merge("journal_file_bytes", sumSizes(listFiles(directory, "journal")), Long::sum);
             sample.merge("controller_file_bytes", sumSizes(listFiles(directory, "raft")), Long::sum);
         }
-        control.fetchStatus(STATUS_TIMEOUT)
-                .ifPresent(status -> sample.put(
-                        "untiered_bytes",
-                        status.containers().stream()
-                                .mapToLong(ContainerStatus::untieredBytes)
-                                .sum()));
+        control.fetchStatus(STATUS_TIMEOUT).ifPresent(status -> {
+            // Files are recycled and never deleted, so journal_file_bytes is only a high-water mark.
+            control.fetchContainerMetrics(status.view(), STATUS_TIMEOUT).stream()
+                    .mapToLong(metrics -> metrics.journalCapacityBytes() - metrics.journalFreeBytes())
+                    .max()
+                    .ifPresent(usedBytes -> sample.put("fullest_journal_used_bytes", usedBytes));
+            sample.put(
+                    "untiered_bytes",
+                    status.containers().stream()
+                            .mapToLong(ContainerStatus::untieredBytes)
+                            .sum());
+        });
         Map<String, Long> objects = listObjects("");
         sample.put("bucket_bytes", sumSizes(objects));
         sample.put(

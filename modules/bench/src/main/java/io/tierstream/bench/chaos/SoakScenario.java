@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 
 /**
@@ -41,8 +42,10 @@ public final class SoakScenario {
     private final SplittableRandom random;
     private final Duration duration;
     private final Duration killInterval;
+    private final Set<Integer> excludedNodeIds;
 
-    private SoakScenario(BenchOptions options, Duration killInterval) {
+    private SoakScenario(BenchOptions options, Duration killInterval, Set<Integer> excludedNodeIds) {
+        this.excludedNodeIds = excludedNodeIds;
         this.random = new SplittableRandom(options.seed());
         this.duration = options.warmup().plus(options.duration());
         this.killInterval = killInterval;
@@ -53,11 +56,15 @@ public final class SoakScenario {
     }
 
     public static Report runScenario(
-            BenchOptions options, Duration retention, Duration killInterval, BenchCluster.Launcher launcher)
+            BenchOptions options,
+            Duration retention,
+            Duration killInterval,
+            Set<Integer> excludedNodeIds,
+            BenchCluster.Launcher launcher)
             throws IOException, InterruptedException {
         BenchOptions.checkRange("retention in seconds", retention.toSeconds(), 10, 86_400);
         BenchOptions.checkRange("kill interval in seconds", killInterval.toSeconds(), 1, 86_400);
-        var scenario = new SoakScenario(options, killInterval);
+        var scenario = new SoakScenario(options, killInterval, excludedNodeIds);
         scenario.report.put("retention_s", retention.toSeconds());
         long retainedBytes = options.rate()
                 * options.estimateValueBytes()
@@ -65,6 +72,11 @@ public final class SoakScenario {
         try (BenchCluster cluster =
                 launcher.launchCluster(SETTINGS, Math.min(retainedBytes, options.estimateAppendedBytes()))) {
             FaultControl control = cluster.getFaultControl("bench soak");
+            BenchOptions.checkRange(
+                    "the number of nodes that are not excluded",
+                    scenario.listTargetNodes(control).size(),
+                    1,
+                    Integer.MAX_VALUE);
             scenario.report.put("journal_storage", cluster.describeStorage());
             try (var clients = new SoakClients(options, retention, cluster, scenario.clock, scenario.log)) {
                 scenario.checkCluster(
@@ -98,10 +110,16 @@ public final class SoakScenario {
         }
     }
 
+    private List<Integer> listTargetNodes(FaultControl control) {
+        return control.getNodeIds().stream()
+                .filter(id -> !excludedNodeIds.contains(id))
+                .toList();
+    }
+
     private void restartRandomNode(FaultControl control, ClusterHealth health)
             throws IOException, InterruptedException, NoProgressException {
-        int nodeId =
-                control.getNodeIds().get(random.nextInt(control.getNodeIds().size()));
+        List<Integer> nodeIds = listTargetNodes(control);
+        int nodeId = nodeIds.get(random.nextInt(nodeIds.size()));
         log.printLine("kill node " + nodeId);
         log.addCount("fault_counts", Fault.KILL, 1);
         health.recordProcessEnd(nodeId);

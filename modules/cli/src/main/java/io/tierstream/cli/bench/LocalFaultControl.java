@@ -7,6 +7,8 @@ import io.tierstream.cli.cluster.ClusterProbe;
 import io.tierstream.cli.cluster.Directories;
 import io.tierstream.cli.cluster.LocalCluster;
 import io.tierstream.protocol.message.ControllerMessage.ClusterStatus;
+import io.tierstream.protocol.message.MetricsMessage.ContainerMetrics;
+import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.s3emulator.EmulatorCounters;
 import io.tierstream.s3emulator.FaultSettings;
 import io.tierstream.server.config.Settings;
@@ -146,6 +148,11 @@ final class LocalFaultControl implements FaultControl, AutoCloseable {
     @Override
     public Optional<ClusterStatus> fetchStatus(Duration timeout) {
         return probe.fetchStatus(timeout);
+    }
+
+    @Override
+    public List<ContainerMetrics> fetchContainerMetrics(ClusterView view, Duration timeout) {
+        return probe.fetchContainerMetrics(view, timeout);
     }
 
     @Override

@@ -9,6 +9,8 @@ import io.tierstream.protocol.message.ControllerMessage.GetView;
 import io.tierstream.protocol.message.ControllerMessage.View;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Failure;
+import io.tierstream.protocol.message.MetricsMessage.ContainerMetrics;
+import io.tierstream.protocol.message.MetricsMessage.GetContainerMetrics;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ClusterView.Ownership;
@@ -16,14 +18,17 @@ import io.tierstream.protocol.model.ContainerStatus;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.netty.NettyRuntime;
 import io.tierstream.protocol.netty.Tls;
+import io.tierstream.protocol.rpc.ContainerClient;
 import io.tierstream.protocol.rpc.ControllerClient;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.security.TokenLoop;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -62,6 +67,21 @@ public final class ClusterProbe implements AutoCloseable {
     /** Returns the possibly stale view of any node that answers within {@code timeout}. */
     public Optional<ClusterView> fetchView(Duration timeout) {
         return sendRequest(new GetView(), timeout) instanceof View view ? Optional.of(view.view()) : Optional.empty();
+    }
+
+    /** Returns the metrics of the containers of {@code view} that answer within {@code timeout} each. */
+    public List<ContainerMetrics> fetchContainerMetrics(ClusterView view, Duration timeout) {
+        var containers = new ContainerClient(loop, view);
+        List<ContainerMetrics> metrics = new ArrayList<>();
+        for (Ownership owner : view.containers()) {
+            if (awaitResponse(callback -> containers.sendRequest(
+                            owner.containerId(), new GetContainerMetrics(0), timeout.toNanos(), callback))
+                    instanceof ContainerMetrics answer) {
+                metrics.add(answer);
+            }
+        }
+        loop.execute(containers::close);
+        return metrics;
     }
 
     /** Declares that the data of a node will never return, or throws the refusal or the timeout. */
@@ -132,8 +152,12 @@ public final class ClusterProbe implements AutoCloseable {
     }
 
     private Object sendRequest(Message request, Duration timeout) {
+        return awaitResponse(callback -> controller.sendRequest(request, timeout.toNanos(), callback));
+    }
+
+    private Object awaitResponse(Consumer<Consumer<Message>> sender) {
         var result = new CompletableFuture<Message>();
-        loop.execute(() -> controller.sendRequest(request, timeout.toNanos(), result::complete));
+        loop.execute(() -> sender.accept(result::complete));
         Object answer = CompletableFuture.anyOf(result, fatalError).join();
         if (answer instanceof Failure failure
                 && (failure.code() == ErrorCode.UNAUTHENTICATED || failure.code() == ErrorCode.PERMISSION_DENIED)) {
