@@ -1,7 +1,7 @@
 package io.tierstream.chunk;
 
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.Unpooled;
+import io.tierstream.protocol.codec.Checksums;
 import io.tierstream.protocol.codec.RecordCodec;
 import io.tierstream.protocol.model.Slice;
 import java.util.ArrayList;
@@ -73,7 +73,7 @@ public final class ChunkWriter {
                 input.getAppendTimeMicros(input.getBlockCount() - 1),
                 input.getRecordBytes(),
                 pageIndex.length,
-                Checksums.computeChecksum(Unpooled.wrappedBuffer(pageIndex)));
+                Checksums.computeChecksum(pageIndex));
     }
 
     private static List<ColumnMetaData> writeColumns(

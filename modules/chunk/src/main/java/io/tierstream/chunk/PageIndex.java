@@ -1,5 +1,6 @@
 package io.tierstream.chunk;
 
+import io.tierstream.protocol.codec.Checksums;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.Slice;

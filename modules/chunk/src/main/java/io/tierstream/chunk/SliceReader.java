@@ -3,6 +3,7 @@ package io.tierstream.chunk;
 import com.github.luben.zstd.ZstdException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.tierstream.protocol.codec.Checksums;
 import io.tierstream.protocol.codec.RecordCodec;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ErrorCode;

@@ -9,6 +9,7 @@ import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.message.TableMessage.TableEntry;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.StreamInfo;
+import io.tierstream.protocol.runtime.Completions;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -105,7 +106,7 @@ record CommittedOffsets(Backend backend, GroupCoordinator coordinator) {
 
     private static boolean isCurrent(CommittedOffset offset, CompletableFuture<Layout> layout) {
         return layout.isCompletedExceptionally()
-                ? !KafkaErrors.hasCode(layout.exceptionNow(), ErrorCode.STREAM_NOT_FOUND)
+                ? !Completions.hasCode(layout.exceptionNow(), ErrorCode.STREAM_NOT_FOUND)
                 : layout.join().stream().streamId() <= offset.streamId;
     }
 

@@ -9,6 +9,7 @@ import io.tierstream.protocol.message.TableMessage.TableEntry;
 import io.tierstream.protocol.message.TableMessage.TableValues;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Limits;
+import io.tierstream.protocol.runtime.Completions;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -97,7 +98,7 @@ final class GroupCoordinator {
             table.setCluster(backend.getCluster());
             return table.updateEntries(entries).whenComplete((_, error) -> {
                 if (error != null) {
-                    if (!closed && KafkaErrors.hasCode(error, ErrorCode.EVENT_TOO_LARGE)) {
+                    if (!closed && Completions.hasCode(error, ErrorCode.EVENT_TOO_LARGE)) {
                         // Kafka's group responses have no field for a message.
                         LOGGER.warn(
                                 "Cannot store the Kafka group '{}'; delete unused groups: {}",

@@ -1,6 +1,5 @@
 package io.tierstream.kafka;
 
-import io.tierstream.client.cluster.Failures;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
 import java.util.function.Function;
@@ -35,10 +34,6 @@ final class KafkaErrors {
             case PERMISSION_DENIED, UNAUTHENTICATED -> Errors.GROUP_AUTHORIZATION_FAILED;
             default -> Errors.NOT_COORDINATOR;
         });
-    }
-
-    static boolean hasCode(Throwable error, ErrorCode code) {
-        return Failures.unwrapError(error).getCode() == code;
     }
 
     private static ApiError convertError(Throwable error, Function<ErrorCode, Errors> conversion) {

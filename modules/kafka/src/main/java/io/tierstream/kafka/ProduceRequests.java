@@ -15,6 +15,7 @@ import io.tierstream.protocol.message.PartitionMessage.PartitionResult;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.WriterSession;
+import io.tierstream.protocol.runtime.Completions;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -166,9 +167,9 @@ record ProduceRequests(Backend backend) {
         var session =
                 new WriterSession(PartitionMessage.WRITER_ID_PREFIX + batch.producerId(), batch.producerEpoch(), false);
         return writer.append(session, batch.firstSequence(), batch.records()).exceptionallyCompose(error -> {
-            Errors sequenceError = KafkaErrors.hasCode(error, ErrorCode.OUT_OF_ORDER)
+            Errors sequenceError = Completions.hasCode(error, ErrorCode.OUT_OF_ORDER)
                     ? Errors.OUT_OF_ORDER_SEQUENCE_NUMBER
-                    : KafkaErrors.hasCode(error, ErrorCode.SESSION_SUPERSEDED) ? Errors.INVALID_PRODUCER_EPOCH : null;
+                    : Completions.hasCode(error, ErrorCode.SESSION_SUPERSEDED) ? Errors.INVALID_PRODUCER_EPOCH : null;
             return failedFuture(
                     sequenceError == null
                             ? error
@@ -178,7 +179,7 @@ record ProduceRequests(Backend backend) {
     }
 
     private ApiError convertAppendError(String topic, Throwable error) {
-        if (KafkaErrors.hasCode(error, ErrorCode.STREAM_NOT_FOUND)) {
+        if (Completions.hasCode(error, ErrorCode.STREAM_NOT_FOUND)) {
             backend.getLayouts().removeLayout(topic);
         }
         return KafkaErrors.convertTopicError(error);

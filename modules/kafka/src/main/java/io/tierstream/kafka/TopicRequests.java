@@ -9,6 +9,7 @@ import io.tierstream.client.cluster.Futures;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Partitions;
 import io.tierstream.protocol.model.StreamConfig;
+import io.tierstream.protocol.runtime.Completions;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -102,7 +103,7 @@ record TopicRequests(Backend backend) {
         return backend.getLayouts().fetchLayout(topic.name()).handle((_, error) -> {
             if (error == null) {
                 throw Errors.TOPIC_ALREADY_EXISTS.exception("topic='%s' already exists".formatted(topic.name()));
-            } else if (!KafkaErrors.hasCode(error, ErrorCode.STREAM_NOT_FOUND)) {
+            } else if (!Completions.hasCode(error, ErrorCode.STREAM_NOT_FOUND)) {
                 throw Failures.unwrapError(error);
             }
             return config;

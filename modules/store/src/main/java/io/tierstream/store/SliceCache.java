@@ -8,6 +8,7 @@ import io.tierstream.protocol.message.ReadMessage.SliceData;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Slice;
 import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.runtime.Completions;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.ObjectStore;
 import java.util.ArrayList;
@@ -17,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
-import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 
 /**
@@ -94,7 +94,7 @@ final class SliceCache {
     }
 
     private static Failure describeFailure(Slice slice, Throwable failure) {
-        Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+        Throwable cause = Completions.unwrapFailure(failure);
         return cause instanceof TierstreamException exception
                 ? Failure.of(exception)
                 : new Failure(ErrorCode.UNAVAILABLE, "cannot read key=%s: %s".formatted(slice.objectKey(), cause));

@@ -24,10 +24,6 @@ public final class SimulatedAllocator extends AbstractByteBufAllocator {
         this.world = world;
     }
 
-    public int getLiveBufferCount() {
-        return liveBuffers.size();
-    }
-
     /** Returns the total capacity of the buffers that have not been released. */
     public long getLiveBytes() {
         return liveBuffers.values().stream().mapToLong(ByteBuf::capacity).sum();

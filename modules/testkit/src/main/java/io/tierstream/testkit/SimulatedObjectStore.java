@@ -36,7 +36,6 @@ public final class SimulatedObjectStore {
     private boolean outage;
     private long putCount;
     private long getCount;
-    private long failureCount;
 
     public SimulatedObjectStore(SimulatedWorld world) {
         this.world = world;
@@ -97,11 +96,6 @@ public final class SimulatedObjectStore {
     /** Returns the number of range reads that found their object. */
     public long getGetCount() {
         return getCount;
-    }
-
-    /** Returns the number of injected failures. */
-    public long getFailureCount() {
-        return failureCount;
     }
 
     private void storeObject(String key, byte[] content) {
@@ -264,7 +258,6 @@ public final class SimulatedObjectStore {
         }
 
         private void failRequest(String method, String key, long durationNanos, CompletableFuture<?> reply) {
-            failureCount++;
             process.schedule(durationNanos, () -> {
                 String message = "injected failure of " + method + " key=" + key;
                 world.trace(() -> message);

@@ -4,9 +4,7 @@ import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
-import java.util.Objects;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutionException;
+import io.tierstream.protocol.runtime.Completions;
 
 /** Converts other forms of failure to {@link TierstreamException}. */
 public final class Failures {
@@ -14,8 +12,7 @@ public final class Failures {
 
     /** Returns the cause of a failed future. Anything unexpected becomes {@code INTERNAL}. */
     public static TierstreamException unwrapError(Throwable error) {
-        boolean wrapped = error instanceof CompletionException || error instanceof ExecutionException;
-        Throwable cause = wrapped ? Objects.requireNonNullElse(error.getCause(), error) : error;
+        Throwable cause = Completions.unwrapFailure(error);
         return cause instanceof TierstreamException exception
                 ? exception
                 : new TierstreamException(ErrorCode.INTERNAL, cause.toString(), cause);

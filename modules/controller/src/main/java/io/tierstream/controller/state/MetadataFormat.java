@@ -1,17 +1,13 @@
 package io.tierstream.controller.state;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import io.tierstream.protocol.codec.RecordCodec;
+import io.tierstream.protocol.codec.VersionedCodec;
 import io.tierstream.protocol.model.Bytes;
-import io.tierstream.protocol.model.ErrorCode;
-import io.tierstream.protocol.model.TierstreamException;
 import java.util.List;
 
 /** The stored form of log entries and snapshots: one format version byte, then a {@link RecordCodec} value. */
 public final class MetadataFormat {
-    private static final int VERSION = 1;
+    private static final VersionedCodec CODEC = new VersionedCodec(1);
 
     /**
      * One entry of the consensus log.
@@ -24,19 +20,10 @@ public final class MetadataFormat {
     private MetadataFormat() {}
 
     public static <T> byte[] encode(Class<T> type, T value) {
-        ByteBuf output = Unpooled.buffer().writeByte(VERSION);
-        RecordCodec.encode(type, value, output);
-        return ByteBufUtil.getBytes(output);
+        return CODEC.encode(type, value);
     }
 
     public static <T> T decode(Class<T> type, byte[] bytes) {
-        ByteBuf input = Unpooled.wrappedBuffer(bytes);
-        int version = input.readUnsignedByte();
-        if (version != VERSION) {
-            throw new TierstreamException(
-                    ErrorCode.DATA_CORRUPT,
-                    "controller metadata has formatVersion=%d; this release reads only %d".formatted(version, VERSION));
-        }
-        return RecordCodec.decode(type, input);
+        return CODEC.decode(type, bytes, "controller metadata");
     }
 }

@@ -1,6 +1,6 @@
 package io.tierstream.journal.log;
 
-import io.tierstream.journal.Checksums;
+import io.tierstream.journal.EntryChecks;
 import io.tierstream.protocol.message.JournalMessage.Entries;
 import io.tierstream.protocol.message.JournalMessage.IndexRange;
 import io.tierstream.protocol.message.JournalMessage.LogStart;
@@ -129,7 +129,7 @@ final class EntryFetcher {
             return entries.writerEpoch() == writerEpoch
                     && entries.firstIndex() == range.firstIndex()
                     && entries.infos().size() <= range.endIndex() - range.firstIndex()
-                    && Checksums.isIntact(entries);
+                    && EntryChecks.isIntact(entries);
         }
 
         private void finish(@Nullable Entries entries) {

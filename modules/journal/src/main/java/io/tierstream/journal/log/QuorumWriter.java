@@ -1,7 +1,7 @@
 package io.tierstream.journal.log;
 
 import io.netty.buffer.ByteBuf;
-import io.tierstream.journal.Checksums;
+import io.tierstream.protocol.codec.Checksums;
 import io.tierstream.protocol.log.ContainerLog.Space;
 import io.tierstream.protocol.message.JournalMessage.LogStart;
 import io.tierstream.protocol.message.JournalMessage.SessionStatus;

@@ -1,8 +1,8 @@
 package io.tierstream.journal.replica;
 
 import io.netty.buffer.ByteBuf;
-import io.tierstream.journal.Checksums;
 import io.tierstream.journal.replica.EntryStore.Purpose;
+import io.tierstream.protocol.codec.Checksums;
 import io.tierstream.protocol.log.ContainerLog;
 import io.tierstream.protocol.message.JournalMessage.AppendEntry;
 import io.tierstream.protocol.message.JournalMessage.Origin;

@@ -1,7 +1,7 @@
 package io.tierstream.journal.replica;
 
 import io.netty.buffer.ByteBuf;
-import io.tierstream.journal.Checksums;
+import io.tierstream.protocol.codec.Checksums;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -3,8 +3,8 @@ package io.tierstream.journal.replica;
 import static io.tierstream.journal.replica.BatchFormat.HEADER_BYTES;
 
 import io.netty.buffer.ByteBuf;
-import io.tierstream.journal.Checksums;
 import io.tierstream.journal.JournalConfig;
+import io.tierstream.protocol.codec.Checksums;
 import io.tierstream.protocol.runtime.Disk;
 import io.tierstream.protocol.runtime.EventLoop;
 import java.util.ArrayDeque;

@@ -1,7 +1,7 @@
 package io.tierstream.journal.replica;
 
 import io.netty.buffer.ByteBuf;
-import io.tierstream.journal.Checksums;
+import io.tierstream.journal.EntryChecks;
 import io.tierstream.journal.JournalConfig;
 import io.tierstream.protocol.message.JournalMessage.Entries;
 import io.tierstream.protocol.message.JournalMessage.EntryInfo;
@@ -184,7 +184,7 @@ final class EntryStore {
         disk.read(spans, content -> {
             // The file of a discarded entry may have been recycled during the read.
             boolean discarded = container.getStart().discards(request.writerEpoch(), firstIndex);
-            int intactCount = discarded ? 0 : Checksums.countIntactEntries(infos, content);
+            int intactCount = discarded ? 0 : EntryChecks.countIntactEntries(infos, content);
             if (!discarded && intactCount < entries.size()) {
                 LOGGER.warn(
                         "index={} of containerId={} in journal file={} failed its checksum",

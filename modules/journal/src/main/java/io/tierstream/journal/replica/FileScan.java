@@ -1,9 +1,9 @@
 package io.tierstream.journal.replica;
 
 import io.netty.buffer.ByteBuf;
-import io.tierstream.journal.Checksums;
 import io.tierstream.journal.replica.BatchFormat.Batch;
 import io.tierstream.journal.replica.Manifest.FileState;
+import io.tierstream.protocol.codec.Checksums;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,7 +1,7 @@
 package io.tierstream.journal.replica;
 
 import io.netty.buffer.ByteBuf;
-import io.tierstream.journal.Checksums;
+import io.tierstream.journal.EntryChecks;
 import io.tierstream.journal.replica.EntryStore.Purpose;
 import io.tierstream.protocol.message.JournalMessage.AppendEntry;
 import io.tierstream.protocol.message.JournalMessage.ConfirmSession;
@@ -141,7 +141,7 @@ final class ReplicaServer {
     private void writeCopies(ContainerEntries container, WriteEntries request, Consumer<Message> respond) {
         Entries entries = request.entries();
         ByteBuf content = entries.content();
-        if (entries.firstIndex() < 0 || !Checksums.isIntact(entries)) {
+        if (entries.firstIndex() < 0 || !EntryChecks.isIntact(entries)) {
             throw new TierstreamException(
                     ErrorCode.DATA_CORRUPT,
                     "the entries from firstIndex=%d are malformed or failed their checksums"

@@ -2,8 +2,8 @@ package io.tierstream.journal.replica;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.tierstream.journal.Checksums;
 import io.tierstream.journal.JournalConfig;
+import io.tierstream.protocol.codec.Checksums;
 import io.tierstream.protocol.message.JournalMessage.AppendEntry;
 import io.tierstream.protocol.message.JournalMessage.Fence;
 import io.tierstream.protocol.message.JournalMessage.IndexRange;

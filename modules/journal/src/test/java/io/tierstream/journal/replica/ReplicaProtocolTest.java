@@ -4,8 +4,8 @@ import static io.tierstream.journal.replica.ReplicaFixture.createContent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
-import io.tierstream.journal.Checksums;
 import io.tierstream.journal.replica.ReplicaFixture.Session;
+import io.tierstream.protocol.codec.Checksums;
 import io.tierstream.protocol.message.JournalMessage.AppendEntry;
 import io.tierstream.protocol.message.JournalMessage.Entries;
 import io.tierstream.protocol.message.JournalMessage.EntryInfo;

@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.tierstream.journal.Checksums;
 import io.tierstream.journal.JournalConfig;
 import io.tierstream.journal.replica.ReplicaFixture.Session;
+import io.tierstream.protocol.codec.Checksums;
 import io.tierstream.protocol.message.JournalMessage.Entries;
 import io.tierstream.protocol.message.JournalMessage.IndexRange;
 import io.tierstream.protocol.message.JournalMessage.Inventory;

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import io.netty.buffer.Unpooled;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.runtime.Completions;
 import io.tierstream.protocol.runtime.ObjectStore;
 import java.util.List;
 import java.util.UUID;
@@ -71,7 +72,7 @@ final class BucketLayout {
                 content.release();
                 return marker;
             }
-            if (failure instanceof TierstreamException exception && exception.getCode() == ErrorCode.OBJECT_NOT_FOUND) {
+            if (Completions.hasCode(failure, ErrorCode.OBJECT_NOT_FOUND)) {
                 return NO_MARKER;
             }
             throw new CompletionException(failure);

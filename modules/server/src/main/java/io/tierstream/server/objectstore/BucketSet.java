@@ -4,12 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.util.ReferenceCountUtil;
+import io.tierstream.protocol.runtime.Completions;
 import io.tierstream.protocol.runtime.ObjectStore;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
@@ -124,8 +124,7 @@ public final class BucketSet implements ObjectStore {
                 .thenCompose(_ -> request.get())
                 .whenComplete((value, failure) -> {
                     if (failure != null) {
-                        result.completeExceptionally(
-                                failure instanceof CompletionException ? failure.getCause() : failure);
+                        result.completeExceptionally(Completions.unwrapFailure(failure));
                     } else if (!result.complete(value)) {
                         ReferenceCountUtil.release(value);
                     }

@@ -9,6 +9,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.netty.NettyRuntime;
+import io.tierstream.protocol.runtime.Completions;
 import io.tierstream.protocol.runtime.ObjectStore;
 import java.io.IOException;
 import java.util.List;
@@ -265,8 +266,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     }
 
     private TierstreamException translateFailure(String description, Throwable failure) {
-        Throwable cause =
-                failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
+        Throwable cause = Completions.unwrapFailure(failure);
         ErrorCode code = workers.isShutdown() ? ErrorCode.CLOSED : getErrorCode(cause);
         return new TierstreamException(code, description + " failed: " + cause.getMessage(), cause);
     }

@@ -2,7 +2,6 @@ package io.tierstream.simulation.workload;
 
 import io.tierstream.client.EventWriter;
 import io.tierstream.client.WriterOptions;
-import io.tierstream.client.cluster.Failures;
 import io.tierstream.client.cluster.Futures;
 import io.tierstream.client.writer.StreamWriter;
 import io.tierstream.protocol.event.EventRecord;
@@ -13,6 +12,7 @@ import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.LineageMark;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.runtime.Completions;
 import io.tierstream.simulation.history.Violation;
 import io.tierstream.simulation.swarm.Choices;
 import io.tierstream.simulation.swarm.Coverage;
@@ -130,7 +130,7 @@ final class RetentionActor implements Actor {
                 choices.chooseOne(List.of(0, 0, 300)), choices.chooseOne(List.of(0, 0, 2000)));
         return client.admin()
                 .createStream(STREAM_NAME, config, List.of())
-                .exceptionallyCompose(error -> hasCode(error, ErrorCode.STREAM_EXISTS)
+                .exceptionallyCompose(error -> Completions.hasCode(error, ErrorCode.STREAM_EXISTS)
                         ? client.admin().getLayout(STREAM_NAME)
                         : CompletableFuture.failedFuture(error))
                 .thenAccept(layout -> stream = new ExpiringStream(layout.stream()));
@@ -197,7 +197,7 @@ final class RetentionActor implements Actor {
                                         boundary.contains(segment.range().start()))
                         ? client.admin().scaleStream(STREAM_NAME, List.of(), boundary)
                         : client.admin().scaleStream(STREAM_NAME, boundary, List.of()))
-                .exceptionallyCompose(error -> hasCode(error, ErrorCode.INVALID_ARGUMENT)
+                .exceptionallyCompose(error -> Completions.hasCode(error, ErrorCode.INVALID_ARGUMENT)
                         ? client.admin().getLayout(STREAM_NAME)
                         : CompletableFuture.failedFuture(error))
                 .thenCompose(_ ->
@@ -214,7 +214,7 @@ final class RetentionActor implements Actor {
         return client.admin()
                 .truncateStream(STREAM_NAME, Instant.EPOCH.plus(timeMicros, ChronoUnit.MICROS))
                 .thenRun(() -> current.confirmedStartMicros = Math.max(current.confirmedStartMicros, timeMicros))
-                .exceptionallyCompose(error -> hasCode(error, ErrorCode.INVALID_ARGUMENT)
+                .exceptionallyCompose(error -> Completions.hasCode(error, ErrorCode.INVALID_ARGUMENT)
                         ? CompletableFuture.completedFuture(null)
                         : CompletableFuture.failedFuture(error));
     }
@@ -228,7 +228,8 @@ final class RetentionActor implements Actor {
                 .thenCompose(_ -> writer == null
                         ? CompletableFuture.completedFuture(true)
                         : appendEvents(client, current)
-                                .handle((_, error) -> error != null && hasCode(error, ErrorCode.STREAM_NOT_FOUND)))
+                                .handle((_, error) ->
+                                        error != null && Completions.hasCode(error, ErrorCode.STREAM_NOT_FOUND)))
                 .thenAccept(refused -> {
                     if (!refused) {
                         throw new TierstreamException(
@@ -238,9 +239,5 @@ final class RetentionActor implements Actor {
                     stream = null;
                     finished = !running.getAsBoolean();
                 });
-    }
-
-    private static boolean hasCode(Throwable error, ErrorCode code) {
-        return Failures.unwrapError(error).getCode() == code;
     }
 }

@@ -2,6 +2,7 @@ package io.tierstream.store.catalog;
 
 import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.runtime.Completions;
 import io.tierstream.store.index.BucketClient;
 import io.tierstream.store.index.FrameCodec;
 import io.tierstream.store.index.Tasks;
@@ -65,7 +66,7 @@ public record CatalogManifest(int containerId, long completeBeforeMicros, Checkp
                             key -> bucket.readObject(key, content -> decodeManifest(key, content)));
                 })
                 .exceptionallyCompose(
-                        failure -> attemptCount > 1 && BucketClient.hasCode(failure, ErrorCode.OBJECT_NOT_FOUND)
+                        failure -> attemptCount > 1 && Completions.hasCode(failure, ErrorCode.OBJECT_NOT_FOUND)
                                 ? readNewest(bucket, prefix, attemptCount - 1)
                                 : CompletableFuture.failedFuture(failure));
     }

@@ -4,13 +4,12 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tierstream.protocol.model.ErrorCode;
-import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.rpc.Backoff;
+import io.tierstream.protocol.runtime.Completions;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.ObjectStore;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -35,15 +34,6 @@ public final class BucketClient {
         this.loop = loop;
         this.objectStore = objectStore;
         this.workers = workers;
-    }
-
-    /** Returns the cause of a future's failure. */
-    public static Throwable unwrapFailure(Throwable failure) {
-        return failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
-    }
-
-    public static boolean hasCode(Throwable failure, ErrorCode code) {
-        return unwrapFailure(failure) instanceof TierstreamException exception && exception.getCode() == code;
     }
 
     /** Reads a range, and decodes it on a worker. A failure of {@code decoder} repeats the request too. */
@@ -123,8 +113,8 @@ public final class BucketClient {
                     }
                     if (failure == null) {
                         result.complete(value);
-                    } else if (attemptCount == 1 || hasCode(failure, ErrorCode.OBJECT_NOT_FOUND)) {
-                        result.completeExceptionally(unwrapFailure(failure));
+                    } else if (attemptCount == 1 || Completions.hasCode(failure, ErrorCode.OBJECT_NOT_FOUND)) {
+                        result.completeExceptionally(Completions.unwrapFailure(failure));
                     } else {
                         backoff.scheduleRetry(() -> startAttempt(request, attemptCount - 1, backoff, result));
                     }

@@ -3,14 +3,14 @@ package io.tierstream.store.index;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
 import io.netty.buffer.ByteBuf;
+import io.tierstream.protocol.codec.Checksums;
 import io.tierstream.protocol.codec.RecordCodec;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
 import java.nio.ByteBuffer;
-import java.util.zip.CRC32C;
 
 /**
- * The stored form of an index page or a manifest. A pack is a sequence of frames.
+ * The stored form of an index page, a manifest or a lineage mark. A pack is a sequence of frames.
  *
  * <pre>
  *  0 u8  format version
@@ -32,7 +32,7 @@ public final class FrameCodec {
         return ByteBuffer.allocate(HEADER_BYTES + compressed.length)
                 .put((byte) FORMAT_VERSION)
                 .putInt(compressed.length)
-                .putInt(computeChecksum(compressed))
+                .putInt(Checksums.computeChecksum(compressed))
                 .put(compressed)
                 .array();
     }
@@ -61,7 +61,7 @@ public final class FrameCodec {
         }
         byte[] compressed = new byte[length];
         input.readBytes(compressed);
-        int checksum = computeChecksum(compressed);
+        int checksum = Checksums.computeChecksum(compressed);
         if (checksum != expectedChecksum) {
             throw createCorruptionError(
                     description, "checksum=%08x, expected %08x".formatted(checksum, expectedChecksum));
@@ -81,11 +81,5 @@ public final class FrameCodec {
 
     static TierstreamException createCorruptionError(String description, String detail) {
         return new TierstreamException(ErrorCode.DATA_CORRUPT, description + " is corrupt: " + detail);
-    }
-
-    private static int computeChecksum(byte[] bytes) {
-        var checksum = new CRC32C();
-        checksum.update(bytes);
-        return (int) checksum.getValue();
     }
 }

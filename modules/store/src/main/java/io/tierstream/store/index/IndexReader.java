@@ -1,6 +1,7 @@
 package io.tierstream.store.index;
 
 import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.runtime.Completions;
 import io.tierstream.store.index.IndexEntry.SliceEntry;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -110,7 +111,7 @@ public final class IndexReader {
     private <T> CompletableFuture<T> retryOnNewRoot(Supplier<CompletableFuture<T>> search) {
         PageReference root = source.getRoot();
         return search.get()
-                .exceptionallyCompose(failure -> BucketClient.hasCode(failure, ErrorCode.OBJECT_NOT_FOUND)
+                .exceptionallyCompose(failure -> Completions.hasCode(failure, ErrorCode.OBJECT_NOT_FOUND)
                                 && !Objects.equals(root, source.getRoot())
                         ? retryOnNewRoot(search)
                         : CompletableFuture.failedFuture(failure));

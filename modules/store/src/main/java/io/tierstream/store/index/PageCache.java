@@ -3,6 +3,7 @@ package io.tierstream.store.index;
 import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.runtime.Completions;
 import io.tierstream.store.index.IndexEntry.SegmentEntry;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -77,7 +78,7 @@ public final class PageCache {
                         addPage(reference, page);
                         return page;
                     }
-                    Throwable cause = BucketClient.unwrapFailure(failure);
+                    Throwable cause = Completions.unwrapFailure(failure);
                     ErrorCode code =
                             cause instanceof TierstreamException known ? known.getCode() : ErrorCode.UNAVAILABLE;
                     throw code == ErrorCode.DATA_CORRUPT

@@ -1,6 +1,7 @@
 package io.tierstream.store.index;
 
 import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.runtime.Completions;
 import io.tierstream.protocol.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,7 +49,7 @@ public final class Tasks {
         var _ = future.handle((result, failure) -> {
                     if (failure == null) {
                         onResult.accept(result);
-                    } else if (BucketClient.unwrapFailure(failure) instanceof TierstreamException exception) {
+                    } else if (Completions.unwrapFailure(failure) instanceof TierstreamException exception) {
                         onError.accept(exception);
                     } else {
                         throw new IllegalStateException(failure);

@@ -4,10 +4,10 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.runtime.Completions;
 import io.tierstream.protocol.runtime.ObjectStore;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -35,9 +35,7 @@ record BucketOwner(long generation, String clusterId, boolean restoring) {
                     if (error == null) {
                         return decodeNext(content).fetchLatest(objectStore);
                     }
-                    Throwable cause = error instanceof CompletionException ? error.getCause() : error;
-                    return cause instanceof TierstreamException failure
-                                    && failure.getCode() == ErrorCode.OBJECT_NOT_FOUND
+                    return Completions.hasCode(error, ErrorCode.OBJECT_NOT_FOUND)
                             ? CompletableFuture.completedFuture(this)
                             : CompletableFuture.<BucketOwner>failedFuture(error);
                 })

@@ -1,9 +1,7 @@
 package io.tierstream.store.retention;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.tierstream.protocol.codec.RecordCodec;
 import io.tierstream.protocol.message.RetentionMessage.DeleteLineageMarks;
 import io.tierstream.protocol.message.RetentionMessage.FoundLineageMark;
 import io.tierstream.protocol.message.RetentionMessage.MarkedStreams;
@@ -13,6 +11,7 @@ import io.tierstream.protocol.model.LineageMark;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.runtime.ObjectStore;
+import io.tierstream.store.index.FrameCodec;
 import io.tierstream.store.index.Tasks;
 import java.util.List;
 import java.util.Locale;
@@ -21,7 +20,6 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,16 +31,8 @@ public record LineageArchive(ObjectStore objectStore) {
 
     private static final int MARKS_PER_CHECK = 16;
 
-    private static final int FORMAT_VERSION = 1;
-    private static final int HEADER_BYTES = 1 + Integer.BYTES;
-
-    /** The content is a version byte, the CRC32C of the rest, and the encoded mark. */
     CompletableFuture<Void> saveMark(long streamId, LineageMark mark) {
-        byte[] encoded = RecordCodec.encodeToArray(LineageMark.class, mark);
-        ByteBuf content = Unpooled.buffer(HEADER_BYTES + encoded.length)
-                .writeByte(FORMAT_VERSION)
-                .writeInt(computeChecksum(encoded))
-                .writeBytes(encoded);
+        ByteBuf content = Unpooled.wrappedBuffer(FrameCodec.encodeFrame(LineageMark.class, mark));
         return objectStore.putObject(
                 getTimePrefix(streamId, mark.timeMicros()) + formatInverse(mark.getSegmentIdLimit()), content);
     }
@@ -130,25 +120,10 @@ public record LineageArchive(ObjectStore objectStore) {
 
     private static LineageMark decodeMark(String key, ByteBuf content) {
         try {
-            if (content.readableBytes() > HEADER_BYTES && content.readByte() == FORMAT_VERSION) {
-                int checksum = content.readInt();
-                byte[] encoded = ByteBufUtil.getBytes(content);
-                if (checksum == computeChecksum(encoded)) {
-                    return RecordCodec.decode(LineageMark.class, encoded);
-                }
-            }
-            throw new TierstreamException(
-                    ErrorCode.DATA_CORRUPT,
-                    "key='%s' is not a lineage mark of formatVersion=%d".formatted(key, FORMAT_VERSION));
+            return FrameCodec.decodeFrame(LineageMark.class, content, "the lineage mark with objectKey=" + key);
         } finally {
             content.release();
         }
-    }
-
-    private static int computeChecksum(byte[] bytes) {
-        var checksum = new CRC32C();
-        checksum.update(bytes);
-        return (int) checksum.getValue();
     }
 
     private static String getStreamPrefix(long streamId) {

@@ -1,26 +1,35 @@
-package io.tierstream.chunk;
+package io.tierstream.protocol.codec;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
 /** CRC32C values. As polynomials over GF(2), their most significant bit is the coefficient of x^0. */
-final class Checksums {
+public final class Checksums {
     private static final int POLYNOMIAL = 0x82f63b78;
     private static final int X_TO_THE_EIGHTH = Integer.MIN_VALUE >>> Byte.SIZE;
 
     private Checksums() {}
 
-    static int computeChecksum(ByteBuf bytes) {
+    public static int computeChecksum(ByteBuf buffer, int index, int length) {
         var checksum = new CRC32C();
-        for (ByteBuffer component : bytes.nioBuffers()) {
-            checksum.update(component);
+        for (ByteBuffer part : buffer.nioBuffers(index, length)) {
+            checksum.update(part);
         }
         return (int) checksum.getValue();
     }
 
+    public static int computeChecksum(ByteBuf buffer) {
+        return computeChecksum(buffer, buffer.readerIndex(), buffer.readableBytes());
+    }
+
+    public static int computeChecksum(byte[] bytes) {
+        return computeChecksum(Unpooled.wrappedBuffer(bytes));
+    }
+
     /** Returns the checksum of B from those of A and of A followed by B, since crc(AB) = crc(A) * x^(8|B|) + crc(B). */
-    static int computeSuffixChecksum(int prefixChecksum, int wholeChecksum, int suffixLength) {
+    public static int computeSuffixChecksum(int prefixChecksum, int wholeChecksum, int suffixLength) {
         int shifted = prefixChecksum;
         int power = X_TO_THE_EIGHTH;
         for (int exponent = suffixLength; exponent != 0; exponent >>>= 1) {
