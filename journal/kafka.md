@@ -74,6 +74,14 @@ whatever was in flight. Unread responses and incomplete frames, up to 16 MiB eac
 - With `TRANSACTIONAL_ID_AUTHORIZATION_FAILED` the Java client drops the server's message. With `UNSUPPORTED_VERSION` it shows it.
 - An error in ListOffsets for a stream that is not partitioned would be retried by the Java consumer, so the error is in Fetch.
 
+## Search by time
+
+Only append times are indexed. The first version started each search 10 s before the requested timestamp, so it missed records whose
+timestamps were further ahead, where Kafka returns the first record at or after it. Two other options were not built. An event time
+in every index entry would change the tree for all streams. One number for each partition, the greatest lead, would let a single
+record lengthen every later search. A partition instead keeps three bounds on such records (`FutureEventTimes`), and only a search that
+one of them can answer starts earlier. The cost is one pass over the record headers of a partition's block, which was not measured.
+
 ## Runs by hand
 
 On a local cluster of three nodes, with programs from Maven Central and Debian.

@@ -26,6 +26,7 @@ import org.apache.kafka.clients.admin.GroupListing;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.GroupState;
@@ -105,6 +106,26 @@ class KafkaIT {
             }
             consumer.seek(partition, 16);
             assertThatThrownBy(() -> pollRecords(consumer, 1)).isInstanceOf(OffsetOutOfRangeException.class);
+        }
+    }
+
+    @Test
+    void findsATimestampThatIsFarAheadOfItsAppendTime() throws Exception {
+        CLUSTER.getCommands().runCommand("stream create forecasts --routing partitioned --partitions 1");
+        long nowMillis = System.currentTimeMillis();
+        long futureMillis = nowMillis + Duration.ofDays(1).toMillis();
+        try (var producer = kafka.createProducer(Map.of())) {
+            for (long timestamp : List.of(nowMillis, futureMillis, nowMillis)) {
+                producer.send(new ProducerRecord<>("forecasts", 0, timestamp, "key", "value"))
+                        .get();
+            }
+        }
+        CLUSTER.getClient().getAdmin().movePartitions("forecasts", List.of(0));
+
+        try (var consumer = kafka.createConsumer(Map.of())) {
+            var partition = new TopicPartition("forecasts", 0);
+            assertThat(consumer.offsetsForTimes(Map.of(partition, futureMillis - 60_000)))
+                    .containsEntry(partition, new OffsetAndTimestamp(1, futureMillis));
         }
     }
 

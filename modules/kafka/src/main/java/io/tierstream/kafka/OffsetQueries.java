@@ -25,9 +25,6 @@ import org.apache.kafka.common.requests.ListOffsetsResponse;
 
 /** Resolves partition offsets for ListOffsets and Fetch. Every bound that it reports is confirmed by the owner. */
 record OffsetQueries(Backend backend) {
-    /** A search by timestamp starts this long before it in append time, for producers whose clocks are ahead. */
-    private static final long MAX_CLOCK_LEAD_MILLIS = 10_000;
-
     /** Each search can hold a decoded slice. */
     private static final int MAX_PARALLEL_SEARCHES = 4;
 
@@ -107,7 +104,8 @@ record OffsetQueries(Backend backend) {
             if (timestamp < 0) {
                 throw Errors.UNSUPPORTED_VERSION.exception("timestamp=%d is not supported".formatted(timestamp));
             }
-            long fromMicros = (Math.min(timestamp, MAX_TIMESTAMP) - MAX_CLOCK_LEAD_MILLIS) * 1000;
+            long fromMicros =
+                    end.link.tail().futureTimes().computeMinAppendTime(Math.min(timestamp, MAX_TIMESTAMP) * 1000);
             return turn.thenCompose(_ -> searchRecords(end, partition, fromMicros, timestamp))
                     .thenApply(match ->
                             match.orElse(new Match(ListOffsetsResponse.UNKNOWN_OFFSET, RecordBatch.NO_TIMESTAMP)));

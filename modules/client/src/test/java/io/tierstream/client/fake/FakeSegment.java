@@ -8,6 +8,7 @@ import io.tierstream.protocol.message.SegmentMessage.SegmentTail;
 import io.tierstream.protocol.message.SegmentMessage.SegmentUsage;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.FutureEventTimes;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.Slice;
@@ -117,6 +118,12 @@ public final class FakeSegment {
     SegmentTail getTail() {
         long lastTimeMicros = events.isEmpty() ? 0 : events.get(events.size() - 1).appendTimeMicros;
         return new SegmentTail(
-                info.segmentId(), events.size(), lastTimeMicros, successors, 0, new SegmentUsage(0, 0, 0));
+                info.segmentId(),
+                events.size(),
+                lastTimeMicros,
+                successors,
+                0,
+                FutureEventTimes.NONE,
+                new SegmentUsage(0, 0, 0));
     }
 }

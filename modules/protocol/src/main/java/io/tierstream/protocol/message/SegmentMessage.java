@@ -2,6 +2,7 @@ package io.tierstream.protocol.message;
 
 import io.tierstream.protocol.codec.TypeId;
 import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.FutureEventTimes;
 import io.tierstream.protocol.model.Handoff;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.SegmentInfo;
@@ -134,6 +135,7 @@ public sealed interface SegmentMessage extends Message {
      *
      * @param lastAppendTimeMicros exactly the append time of the event before {@code endOffset}; any value if there is none
      * @param baseOffset the partition offset of the segment's offset 0; 0 unless the stream is partitioned
+     * @param futureTimes of the partition up to this end; none unless the stream is partitioned
      */
     record SegmentTail(
             long segmentId,
@@ -141,6 +143,7 @@ public sealed interface SegmentMessage extends Message {
             long lastAppendTimeMicros,
             List<SegmentInfo> successors,
             long baseOffset,
+            FutureEventTimes futureTimes,
             SegmentUsage usage) {}
 
     /** The size of a segment's events, and how many are in object storage. The time has any value if none is. */

@@ -2,8 +2,10 @@ package io.tierstream.store.state;
 
 import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.event.EventBlock;
+import io.tierstream.protocol.event.EventRecord;
 import io.tierstream.protocol.message.PartitionMessage;
 import io.tierstream.protocol.message.PartitionMessage.PartitionResult;
+import io.tierstream.protocol.model.FutureEventTimes;
 import io.tierstream.protocol.model.PartitionState;
 import io.tierstream.protocol.model.PartitionState.SequenceRun;
 import io.tierstream.protocol.model.WriterSession;
@@ -25,17 +27,27 @@ final class PartitionOffsets {
     private static final long MAX_RUN_AGE_MICROS = TimeUnit.MINUTES.toMicros(5);
 
     private final long baseOffset;
+    private FutureEventTimes futureTimes;
 
     /** From the least to the most recently active writer. */
     private final SequencedMap<String, Deque<SequenceRun>> runsByWriter = new LinkedHashMap<>();
 
     PartitionOffsets(PartitionState state) {
         this.baseOffset = state.baseOffset();
+        this.futureTimes = state.futureTimes();
         state.recentRuns().forEach(this::addRun);
     }
 
     long getBaseOffset() {
         return baseOffset;
+    }
+
+    FutureEventTimes getFutureTimes() {
+        return futureTimes;
+    }
+
+    void forgetWriters() {
+        runsByWriter.clear();
     }
 
     /** Returns the partition offset of the event with {@code sequence}, or {@code UNKNOWN_OFFSET}. */
@@ -50,6 +62,14 @@ final class PartitionOffsets {
     }
 
     void addBlock(WriterSession session, ByteBuf buffer, int blockIndex) {
+        long maxEventTimeMicros = EventRecord.NO_EVENT_TIME;
+        int endIndex = blockIndex + EventBlock.getLength(buffer, blockIndex);
+        for (int index = blockIndex + EventBlock.HEADER_BYTES;
+                index < endIndex;
+                index += EventRecord.getLength(buffer, index)) {
+            maxEventTimeMicros = Math.max(maxEventTimeMicros, EventRecord.getEventTimeMicros(buffer, index));
+        }
+        futureTimes = futureTimes.addEvent(maxEventTimeMicros, EventBlock.getAppendTimeMicros(buffer, blockIndex));
         if (session.writerId().startsWith(PartitionMessage.WRITER_ID_PREFIX)) {
             int eventCount = EventBlock.getEventCount(buffer, blockIndex);
             addRun(new SequenceRun(
@@ -68,7 +88,8 @@ final class PartitionOffsets {
                 .removeIf(runs -> lastAppendTimeMicros - runs.getLast().appendTimeMicros() > MAX_RUN_AGE_MICROS);
         return new PartitionState(
                 baseOffset + eventCount,
-                runsByWriter.values().stream().flatMap(Deque::stream).toList());
+                runsByWriter.values().stream().flatMap(Deque::stream).toList(),
+                futureTimes);
     }
 
     private void addRun(SequenceRun run) {

@@ -5,6 +5,7 @@ import io.tierstream.protocol.event.EventBlock;
 import io.tierstream.protocol.message.SegmentMessage.SegmentTail;
 import io.tierstream.protocol.message.SegmentMessage.SegmentUsage;
 import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.FutureEventTimes;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.KeyRouter;
 import io.tierstream.protocol.model.Limits;
@@ -121,6 +122,7 @@ public final class Segment {
                 lastAppendTimeMicros,
                 successors,
                 getBaseOffset(),
+                partition == null ? FutureEventTimes.NONE : partition.getFutureTimes(),
                 new SegmentUsage(
                         getAppendedBytes(),
                         getTieredPrefix().endOffset(),
@@ -185,8 +187,7 @@ public final class Segment {
             @Nullable PartitionState partitionState,
             long nowNanos) {
         if (getStream().config().isPartitioned()) {
-            partition =
-                    new PartitionOffsets(Objects.requireNonNullElse(partitionState, new PartitionState(0, List.of())));
+            partition = new PartitionOffsets(Objects.requireNonNullElse(partitionState, PartitionState.INITIAL));
         }
         status = Status.ACTIVE;
         lastAppendTimeMicros = inheritedAppendTimeMicros;
@@ -273,7 +274,7 @@ public final class Segment {
     void releaseWriters() {
         writers.clear();
         if (partition != null) {
-            partition = new PartitionOffsets(new PartitionState(partition.getBaseOffset(), List.of()));
+            partition.forgetWriters();
         }
     }
 

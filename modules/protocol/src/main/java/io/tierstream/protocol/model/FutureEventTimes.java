@@ -1,0 +1,31 @@
+package io.tierstream.protocol.model;
+
+/**
+ * Bounds on those events of a partition whose event time is more than {@link #USUAL_LEAD_MICROS} after their append time.
+ * With them, a search by event time can start at an append time, which is indexed, and miss no event.
+ */
+public record FutureEventTimes(long firstAppendTimeMicros, long maxEventTimeMicros, long maxLeadMicros) {
+    public static final FutureEventTimes NONE = new FutureEventTimes(0, 0, 0);
+
+    /** Covers producers whose clocks are slightly ahead. Every search reads this much of the partition. */
+    private static final long USUAL_LEAD_MICROS = 10_000_000;
+
+    /** Returns the bounds after another event. {@code appendTimeMicros} is not negative, and never decreases. */
+    public FutureEventTimes addEvent(long eventTimeMicros, long appendTimeMicros) {
+        if (eventTimeMicros <= appendTimeMicros + USUAL_LEAD_MICROS) {
+            return this;
+        }
+        return new FutureEventTimes(
+                maxLeadMicros == 0 ? appendTimeMicros : firstAppendTimeMicros,
+                Math.max(maxEventTimeMicros, eventTimeMicros),
+                Math.max(maxLeadMicros, eventTimeMicros - appendTimeMicros));
+    }
+
+    /** Returns a lower bound on the append times of the events at or after {@code eventTimeMicros}, which is not negative. */
+    public long computeMinAppendTime(long eventTimeMicros) {
+        long usualMicros = eventTimeMicros - USUAL_LEAD_MICROS;
+        return eventTimeMicros > maxEventTimeMicros
+                ? usualMicros
+                : Math.min(usualMicros, Math.max(firstAppendTimeMicros, eventTimeMicros - maxLeadMicros));
+    }
+}
