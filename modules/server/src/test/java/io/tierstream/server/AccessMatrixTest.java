@@ -78,7 +78,7 @@ class AccessMatrixTest {
     private static final Set<String> ANY_READER = Set.of("GrantCredit", "ReportProgress", "MemberHeartbeat");
     private static final Set<String> ANY_WRITER = Set.of("AllocateSessionEpoch", "OpenWriter", "CloseWriter");
     private static final Set<String> STREAM_LAYOUT = Set.of("GetLayout", "GetCurrentLayout");
-    private static final Set<String> STREAM_WRITER = Set.of("Append", "AppendToPartitions");
+    private static final Set<String> STREAM_WRITER = Set.of("Append", "CompressedAppend", "AppendToPartitions");
     private static final Set<String> STREAM_READER = Set.of(
             "Subscribe",
             "GetSegmentTails",

@@ -2,6 +2,7 @@ package io.tierstream.server;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.tierstream.protocol.codec.CompressedPayload;
 import io.tierstream.protocol.event.AppendBatch;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.message.Message;
@@ -49,7 +50,7 @@ record SampleMessages(Layout layout) {
         } else if (type == ByteBuf.class) {
             ByteBuf batch = Unpooled.buffer();
             AppendBatch.writeHeader(batch, getSegmentId(), 0, 0, 0, 0, 0, 0);
-            return batch;
+            return name.equals("payload") ? CompressedPayload.compressBytes(batch) : batch;
         }
         Class<?> declared = (Class<?>) type;
         for (Object constant : List.of(

@@ -2,6 +2,7 @@ package io.tierstream.store;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.tierstream.protocol.codec.CompressedPayload;
 import io.tierstream.protocol.event.AppendBatch;
 import io.tierstream.protocol.event.EventBlock;
 import io.tierstream.protocol.event.EventRecord;
@@ -13,6 +14,7 @@ import io.tierstream.protocol.message.AppendMessage.Refusal;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Request;
 import io.tierstream.protocol.message.Message.Response;
+import io.tierstream.protocol.message.ReadMessage.CompressedEvents;
 import io.tierstream.protocol.message.ReadMessage.Events;
 import io.tierstream.protocol.message.ReadMessage.GrantCredit;
 import io.tierstream.protocol.message.ReadMessage.Subscribe;
@@ -148,12 +150,23 @@ final class TestConnection {
 
     List<ByteBuf> getBlocks() {
         List<ByteBuf> blocks = new ArrayList<>();
-        for (Events message : received.getMessages(Events.class)) {
-            ByteBuf payload = message.blocks().duplicate();
+        for (Message message : received.getMessages()) {
+            ByteBuf payload = switch (message) {
+                case Events events -> events.blocks().duplicate();
+                case CompressedEvents events -> decompressToHeap(events.payload());
+                default -> Unpooled.EMPTY_BUFFER;
+            };
             while (payload.isReadable()) {
                 blocks.add(payload.readSlice(EventBlock.getLength(payload, payload.readerIndex())));
             }
         }
         return blocks;
+    }
+
+    private static ByteBuf decompressToHeap(ByteBuf payload) {
+        ByteBuf original = CompressedPayload.decompressBytes(payload);
+        ByteBuf copy = Unpooled.copiedBuffer(original);
+        original.release();
+        return copy;
     }
 }

@@ -1,6 +1,7 @@
 package io.tierstream.client.reader;
 
 import io.netty.buffer.ByteBuf;
+import io.tierstream.protocol.codec.CompressedPayload;
 import io.tierstream.protocol.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -35,15 +36,15 @@ final class DecodeQueue {
     }
 
     /** Takes ownership of {@code blocks}, and passes them to {@code consumer} after all earlier input. */
-    void addBlocks(ByteBuf blocks, Consumer<DecodedBlocks> consumer) {
-        if (blocks.readableBytes() < MIN_OFFLOADED_BYTES) {
-            var decoded = new DecodedBlocks(blocks, filter);
+    void addBlocks(ByteBuf blocks, boolean compressed, Consumer<DecodedBlocks> consumer) {
+        if (blocks.readableBytes() < MIN_OFFLOADED_BYTES / (compressed ? CompressedPayload.MAX_RATIO : 1)) {
+            var decoded = new DecodedBlocks(blocks, compressed, filter);
             addTask(() -> consumer.accept(decoded));
             return;
         }
         var input = new Input();
         inputs.add(input);
-        var decoding = CompletableFuture.supplyAsync(() -> new DecodedBlocks(blocks, filter), workers);
+        var decoding = CompletableFuture.supplyAsync(() -> new DecodedBlocks(blocks, compressed, filter), workers);
         var unused = decoding.whenComplete((decoded, error) -> loop.execute(() -> {
             input.handler = () -> consumer.accept(decoding.join()); // A defect of the worker is thrown on the loop.
             runReadyHandlers();

@@ -2,7 +2,9 @@ package io.tierstream.client.reader;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.tierstream.client.Event;
+import io.tierstream.protocol.codec.CompressedPayload;
 import io.tierstream.protocol.event.EventBlock;
 import io.tierstream.protocol.event.EventRecord;
 import io.tierstream.protocol.model.ErrorCode;
@@ -18,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class DecodedBlocks {
     private final List<Block> blocks = new ArrayList<>();
     private final List<Event> events = new ArrayList<>();
-    private final int payloadBytes;
+    private int payloadBytes;
     private long byteCount;
     private @Nullable TierstreamException failure;
 
@@ -31,10 +33,12 @@ final class DecodedBlocks {
             int firstEventIndex,
             int endEventIndex) {}
 
-    /** Decodes the blocks up to the first malformed one, and releases {@code buffer}. */
-    DecodedBlocks(ByteBuf buffer, EventFilter filter) {
-        payloadBytes = buffer.readableBytes();
+    /** Decodes the blocks up to the first malformed one, and releases {@code payload}. */
+    DecodedBlocks(ByteBuf payload, boolean compressed, EventFilter filter) {
+        ByteBuf buffer = Unpooled.EMPTY_BUFFER;
         try {
+            buffer = compressed ? CompressedPayload.decompressBytes(payload) : payload.retain();
+            payloadBytes = buffer.readableBytes();
             int index = buffer.readerIndex();
             while (index < buffer.writerIndex()) {
                 index += decodeBlock(buffer, index, filter);
@@ -45,6 +49,7 @@ final class DecodedBlocks {
             failure = new TierstreamException(ErrorCode.DATA_CORRUPT, "an event block is malformed", exception);
         } finally {
             buffer.release();
+            payload.release();
         }
     }
 
@@ -52,6 +57,7 @@ final class DecodedBlocks {
         return blocks;
     }
 
+    /** Returns the uncompressed length of the blocks. */
     int getPayloadBytes() {
         return payloadBytes;
     }

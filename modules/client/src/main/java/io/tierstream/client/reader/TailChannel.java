@@ -8,6 +8,7 @@ import io.tierstream.client.cluster.Failures;
 import io.tierstream.client.cluster.OwnerConnection;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.ReadMessage;
+import io.tierstream.protocol.message.ReadMessage.CompressedEvents;
 import io.tierstream.protocol.message.ReadMessage.EndTimeReached;
 import io.tierstream.protocol.message.ReadMessage.Events;
 import io.tierstream.protocol.message.ReadMessage.GrantCredit;
@@ -87,7 +88,9 @@ final class TailChannel implements OwnerConnection.Listener {
     @Override
     public void onMessage(Message message) {
         if (message instanceof Events events) {
-            input.addBlocks(events.blocks(), this::handleBlocks);
+            input.addBlocks(events.blocks(), false, this::handleBlocks);
+        } else if (message instanceof CompressedEvents events) {
+            input.addBlocks(events.payload(), true, this::handleBlocks);
         } else {
             input.addTask(() -> handleSubscriptionEnd(message));
         }

@@ -4,10 +4,12 @@ import io.netty.buffer.ByteBuf;
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.cluster.Failures;
 import io.tierstream.client.cluster.OwnerConnection;
+import io.tierstream.protocol.codec.AdaptiveCompressor;
 import io.tierstream.protocol.message.AppendMessage.Append;
 import io.tierstream.protocol.message.AppendMessage.AppendResult;
 import io.tierstream.protocol.message.AppendMessage.BatchPaced;
 import io.tierstream.protocol.message.AppendMessage.CloseWriter;
+import io.tierstream.protocol.message.AppendMessage.CompressedAppend;
 import io.tierstream.protocol.message.AppendMessage.Duplicates;
 import io.tierstream.protocol.message.AppendMessage.OpenWriter;
 import io.tierstream.protocol.message.AppendMessage.Refusal;
@@ -52,6 +54,7 @@ final class AppendChannel implements OwnerConnection.Listener {
     private final Deque<Long> requestEndNumbers = new ArrayDeque<>(MAX_REQUESTS_IN_FLIGHT);
 
     private final BitSet openHandles = new BitSet();
+    private final AdaptiveCompressor compressor = new AdaptiveCompressor();
     private final Map<Long, Set<SegmentQueue>> queuesAwaitingReady = new HashMap<>();
     /** Queues whose segment was announced as ready while a batch, which may have been refused before, was in flight. */
     private final Set<SegmentQueue> queuesWithEarlyReady = new HashSet<>();
@@ -253,7 +256,13 @@ final class AppendChannel implements OwnerConnection.Listener {
         selectedQueues.clear();
         requestEndNumbers.add(sentBatches.getEndNumber());
         pacer.recordRequest(nowNanos, requestEventCount);
-        connection.send(new Append(batches));
+        ByteBuf compressed = compressor.tryCompress(batches);
+        if (compressed == null) {
+            connection.send(new Append(batches));
+        } else {
+            batches.release();
+            connection.send(new CompressedAppend(compressed));
+        }
     }
 
     private void handleResult(AppendResult result) {

@@ -10,6 +10,7 @@ import io.tierstream.protocol.message.AppendMessage.Append;
 import io.tierstream.protocol.message.AppendMessage.AppendResult;
 import io.tierstream.protocol.message.AppendMessage.BatchPaced;
 import io.tierstream.protocol.message.AppendMessage.CloseWriter;
+import io.tierstream.protocol.message.AppendMessage.CompressedAppend;
 import io.tierstream.protocol.message.AppendMessage.Duplicates;
 import io.tierstream.protocol.message.AppendMessage.OpenWriter;
 import io.tierstream.protocol.message.AppendMessage.Refusal;
@@ -80,6 +81,8 @@ final class FakeContainerConnection implements ConnectionHandler {
             assertThat(sessions.remove(close.writerHandle())).isNotNull();
         } else if (message instanceof Append append) {
             handleAppend(append.batches());
+        } else if (message instanceof CompressedAppend compressed) {
+            onMessage(source, compressed.decompressBatches());
         } else if (message instanceof Subscribe subscribe) {
             subscriptions.put(subscribe.segmentId(), subscribe);
         } else if (message instanceof Unsubscribe unsubscribe) {

@@ -61,7 +61,7 @@ class DecodeQueueTest {
         EventBlock.writeHeader(block, record.length, 1, segmentId, 0, 1, 0, 0);
         block.writeBytes(record);
         runOnLoop(() -> queue.addBlocks(
-                block, decoded -> handled.add(decoded.getBlocks().get(0).segmentId())));
+                block, false, decoded -> handled.add(decoded.getBlocks().get(0).segmentId())));
         return block;
     }
 

@@ -1,6 +1,7 @@
 package io.tierstream.protocol.message;
 
 import io.netty.buffer.ByteBuf;
+import io.tierstream.protocol.codec.CompressedPayload;
 import io.tierstream.protocol.codec.TypeId;
 import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.model.SegmentInfo;
@@ -26,6 +27,20 @@ public sealed interface AppendMessage extends Message {
         @Override
         public void release() {
             batches.release();
+        }
+    }
+
+    /** The batches of an {@link Append} as a {@link CompressedPayload}. */
+    @TypeId(19)
+    record CompressedAppend(ByteBuf payload) implements AppendMessage {
+        /** Returns a message that the caller owns, or throws a {@code TierstreamException} if the payload is malformed. */
+        public Append decompressBatches() {
+            return new Append(CompressedPayload.decompressBytes(payload));
+        }
+
+        @Override
+        public void release() {
+            payload.release();
         }
     }
 

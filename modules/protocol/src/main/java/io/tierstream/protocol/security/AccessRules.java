@@ -44,6 +44,7 @@ public final class AccessRules {
             AppendMessage.SegmentReady.class,
             AppendMessage.BatchPaced.class,
             ReadMessage.Events.class,
+            ReadMessage.CompressedEvents.class,
             ReadMessage.TieredSlices.class,
             ReadMessage.SegmentEnd.class,
             ReadMessage.EndTimeReached.class,
@@ -120,6 +121,7 @@ public final class AccessRules {
                         new AppendMessage.OpenWriter(message.writerHandle(), access.qualifySession(message.session())));
         allow(AppendMessage.CloseWriter.class, (message, access) -> access.checkAnyStream(APPEND));
         allow(AppendMessage.Append.class, (message, access) -> access.checkBatches(message.batches()));
+        rewrite(AppendMessage.CompressedAppend.class, AccessRules::authorizeCompressedAppend);
         rewrite(PartitionMessage.AppendToPartitions.class, AccessRules::authorizePartitionAppend);
 
         // Tables. Each principal has its own.
@@ -242,6 +244,20 @@ public final class AccessRules {
                     "a client may not send type=" + message.getClass().getSimpleName());
         }
         return rule.apply(message, authorizer);
+    }
+
+    /** Replaces and releases {@code message}, so that it is decompressed only once. On failure, the caller releases it. */
+    private static Message authorizeCompressedAppend(AppendMessage.CompressedAppend message, Authorizer access) {
+        access.checkAnyStream(APPEND);
+        AppendMessage.Append append = message.decompressBatches();
+        try {
+            access.checkBatches(append.batches());
+        } catch (TierstreamException exception) {
+            append.release();
+            throw exception;
+        }
+        message.release();
+        return append;
     }
 
     private static Message authorizePartitionAppend(PartitionMessage.AppendToPartitions request, Authorizer access) {

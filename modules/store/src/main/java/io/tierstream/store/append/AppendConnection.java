@@ -7,6 +7,7 @@ import io.tierstream.protocol.message.AppendMessage.Append;
 import io.tierstream.protocol.message.AppendMessage.AppendResult;
 import io.tierstream.protocol.message.AppendMessage.BatchPaced;
 import io.tierstream.protocol.message.AppendMessage.CloseWriter;
+import io.tierstream.protocol.message.AppendMessage.CompressedAppend;
 import io.tierstream.protocol.message.AppendMessage.Duplicates;
 import io.tierstream.protocol.message.AppendMessage.OpenWriter;
 import io.tierstream.protocol.message.AppendMessage.Refusal;
@@ -67,6 +68,14 @@ public final class AppendConnection {
                 AppendBatch.validateAll(batches);
                 service.appendBatches(this, batches);
                 queueResult();
+            }
+            case CompressedAppend compressed -> {
+                Append append = compressed.decompressBatches();
+                try {
+                    handleMessage(append);
+                } finally {
+                    append.release();
+                }
             }
             case AppendResult _, SegmentReady _, BatchPaced _ ->
                 throw new TierstreamException(ErrorCode.INVALID_ARGUMENT, "a client must not send " + message);

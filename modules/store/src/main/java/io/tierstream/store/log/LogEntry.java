@@ -1,6 +1,7 @@
 package io.tierstream.store.log;
 
 import io.netty.buffer.ByteBuf;
+import io.tierstream.protocol.codec.CompressedPayload;
 import io.tierstream.protocol.codec.RecordCodec;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.WriterSession;
@@ -14,12 +15,13 @@ import java.util.List;
  *  1 i64 checkpointIndex   the entry before which the last checkpoint that is complete by the end of this entry took
  *                          the state, or -1. It is the first checkpoint from that entry on, and shares no entry.
  *  9 i32 blocksLength
- * 13 event blocks
+ * 13 u8  compressed        1 if the blocks are a {@link CompressedPayload}, which only the journal holds
+ * 14 event blocks
  *    {@link Trailer}, omitted when empty
  * </pre>
  */
 public final class LogEntry {
-    static final int HEADER_BYTES = 13;
+    static final int HEADER_BYTES = 14;
     static final long NO_CHECKPOINT = -1;
 
     private static final int FORMAT_VERSION = 1;
@@ -56,6 +58,28 @@ public final class LogEntry {
         buffer.setInt(entryIndex + 9, blocksLength);
     }
 
+    /** Returns a view of the blocks, which is valid while the entry is. */
+    static ByteBuf sliceBlocks(ByteBuf entry) {
+        return entry.slice(getBlocksIndex(entry), getBlocksEndIndex(entry) - getBlocksIndex(entry));
+    }
+
+    /** Returns a copy of {@code entry} in which {@code payload} replaces the blocks. */
+    static ByteBuf copyCompressed(ByteBuf entry, ByteBuf payload) {
+        ByteBuf copy = startCopy(entry, payload.readableBytes(), true);
+        return copy.writeBytes(payload.slice()).writeBytes(sliceTrailer(entry));
+    }
+
+    /** Returns a new reference to the uncompressed form of an entry from the journal. */
+    static ByteBuf retainUncompressed(ByteBuf entry) {
+        if (!entry.getBoolean(entry.readerIndex() + 13)) {
+            return entry.retain();
+        }
+        ByteBuf payload = sliceBlocks(entry);
+        ByteBuf copy = startCopy(entry, CompressedPayload.getOriginalLength(payload), false);
+        CompressedPayload.decompressInto(payload, copy);
+        return copy.writeBytes(sliceTrailer(entry));
+    }
+
     static long getCheckpointIndex(ByteBuf entry) {
         int version = entry.getUnsignedByte(entry.readerIndex());
         if (version != FORMAT_VERSION) {
@@ -66,9 +90,19 @@ public final class LogEntry {
     }
 
     static Trailer decodeTrailer(ByteBuf entry) {
-        int trailerIndex = getBlocksEndIndex(entry);
-        return trailerIndex == entry.writerIndex()
-                ? new Trailer(List.of(), List.of())
-                : RecordCodec.decode(Trailer.class, entry.slice(trailerIndex, entry.writerIndex() - trailerIndex));
+        ByteBuf trailer = sliceTrailer(entry);
+        return trailer.isReadable() ? RecordCodec.decode(Trailer.class, trailer) : new Trailer(List.of(), List.of());
+    }
+
+    private static ByteBuf sliceTrailer(ByteBuf entry) {
+        return entry.slice(getBlocksEndIndex(entry), entry.writerIndex() - getBlocksEndIndex(entry));
+    }
+
+    /** Returns a buffer that holds the header of the copy, and has the capacity for its blocks and trailer. */
+    private static ByteBuf startCopy(ByteBuf entry, int blocksLength, boolean compressed) {
+        int length = HEADER_BYTES + blocksLength + entry.writerIndex() - getBlocksEndIndex(entry);
+        ByteBuf copy = entry.alloc().directBuffer(length, length).writerIndex(HEADER_BYTES);
+        setHeader(copy, 0, getCheckpointIndex(entry), blocksLength);
+        return copy.setBoolean(13, compressed);
     }
 }

@@ -34,7 +34,7 @@ public final class LogRecovery {
     private static final int PARALLEL_READ_COUNT = 8;
 
     private final EventLoop loop;
-    private final ContainerLog log;
+    private final EntryLoader loader;
     private final ContainerState state;
     private final EntryCache cache;
     private final long endIndex;
@@ -65,7 +65,7 @@ public final class LogRecovery {
             long endIndex,
             Consumer<Result> callback) {
         this.loop = loop;
-        this.log = log;
+        this.loader = new EntryLoader(log);
         this.state = state;
         this.cache = cache;
         this.endIndex = endIndex;
@@ -77,7 +77,7 @@ public final class LogRecovery {
             finishIfComplete();
             return;
         }
-        log.read(endIndex - 1, endIndex, READ_BYTES, entries -> {
+        loader.readEntries(endIndex - 1, endIndex, READ_BYTES, entries -> {
             // Only a later owner truncates beyond our checkpoint, and its fence then closes this container.
             if (!entries.isEmpty()) {
                 checkpointIndex = LogEntry.getCheckpointIndex(entries.getFirst());
@@ -103,7 +103,7 @@ public final class LogRecovery {
     }
 
     private void readRange(long firstIndex, long rangeEndIndex) {
-        log.read(firstIndex, rangeEndIndex, READ_BYTES, entries -> {
+        loader.readEntries(firstIndex, rangeEndIndex, READ_BYTES, entries -> {
             long index = firstIndex;
             for (ByteBuf entry : entries) {
                 loadedEntries.put(index++, entry);

@@ -40,6 +40,7 @@ public final class LogWriter {
     private final Deque<CommitTask> commitTasks = new ArrayDeque<>();
     private final IntArrayFIFOQueue uncommittedEntrySizes = new IntArrayFIFOQueue();
     private final CommitMeter commitMeter = new CommitMeter();
+    private final EntryCompressor compressor = new EntryCompressor();
     private final Runnable flushTask = this::runScheduledFlush;
     private long openIndex;
     private long committedIndex;
@@ -98,6 +99,10 @@ public final class LogWriter {
 
     public CommitMeter getCommitMeter() {
         return commitMeter;
+    }
+
+    public EntryCompressor getCompressor() {
+        return compressor;
     }
 
     public long getUncommittedBytes() {
@@ -217,6 +222,7 @@ public final class LogWriter {
 
     public void onCommitted(long endIndex) {
         commitMeter.recordCommit(endIndex, loop.getNanos());
+        compressor.releaseBlocks(committedIndex); // Readers at the tail have been sent the earlier commits.
         for (; committedIndex < endIndex; committedIndex++) {
             uncommittedEntryBytes -= uncommittedEntrySizes.dequeueInt();
         }
@@ -230,6 +236,7 @@ public final class LogWriter {
 
     public void close() {
         builder.close();
+        compressor.releaseBlocks(Long.MAX_VALUE);
         commitTasks.clear();
     }
 
@@ -273,7 +280,7 @@ public final class LogWriter {
         uncommittedEntryBytes += byteCount;
         bytesSinceCheckpoint += LogEntry.getCostBytes(entry);
         cache.addEntry(openIndex, entry);
-        long index = log.append(entry.retainedSlice());
+        long index = log.append(compressor.compressEntry(openIndex, entry));
         if (index != openIndex) {
             throw new IllegalStateException("the log assigned index=%d, expected %d".formatted(index, openIndex));
         }

@@ -3,6 +3,7 @@ package io.tierstream.store.read;
 import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.store.log.ContainerContext;
+import io.tierstream.store.log.EntryLoader;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -14,6 +15,7 @@ final class JournalReadQueue {
     private static final int READ_BYTES = 2 << 20;
 
     private final ContainerContext context;
+    private final EntryLoader loader;
     private final Deque<Read> reads = new ArrayDeque<>();
     private boolean busy;
     private boolean closed;
@@ -22,6 +24,7 @@ final class JournalReadQueue {
 
     JournalReadQueue(ContainerContext context) {
         this.context = context;
+        this.loader = new EntryLoader(context.log());
     }
 
     /** Reads committed entries from {@code firstIndex}, with the results of {@code ContainerLog.read}. */
@@ -45,7 +48,7 @@ final class JournalReadQueue {
         EventLoop loop = context.loop();
         long startNanos = loop.getNanos();
         int maxBytes = (int) Math.min(READ_BYTES, context.budget().getWindowBytes());
-        context.log().read(read.firstIndex, context.writer().getCommittedIndex(), maxBytes, entries -> {
+        loader.readEntries(read.firstIndex, context.writer().getCommittedIndex(), maxBytes, entries -> {
             long byteCount = entries.stream().mapToLong(ByteBuf::readableBytes).sum();
             long durationNanos =
                     TimeUnit.SECONDS.toNanos(byteCount) / context.config().journalReadBytesPerSecond();

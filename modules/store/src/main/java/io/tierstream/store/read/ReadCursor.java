@@ -5,6 +5,7 @@ import io.tierstream.protocol.event.EventBlock;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.ReadMessage;
+import io.tierstream.protocol.message.ReadMessage.CompressedEvents;
 import io.tierstream.protocol.message.ReadMessage.Events;
 import io.tierstream.protocol.message.ReadMessage.GrantCredit;
 import io.tierstream.protocol.message.ReadMessage.Subscribe;
@@ -286,8 +287,18 @@ public final class ReadCursor {
         }
         if (selectedBytes > 0) {
             creditBytes -= selectedBytes;
-            connection.send(new Events(extractSelectedBlocks(entry, selectedBytes)));
+            connection.send(createPush(extractSelectedBlocks(entry, selectedBytes)));
         }
+    }
+
+    /** Takes ownership of {@code blocks}, which are from the present entry. */
+    private ReadMessage createPush(ByteBuf blocks) {
+        ByteBuf compressed = context.writer().getCompressor().tryCompressBlocks(nextIndex, blocks);
+        if (compressed == null) {
+            return new Events(blocks);
+        }
+        blocks.release();
+        return new CompressedEvents(compressed);
     }
 
     /** Shares the entry when most of it is selected, and otherwise copies, so that a few bytes do not pin it. */

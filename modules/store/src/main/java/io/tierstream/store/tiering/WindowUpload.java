@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.rpc.Backoff;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.store.log.ContainerContext;
+import io.tierstream.store.log.EntryLoader;
 import io.tierstream.store.state.StoreRecord.SegmentSlice;
 import io.tierstream.store.state.StoreRecord.WindowTiered;
 import io.tierstream.store.state.Window;
@@ -24,6 +25,7 @@ final class WindowUpload {
     private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final ContainerContext context;
+    private final EntryLoader loader;
     private final TieringTarget target;
     private final Window window;
     private final Consumer<WindowUpload> completionCallback;
@@ -39,6 +41,7 @@ final class WindowUpload {
     WindowUpload(
             ContainerContext context, TieringTarget target, Window window, Consumer<WindowUpload> completionCallback) {
         this.context = context;
+        this.loader = new EntryLoader(context.log());
         this.target = target;
         this.window = window;
         this.completionCallback = completionCallback;
@@ -66,7 +69,7 @@ final class WindowUpload {
         for (long index = window.getFirstIndex() + entries.size(); index < window.getEndIndex(); index++) {
             ByteBuf entry = context.cache().findEntry(index);
             if (entry == null) {
-                context.log().read(index, window.getEndIndex(), READ_BYTES, loaded -> {
+                loader.readEntries(index, window.getEndIndex(), READ_BYTES, loaded -> {
                     // Only a later owner truncates an untiered window, and its fence then closes this container.
                     if (entries.addAll(loaded)) {
                         loadEntries();
