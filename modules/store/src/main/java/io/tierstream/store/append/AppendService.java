@@ -52,6 +52,10 @@ public final class AppendService {
     private long nowNanos;
     private long appendTimeMicros;
 
+    /** The batch at {@code index} of {@code buffer}, which has passed every check but may hold duplicates. */
+    private record AcceptedBatch(
+            LoggedSession session, Segment segment, SegmentWriter writer, ByteBuf buffer, int index) {}
+
     public AppendService(ContainerContext context, LoadMeter loadMeter) {
         this.context = context;
         this.loadMeter = loadMeter;
@@ -187,7 +191,7 @@ public final class AppendService {
         }
         writer.recordBatch(AppendBatch.getAttempt(batches, index), AppendBatch.getCounter(batches, index));
         if (writer.mayHaveStored(AppendBatch.getSequence(batches, index, 0))) {
-            connection.acceptBatch(appendNewEvents(session, segment, writer, batches, index));
+            connection.acceptBatch(appendNewEvents(new AcceptedBatch(session, segment, writer, batches, index)));
             return;
         }
         int eventCount = AppendBatch.getEventCount(batches, index);
@@ -249,46 +253,49 @@ public final class AppendService {
         return admitted;
     }
 
-    /** Tests each event of a batch, and returns the number that an earlier session had stored. */
-    private int appendNewEvents(
-            LoggedSession session, Segment segment, SegmentWriter writer, ByteBuf batches, int index) {
-        int eventCount = AppendBatch.getEventCount(batches, index);
+    /** Appends the runs of events between the duplicates of a batch, and returns the number that an earlier session had stored. */
+    private int appendNewEvents(AcceptedBatch batch) {
+        ByteBuf batches = batch.buffer;
+        int eventCount = AppendBatch.getEventCount(batches, batch.index);
         int earlierSessionCount = 0;
-        int newEventCount = 0; // Consecutive new events that start at newRecordsIndex and are not appended yet.
-        int recordIndex = AppendBatch.getRecordsIndex(batches, index);
-        int newRecordsIndex = recordIndex;
-        for (int eventIndex = 0; eventIndex <= eventCount; eventIndex++) {
-            StoredBy storedBy = StoredBy.THIS_SESSION; // The iteration after the last event appends the remainder.
-            int nextRecordIndex = recordIndex;
-            if (eventIndex < eventCount) {
-                scanner.loadKey(segment.getRouting(), batches, recordIndex);
-                storedBy = writer.findStoringSession(AppendBatch.getSequence(batches, index, eventIndex), scanner);
-                nextRecordIndex += EventRecord.getLength(batches, recordIndex);
-            }
-            if (storedBy == StoredBy.NONE) {
-                newEventCount++;
-            } else {
-                if (newEventCount > 0) {
-                    appendEvents(
-                            session,
-                            new AcceptedEvents(
-                                    segment,
-                                    writer,
-                                    scanner.extendRange(
-                                            writer, segment.getRouting(), batches, newRecordsIndex, recordIndex),
-                                    batches,
-                                    newRecordsIndex,
-                                    recordIndex - newRecordsIndex,
-                                    newEventCount,
-                                    AppendBatch.getSequence(batches, index, eventIndex - 1)));
-                }
+        int recordIndex = AppendBatch.getRecordsIndex(batches, batch.index);
+        int runEventIndex = 0;
+        int runRecordIndex = recordIndex;
+        for (int eventIndex = 0; eventIndex < eventCount; eventIndex++) {
+            scanner.loadKey(batch.segment.getRouting(), batches, recordIndex);
+            StoredBy storedBy =
+                    batch.writer.findStoringSession(AppendBatch.getSequence(batches, batch.index, eventIndex), scanner);
+            int nextRecordIndex = recordIndex + EventRecord.getLength(batches, recordIndex);
+            if (storedBy != StoredBy.NONE) {
+                appendRun(batch, runEventIndex, eventIndex, runRecordIndex, recordIndex);
                 earlierSessionCount += storedBy == StoredBy.EARLIER_SESSION ? 1 : 0;
-                newEventCount = 0;
-                newRecordsIndex = nextRecordIndex;
+                runEventIndex = eventIndex + 1;
+                runRecordIndex = nextRecordIndex;
             }
             recordIndex = nextRecordIndex;
         }
+        appendRun(batch, runEventIndex, eventCount, runRecordIndex, recordIndex);
         return earlierSessionCount;
+    }
+
+    /** Appends the events [{@code firstEventIndex}, {@code endEventIndex}) of a batch, whose records are [{@code recordsIndex}, {@code endIndex}). */
+    private void appendRun(
+            AcceptedBatch batch, int firstEventIndex, int endEventIndex, int recordsIndex, int endIndex) {
+        if (firstEventIndex == endEventIndex) {
+            return;
+        }
+        appendEvents(
+                batch.session,
+                new AcceptedEvents(
+                        batch.segment,
+                        batch.writer,
+                        scanner.extendRange(
+                                batch.writer, batch.segment.getRouting(), batch.buffer, recordsIndex, endIndex),
+                        batch.buffer,
+                        recordsIndex,
+                        endIndex - recordsIndex,
+                        endEventIndex - firstEventIndex,
+                        AppendBatch.getSequence(batch.buffer, batch.index, endEventIndex - 1)));
     }
 
     void appendEvents(LoggedSession session, AcceptedEvents events) {

@@ -41,10 +41,9 @@ public final class KeyScanner {
         KeyRange extended = writer.getOwnRange();
         for (int index = recordsIndex; index < endIndex; index += EventRecord.getLength(buffer, index)) {
             loadKey(routing, buffer, index);
-            prefix.loadKey(routingBytes, length);
             if (extended == null) {
                 extended = KeyRange.ofKey(copyKey());
-            } else if (!(writer.hasOwnRange(extended) && writer.isInOwnRange(prefix)) && !isKeyIn(extended)) {
+            } else if (!isKeyIn(extended, writer)) {
                 Bytes key = copyKey();
                 extended = key.compareTo(extended.start()) < 0
                         ? new KeyRange(key, extended.end())
@@ -52,5 +51,11 @@ public final class KeyScanner {
             }
         }
         return Objects.requireNonNull(extended);
+    }
+
+    /** Tries the prefixes that {@code writer} holds of its own range first, since the bounds of {@code range} are rarely cached. */
+    private boolean isKeyIn(KeyRange range, SegmentWriter writer) {
+        prefix.loadKey(routingBytes, length);
+        return (writer.hasOwnRange(range) && writer.isInOwnRange(prefix)) || isKeyIn(range);
     }
 }
