@@ -85,6 +85,15 @@ public final class NodeAssembly {
                         new HandoverMonitor(controlLoop, List.of(spec.self().address()), callback)));
     }
 
+    /** See {@link SegmentStore#limitMemory}. */
+    void limitStoreMemory(long byteCount) {
+        controlLoop.execute(() -> {
+            if (store != null) {
+                store.limitMemory(byteCount);
+            }
+        });
+    }
+
     /** See {@link NodeAgent#setWarmingUp}. */
     public void setWarmingUp(boolean warmingUp) {
         controlLoop.execute(() -> requireNonNull(agent).setWarmingUp(warmingUp));

@@ -84,6 +84,7 @@ public final class NodeProcess implements AutoCloseable {
                 dataDirectory.getVoters());
         this.assembly = new NodeAssembly(spec, openResources(spec.self()), new AssemblyListener());
         resources.addResource((AutoCloseable) () -> waitForCallback(assembly::close, CLOSE_TIMEOUT));
+        resources.addResource(new MemoryGovernor(config.getValue(Settings.MEMORY_BUDGET), assembly::limitStoreMemory));
         security.startTokenUpdates(assembly, dataDirectory, workers);
         LOGGER.info("Started {}", spec.self());
     }

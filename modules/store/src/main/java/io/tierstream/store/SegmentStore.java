@@ -37,6 +37,7 @@ public final class SegmentStore {
     /** The epochs of a container share a loop, so that an earlier one cannot register its service after a later one. */
     private final Map<Integer, EventLoop> loopsByContainerId = new HashMap<>();
 
+    private volatile long memoryLimitBytes = Long.MAX_VALUE;
     private boolean closed;
 
     public SegmentStore(
@@ -50,7 +51,13 @@ public final class SegmentStore {
         this.self = self;
         this.loops = List.copyOf(containerLoops);
         loops.forEach(loop -> clocksByLoop.put(loop, new AppendClock(loop)));
-        this.environment = new StoreEnvironment(config, registry, logFactory, objectStoreByEpoch, workers);
+        this.environment = new StoreEnvironment(
+                config,
+                () -> Math.min(config.memoryBytes(), memoryLimitBytes),
+                registry,
+                logFactory,
+                objectStoreByEpoch,
+                workers);
     }
 
     /** Applies a view that is newer than every earlier one. */
@@ -75,6 +82,11 @@ public final class SegmentStore {
                 owned.start(view);
             }
         }
+    }
+
+    /** Makes the containers use at most {@code byteCount} of {@link StoreConfig#memoryBytes}, from their next commit on. */
+    public void limitMemory(long byteCount) {
+        memoryLimitBytes = byteCount;
     }
 
     public List<ContainerStatus> getContainerStatuses() {

@@ -13,14 +13,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reuses large blocks of direct memory, whose first use costs one page fault per 4 KiB. Thread-safe.
  *
- * <p>Block sizes are rounded up to one of four steps per power of two. Idle blocks total at most {@code maxIdleBytes};
- * the least recently used one is freed first.
+ * <p>Block sizes are rounded up to one of four steps per power of two. Idle blocks total at most {@code maxIdleBytes},
+ * and are kept only while they and the leased ones are within {@link #setMaxTotalBytes}. The least recently used one is freed first.
  */
-final class LargeBufferPool {
+public final class LargeBufferPool {
     private final long maxIdleBytes;
     /** The idle blocks of each size, the most recently used one first. */
     private final Map<Integer, Deque<IdleBlock>> idleBlocksBySize = new HashMap<>();
 
+    private long maxTotalBytes = Long.MAX_VALUE;
+    private long leasedBytes;
     private long idleBytes;
     private long returnCount;
 
@@ -34,6 +36,9 @@ final class LargeBufferPool {
     CleanableDirectBuffer leaseMemory(int capacity) {
         int blockBytes = computeBlockBytes(capacity);
         CleanableDirectBuffer idleBlock = takeIdleBlock(blockBytes);
+        if (idleBlock == null) {
+            freeExcessBlocks(blockBytes);
+        }
         CleanableDirectBuffer block = idleBlock != null ? idleBlock : PlatformDependent.allocateDirect(blockBytes);
         ByteBuffer buffer = block.buffer().slice(0, capacity);
         return new CleanableDirectBuffer() {
@@ -59,6 +64,14 @@ final class LargeBufferPool {
         };
     }
 
+    /** Sets the limit on idle and leased bytes together, and frees the idle blocks beyond it. No lease is refused. */
+    public void setMaxTotalBytes(long byteCount) {
+        synchronized (this) {
+            maxTotalBytes = byteCount;
+        }
+        freeExcessBlocks(Long.MAX_VALUE);
+    }
+
     synchronized long getIdleBytes() {
         return idleBytes;
     }
@@ -68,7 +81,9 @@ final class LargeBufferPool {
         return (int) Math.min((capacity + stepBytes - 1) / stepBytes * stepBytes, Integer.MAX_VALUE);
     }
 
+    /** Counts {@code blockBytes} as leased, even if no block is idle. */
     private synchronized @Nullable CleanableDirectBuffer takeIdleBlock(int blockBytes) {
+        leasedBytes += blockBytes;
         Deque<IdleBlock> blocks = idleBlocksBySize.get(blockBytes);
         if (blocks == null || blocks.isEmpty()) {
             return null;
@@ -84,18 +99,33 @@ final class LargeBufferPool {
                     .computeIfAbsent(blockBytes, size -> new ArrayDeque<>())
                     .addFirst(new IdleBlock(block, returnCount++));
             idleBytes += blockBytes;
-            if (idleBytes <= maxIdleBytes) {
+            leasedBytes -= blockBytes;
+            if (!hasExcessBlock()) {
                 return;
             }
         }
-        // Unmapping a block takes milliseconds, so it is done outside the lock.
-        for (CleanableDirectBuffer excess = takeExcessBlock(); excess != null; excess = takeExcessBlock()) {
-            excess.clean();
+        freeExcessBlocks(blockBytes);
+    }
+
+    /** Unmapping a block takes milliseconds, so it is done outside the lock, and ends after {@code maxBytes}. */
+    private void freeExcessBlocks(long maxBytes) {
+        long freedBytes = 0;
+        while (freedBytes < maxBytes) {
+            CleanableDirectBuffer block = takeExcessBlock();
+            if (block == null) {
+                return;
+            }
+            freedBytes += block.buffer().capacity();
+            block.clean();
         }
     }
 
+    private boolean hasExcessBlock() {
+        return idleBytes > Math.max(0, Math.min(maxIdleBytes, maxTotalBytes - leasedBytes));
+    }
+
     private synchronized @Nullable CleanableDirectBuffer takeExcessBlock() {
-        if (idleBytes <= maxIdleBytes) {
+        if (!hasExcessBlock()) {
             return null;
         }
         CleanableDirectBuffer block = idleBlocksBySize.values().stream()

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 public final class NettyRuntime implements AutoCloseable {
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
     private static final long MAX_IDLE_BUFFER_BYTES = Math.min(1 << 30, PlatformDependent.maxDirectMemory() / 6);
-    private static final ByteBufAllocator ALLOCATOR = new BufferAllocator(new LargeBufferPool(MAX_IDLE_BUFFER_BYTES));
+    private static final LargeBufferPool LARGE_BUFFER_POOL = new LargeBufferPool(MAX_IDLE_BUFFER_BYTES);
+    private static final BufferAllocator ALLOCATOR = new BufferAllocator(LARGE_BUFFER_POOL);
 
     private final Consumer<Throwable> fatalErrorHandler;
     private final SocketProvider socketProvider;
@@ -64,6 +65,16 @@ public final class NettyRuntime implements AutoCloseable {
     /** Returns the allocator of all loops, which all runtimes of a JVM share. */
     public static ByteBufAllocator getAllocator() {
         return ALLOCATOR;
+    }
+
+    /** Returns the source of that allocator's large buffers. */
+    public static LargeBufferPool getLargeBufferPool() {
+        return LARGE_BUFFER_POOL;
+    }
+
+    /** Returns the direct memory that the allocator holds for small buffers. */
+    public static long getArenaBytes() {
+        return ALLOCATOR.metric().usedDirectMemory();
     }
 
     /** Starts a loop on a new thread, which runs until {@link #close}. */

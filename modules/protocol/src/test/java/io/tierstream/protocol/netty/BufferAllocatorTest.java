@@ -37,6 +37,25 @@ class BufferAllocatorTest {
     }
 
     @Test
+    void keepsIdleMemoryOnlyWithinTheTotalLimit() {
+        List<ByteBuf> buffers =
+                Stream.generate(() -> allocator.directBuffer(4 * MIB)).limit(4).toList();
+        buffers.forEach(ByteBuf::release);
+
+        pool.setMaxTotalBytes(12 * MIB);
+        assertThat(pool.getIdleBytes()).isEqualTo(12 * MIB);
+
+        ByteBuf withinLimit = allocator.directBuffer(8 * MIB);
+        assertThat(pool.getIdleBytes()).isEqualTo(4 * MIB);
+
+        allocator.directBuffer(8 * MIB).release();
+        assertThat(pool.getIdleBytes()).isZero();
+
+        withinLimit.release();
+        assertThat(pool.getIdleBytes()).isEqualTo(8 * MIB);
+    }
+
+    @Test
     void keepsTheContentOfABufferThatGrows() {
         ByteBuf buffer = allocator.directBuffer(2 * MIB).writeLong(42);
 

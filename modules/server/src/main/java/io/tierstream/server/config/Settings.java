@@ -90,7 +90,7 @@ public final class Settings {
             "memory.budget",
             SettingType.ofSize("256MiB", "1TiB"),
             "4GiB",
-            "The memory for event data: the tail cache, appends in progress, tiering and history reads.");
+            "The resident memory of the node, heap included. Caches and uploads get what the JVM leaves of it.");
 
     public static final Setting<Long> HISTORY_BANDWIDTH = define(
             "history.bytes-per-second",

@@ -88,7 +88,7 @@ public final class Container implements ContainerLog.Listener {
         this.log = environment.logFactory().openLog(loop, containerId, ownership.epoch(), view, this);
         this.manifestLoader = new ManifestLoader(
                 loop, new BucketClient(loop, target.objectStore(), environment.workers()), ownership, state);
-        this.budget = new ContainerBudget(config, log);
+        this.budget = new ContainerBudget(config, environment.memoryBytes(), log);
         this.registration =
                 environment.registry().register(Service.ofContainer(containerId), loop, this::acceptConnection);
         updateBudget(view);

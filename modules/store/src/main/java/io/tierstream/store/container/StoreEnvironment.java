@@ -6,10 +6,12 @@ import io.tierstream.protocol.runtime.ServiceRegistry;
 import io.tierstream.store.StoreConfig;
 import java.util.concurrent.Executor;
 import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 
 /** What all containers of a node share. Every component is thread-safe. */
 public record StoreEnvironment(
         StoreConfig config,
+        LongSupplier memoryBytes,
         ServiceRegistry registry,
         ContainerLog.Factory logFactory,
         LongFunction<ObjectStore> objectStoreByEpoch,

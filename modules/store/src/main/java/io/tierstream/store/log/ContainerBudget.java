@@ -3,6 +3,7 @@ package io.tierstream.store.log;
 import io.tierstream.protocol.log.ContainerLog;
 import io.tierstream.protocol.model.Priority;
 import io.tierstream.store.StoreConfig;
+import java.util.function.LongSupplier;
 
 /** One container's share of the node's memory and of the journal space, which changes as containers move. */
 public final class ContainerBudget {
@@ -16,13 +17,15 @@ public final class ContainerBudget {
     private static final int SPLIT_RESERVE_DIVISOR = 8;
 
     private final StoreConfig config;
+    private final LongSupplier nodeMemoryBytes;
     private final ContainerLog log;
     private int localContainerCount = 1;
     private long releaseReservationBytes;
     private long batchReservationBytes;
 
-    public ContainerBudget(StoreConfig config, ContainerLog log) {
+    public ContainerBudget(StoreConfig config, LongSupplier nodeMemoryBytes, ContainerLog log) {
         this.config = config;
+        this.nodeMemoryBytes = nodeMemoryBytes;
         this.log = log;
     }
 
@@ -32,7 +35,7 @@ public final class ContainerBudget {
 
     /** Returns the limit on cached entries, which is also the limit on windows that are being tiered. */
     public long getMemoryBytes() {
-        return config.memoryBytes() / 2 / localContainerCount;
+        return nodeMemoryBytes.getAsLong() / 2 / localContainerCount;
     }
 
     public long getWindowBytes() {
