@@ -41,6 +41,10 @@ import org.jspecify.annotations.Nullable;
 final class AppendChannel implements OwnerConnection.Listener {
     private static final int MAX_REQUEST_BYTES = 1 << 20;
     private static final int MAX_REQUESTS_IN_FLIGHT = 4;
+
+    /** On a busier loop, compression would delay the appends of all its writers (see {@code journal/compression.md}). */
+    private static final int MAX_COMPRESSING_CPU_PERCENT = 40;
+
     /** The request size from which more batching saves too little to justify a delay. */
     private static final int EFFICIENT_REQUEST_BYTES = 256 << 10;
 
@@ -256,7 +260,10 @@ final class AppendChannel implements OwnerConnection.Listener {
         selectedQueues.clear();
         requestEndNumbers.add(sentBatches.getEndNumber());
         pacer.recordRequest(nowNanos, requestEventCount);
-        ByteBuf compressed = compressor.tryCompress(batches);
+        ByteBuf compressed = requestBytes >= AdaptiveCompressor.MIN_ORIGINAL_BYTES
+                        && loop.getCpuPercent() < MAX_COMPRESSING_CPU_PERCENT
+                ? compressor.tryCompress(batches)
+                : null;
         if (compressed == null) {
             connection.send(new Append(batches));
         } else {

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AdaptiveCompressor {
     /** A shorter payload has too few repetitions to repay the set-up of zstd (see {@code journal/compression.md}). */
-    static final int MIN_ORIGINAL_BYTES = 2000;
+    public static final int MIN_ORIGINAL_BYTES = 2000;
 
     static final int MAX_SKIP_COUNT = 255;
 

@@ -20,6 +20,7 @@ final class NettyEventLoop implements EventLoop {
     private static final SecureRandom SEED_SOURCE = new SecureRandom();
 
     private final NettyRuntime runtime;
+    private final CpuMeter cpuMeter = new CpuMeter();
     private final LoopExecutor executor;
     private final RandomGenerator random = new SplittableRandom(SEED_SOURCE.nextLong());
     private final LoopBuffers buffers = new LoopBuffers(NettyRuntime.getAllocator());
@@ -32,6 +33,11 @@ final class NettyEventLoop implements EventLoop {
                 threadName, runtime.getSocketProvider().createIoHandlerFactory(), runtime::reportFatalError);
         executor.terminationFuture().addListener(future -> buffers.release());
         executor.start();
+    }
+
+    @Override
+    public int getCpuPercent() {
+        return cpuMeter.getCpuPercent();
     }
 
     @Override

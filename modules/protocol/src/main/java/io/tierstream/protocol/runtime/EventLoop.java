@@ -15,6 +15,11 @@ public interface EventLoop extends Executor {
     /** Returns monotonic time. Only differences between values of one process are meaningful. */
     long getNanos();
 
+    /** Returns the recent CPU use of this loop's thread. A simulated loop uses none. */
+    default int getCpuPercent() {
+        return 0;
+    }
+
     /** Returns microseconds since the Unix epoch. This clock can jump in either direction. */
     long getWallTimeMicros();
 
