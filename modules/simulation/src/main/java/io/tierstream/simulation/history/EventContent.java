@@ -13,10 +13,16 @@ import org.jspecify.annotations.Nullable;
 
 /** What a writer supplies for one event. The value starts with the event id, which makes each event unique. */
 public record EventContent(byte @Nullable [] key, byte[] value, long eventTimeMicros, List<Header> headers) {
-    /** Creates content with {@code paddingBytes} of random bytes after the id, and sometimes a header or an event time. */
+    /** The padding of the events in one of every four phases is constant, so that requests, entries and pushes are compressed. */
+    private static final int PHASE_EVENT_COUNT = 256;
+
+    /** Creates content with {@code paddingBytes} after the id, and sometimes a header or an event time. */
     public static EventContent create(int eventId, byte @Nullable [] key, int paddingBytes, RandomGenerator random) {
         byte[] value = new byte[Integer.BYTES + paddingBytes];
         random.nextBytes(value);
+        if (eventId / PHASE_EVENT_COUNT % 4 == 1) {
+            Arrays.fill(value, value[0]);
+        }
         ByteBuffer.wrap(value).putInt(eventId);
         return new EventContent(
                 key,
