@@ -37,6 +37,16 @@ a shared machine, one run each. The dispatch p99 with latency alone was 8, 9 and
   together, and a journal file is free only when every container has tiered past it. Fewer parallel uploads would smooth it, but could
   not tell a cap from high latency, where they would cause the throttling.
 
+## Writers that never caught up
+
+With a 128 MiB journal and 16 MB/s, the `recovery` phase often did not end: in two runs of the test suite, and within 60 s on slower machines.
+
+- **Wrong guess: the machine was only oversubscribed.** The paced rate had settled at about the offered load.
+- The earlier rate was that of the last whole 4 s, so a load that began just before pacing got the floor of 4 MB/s. It is now a decaying
+  peak of 500 ms intervals. By itself, that ended the phase in 21 s with 3 containers, but not within 85 s with 12.
+- Every brief shortage reset the ramp to the container's equal share. The ramp now shrinks during a shortage as fast as it grows after it.
+  With both, 15 of 15 runs on 2 and 4 cores finished, in 76 to 109 s in all.
+
 ## A full journal
 
 - **Reads.** The ownership check of a bounded read was an empty log entry, which a full journal refuses. A round trip on the append

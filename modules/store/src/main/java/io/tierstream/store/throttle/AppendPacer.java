@@ -22,21 +22,29 @@ final class AppendPacer {
     /** Writers that have not been delayed for this long have caught up. */
     private static final long CAUGHT_UP_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-    private static final long RATE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(4);
+    /** Short, so that the earlier rate includes a surge that itself fills the journal. */
+    private static final long RATE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** The earlier rate is a decaying peak, so that a stall just before pacing does not lower it. */
+    private static final double RATE_DECAY_PER_INTERVAL = 0.9;
+
     private static final int CATCH_UP_FACTOR = 2;
     private static final double MIN_CATCH_UP_BYTES_PER_SECOND = 4e6;
 
     /** The catch-up limit grows, since the load itself may have grown. */
     private static final double CATCH_UP_GROWTH_PER_SECOND = 0.03;
 
+    /** The ramp grows at this rate while there is space, and shrinks at it while space is short. */
     private static final double RAMP_GROWTH_PER_SECOND = 0.5;
 
     private boolean pacing;
     private long nowNanos;
     private long intervalStartNanos;
     private long intervalBytes;
+    private double peakBytesPerSecond;
     private double catchUpBytesPerSecond = Double.POSITIVE_INFINITY;
     private double catchUpGrowth = 1;
+    private double rampBytesPerSecond;
     private double bytesPerSecond;
     private long lastLimitedNanos;
 
@@ -65,15 +73,20 @@ final class AppendPacer {
         if (pacing || nowNanos - intervalStartNanos >= RATE_INTERVAL_NANOS) {
             if (!pacing) {
                 double measuredRate = (double) intervalBytes * 1e9 / (double) (nowNanos - intervalStartNanos);
-                catchUpBytesPerSecond = Math.max(MIN_CATCH_UP_BYTES_PER_SECOND, CATCH_UP_FACTOR * measuredRate);
+                peakBytesPerSecond = Math.max(measuredRate, peakBytesPerSecond * RATE_DECAY_PER_INTERVAL);
+                catchUpBytesPerSecond = Math.max(MIN_CATCH_UP_BYTES_PER_SECOND, CATCH_UP_FACTOR * peakBytesPerSecond);
             }
             intervalStartNanos = nowNanos;
             intervalBytes = 0;
         }
         double spaceRate = (double) Math.max(admissibleBytes, 1) / HORIZON_SECONDS;
-        // With enough space, a busy container may need more than its equal share of it.
-        double grownRate = spaceShort ? 0 : bytesPerSecond * (1 + RAMP_GROWTH_PER_SECOND * (double) elapsedNanos / 1e9);
-        bytesPerSecond = pacing ? Math.min(catchUpBytesPerSecond * catchUpGrowth, Math.max(spaceRate, grownRate)) : 0;
+        // With enough space, a busy container may need more than its equal share of it. A brief shortage keeps that
+        // rate.
+        double rampFactor = Math.exp((spaceShort ? -1 : 1) * RAMP_GROWTH_PER_SECOND * (double) elapsedNanos / 1e9);
+        rampBytesPerSecond = pacing
+                ? Math.min(catchUpBytesPerSecond * catchUpGrowth, Math.max(spaceRate, rampBytesPerSecond * rampFactor))
+                : peakBytesPerSecond;
+        bytesPerSecond = spaceShort ? Math.min(spaceRate, rampBytesPerSecond) : rampBytesPerSecond;
     }
 
     boolean isPacing(long atNanos) {

@@ -39,6 +39,23 @@ class AppendPacerTest {
         assertThat(sendBatches(1, 1_000_000_000, false, 20_000_000)).isGreaterThan(20_000_000);
     }
 
+    @Test
+    void catchesUpWithALoadThatBeganJustBeforePacing() {
+        sendBatches(9, 100_000, false, AMPLE_BYTES);
+        sendBatches(1, 50_000_000, false, AMPLE_BYTES);
+        sendBatches(5, 50_000_000, true, 1_000_000);
+
+        assertThat(sendBatches(1, 1_000_000_000, false, AMPLE_BYTES)).isGreaterThan(90_000_000);
+    }
+
+    @Test
+    void keepsMostOfTheCatchUpRateThroughABriefShortage() {
+        sendBatches(5, 10_000_000, false, 4_000_000);
+        sendBatches(1, 1_000_000_000, true, 1_000_000);
+
+        assertThat(sendBatches(1, 1_000_000_000, false, 4_000_000)).isGreaterThan(7_000_000);
+    }
+
     /** Sends as a writer that obeys each delay, and returns the accepted bytes. */
     private long sendBatches(int seconds, long offeredBytesPerSecond, boolean spaceShort, long admissibleBytes) {
         long acceptedBytes = 0;
