@@ -35,6 +35,7 @@ final class ExtentRoller implements ReplicaStream.Listener {
     private final Runnable onCommitted;
     private final StreamPool pool;
     private final int majority;
+    private List<Integer> successorNodeIds;
     private @Nullable Extent active;
     private @Nullable Extent proposed;
     private long nextExtentId;
@@ -57,6 +58,7 @@ final class ExtentRoller implements ReplicaStream.Listener {
         this.onCommitted = onCommitted;
         this.pool = new StreamPool(context, this);
         this.majority = LogContext.computeMajority(context.config.replicationFactor());
+        this.successorNodeIds = Placement.listSuccessors(context.getView(), context.localNodeId);
         this.nextExtentId = context.ownerEpoch << Integer.SIZE;
     }
 
@@ -79,6 +81,7 @@ final class ExtentRoller implements ReplicaStream.Listener {
     }
 
     void onViewChanged(ClusterView previousView) {
+        successorNodeIds = Placement.listSuccessors(context.getView(), context.localNodeId);
         for (Member member : context.getView().members()) {
             int nodeId = member.node().nodeId();
             Member previous = previousView.findMember(nodeId);
@@ -206,7 +209,7 @@ final class ExtentRoller implements ReplicaStream.Listener {
                 .toList();
     }
 
-    /** Prefers the local node, which costs no network transfer, then the current ones until the extent is full. */
+    /** Prefers the local node, which costs no network transfer, then the current ones until the extent is full, then its successors. */
     private List<Integer> chooseNodes(IntPredicate isEligible) {
         List<Integer> preferredNodeIds = new ArrayList<>(List.of(context.localNodeId));
         if (proposed != null) {
@@ -214,6 +217,7 @@ final class ExtentRoller implements ReplicaStream.Listener {
         } else if (!isActiveFull()) {
             preferredNodeIds.addAll(getNodeIds(active));
         }
+        preferredNodeIds.addAll(successorNodeIds);
         return Placement.chooseNodes(
                 context.getView(),
                 context.config.replicationFactor(),

@@ -3,18 +3,27 @@ package io.tierstream.journal.log;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ClusterView.Member;
 import io.tierstream.protocol.model.ClusterView.NodeState;
+import io.tierstream.protocol.model.NodeInfo;
 import io.tierstream.protocol.model.NodeInfo.Role;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Chooses the nodes that hold an extent. They are in distinct zones, and a slot stays vacant rather than share a zone. Only
  * a cluster with fewer zones than slots spreads several replicas evenly over each.
  */
 final class Placement {
+    /** Enough to replace failed successors; beyond them, the order is random. */
+    private static final int MAX_SUCCESSOR_COUNT = 8;
+
+    private record RingPosition(double fraction, String zone, int nodeId) {}
+
     private Placement() {}
 
     /**
@@ -30,9 +39,7 @@ final class Placement {
             List<Integer> preferredNodeIds,
             long seed,
             IntPredicate isEligible) {
-        List<Member> members = view.members().stream()
-                .filter(member -> member.state() != NodeState.LOST
-                        && member.node().roles().contains(Role.JOURNAL))
+        List<Member> members = listJournalMembers(view).stream()
                 .sorted(Comparator.comparingInt((Member member) -> computeRank(preferredNodeIds, member))
                         .thenComparingLong(member -> new SplittableRandom(
                                         seed * 65_599 + member.node().nodeId())
@@ -54,6 +61,37 @@ final class Placement {
         return chosen.stream().map(member -> member.node().nodeId()).toList();
     }
 
+    /**
+     * Returns the journal nodes that follow {@code localNodeId} on a ring on which the zones alternate. If every owner takes
+     * its first usable successors, all nodes hold equally many replicas. The result is empty if the local node has no journal,
+     * or if some journal node owns no logs, since a ring would then leave nodes unused.
+     */
+    static List<Integer> listSuccessors(ClusterView view, int localNodeId) {
+        List<NodeInfo> nodes =
+                listJournalMembers(view).stream().map(Member::node).toList();
+        Map<String, List<NodeInfo>> nodesByZone = nodes.stream().collect(Collectors.groupingBy(NodeInfo::zone));
+        List<RingPosition> positions = new ArrayList<>();
+        nodesByZone.forEach((zone, zoneNodes) -> {
+            for (int index = 0; index < zoneNodes.size(); index++) {
+                positions.add(new RingPosition(
+                        (index + 0.5) / zoneNodes.size(),
+                        zone,
+                        zoneNodes.get(index).nodeId()));
+            }
+        });
+        List<Integer> ring = positions.stream()
+                .sorted(Comparator.comparingDouble(RingPosition::fraction).thenComparing(RingPosition::zone))
+                .map(RingPosition::nodeId)
+                .toList();
+        int localIndex = ring.indexOf(localNodeId);
+        if (localIndex < 0 || !nodes.stream().allMatch(node -> node.roles().contains(Role.STORE))) {
+            return List.of();
+        }
+        return IntStream.range(1, Math.min(ring.size(), MAX_SUCCESSOR_COUNT + 1))
+                .mapToObj(distance -> ring.get((localIndex + distance) % ring.size()))
+                .toList();
+    }
+
     /** Returns the mean number of logs that write to one of the journal nodes that are up, rounded up. */
     static int countLogsPerNode(ClusterView view, int replicationFactor) {
         long nodeCount = view.members().stream()
@@ -67,6 +105,13 @@ final class Placement {
     /** Returns the seed that spreads the extents of all containers over the nodes. */
     static long createSeed(int containerId, long extentId) {
         return new SplittableRandom(extentId).nextLong() + containerId;
+    }
+
+    private static List<Member> listJournalMembers(ClusterView view) {
+        return view.members().stream()
+                .filter(member -> member.state() != NodeState.LOST
+                        && member.node().roles().contains(Role.JOURNAL))
+                .toList();
     }
 
     private static int computeRank(List<Integer> preferredNodeIds, Member member) {

@@ -59,10 +59,25 @@ class PlacementTest {
         assertThat(Arrays.stream(extentCounts)).allMatch(count -> count > 430);
     }
 
+    @Test
+    void givesEveryNodeEquallyManyReplicasWhenOwnersTakeTheirSuccessors() {
+        addNodes(NodeState.UP, "a", "a", "a", "b", "b", "b", "c", "c", "c", "d", "d");
+        addNodes(NodeState.DOWN, "d");
+        var view = new ClusterView("test", 1, List.of(), members, List.of());
+        int[] extentCounts = new int[11];
+        for (int ownerId = 0; ownerId < extentCounts.length; ownerId++) {
+            List<Integer> preferredNodeIds = new ArrayList<>(Placement.listSuccessors(view, ownerId));
+            preferredNodeIds.addFirst(ownerId);
+            chooseNodes(3, ownerId, preferredNodeIds.toArray(Integer[]::new)).forEach(nodeId -> extentCounts[nodeId]++);
+        }
+        assertThat(extentCounts).containsOnly(3);
+    }
+
     private void addNodes(NodeState state, String... zones) {
         for (String zone : zones) {
             members.add(new Member(
-                    new NodeInfo(members.size(), 1, new Address("host", 1), zone, List.of(Role.JOURNAL), 1), state));
+                    new NodeInfo(members.size(), 1, new Address("host", 1), zone, List.of(Role.JOURNAL, Role.STORE), 1),
+                    state));
         }
     }
 
