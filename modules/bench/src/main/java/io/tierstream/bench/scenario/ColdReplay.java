@@ -14,11 +14,11 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * Replays history at five times the rate of one region, while retention removes it. Each pass reads a few seconds of the next
+ * Replays history at five times the rate of one region, while retention removes it. Each pass reads a time span of the next
  * key group, so that no pass finds its slices in a cache. It is checked for bytes, order and gaps.
  */
 final class ColdReplay {
-    static final Duration PASS_SPAN = Duration.ofSeconds(5);
+    static final Duration MIN_PASS_SPAN = Duration.ofSeconds(5);
 
     private static final int SPEED_FACTOR = 5;
     private static final long PACING_TOLERANCE_MICROS = 10_000;
@@ -29,6 +29,7 @@ final class ColdReplay {
 
     private final LoadRun run;
     private final Duration age;
+    private final Duration passSpan;
     private final Duration startTime;
     private final Duration endTime;
     private final double eventIntervalMicros;
@@ -36,11 +37,12 @@ final class ColdReplay {
     /** Used by the reading thread of one pass at a time. */
     private long pacedCount;
 
-    /** {@code age} is that of the newest event of a pass. */
-    ColdReplay(LoadRun run, BenchOptions options, Shard shard, Duration age) {
+    /** {@code age} is that of the newest event of a pass, and {@code passSpan} the append time that a pass covers. */
+    ColdReplay(LoadRun run, BenchOptions options, Shard shard, Duration age, Duration passSpan) {
         this.run = run;
         this.age = age;
-        this.startTime = age.plus(PASS_SPAN);
+        this.passSpan = passSpan;
+        this.startTime = age.plus(MIN_PASS_SPAN);
         this.endTime = options.warmup().plus(options.duration());
         this.eventIntervalMicros = 1e6 * KeySpace.REGION_COUNT * shard.count() / (SPEED_FACTOR * options.rate());
     }
@@ -69,7 +71,7 @@ final class ColdReplay {
     private long runPass(KeyGroup group) throws InterruptedException {
         Instant toTime = Instant.now().minus(age);
         ReaderOptions options = ReaderOptions.DEFAULT
-                .withFromTime(toTime.minus(PASS_SPAN))
+                .withFromTime(toTime.minus(passSpan))
                 .withToTime(toTime)
                 .withBufferBytes(BUFFER_BYTES);
         var pass = new ConsumerCheck(List.of(run.startReader("cold-replay", group, options, false, _ -> paceEvent())));

@@ -53,12 +53,13 @@ public final class FleetScenario {
     public FleetScenario(BenchOptions options, RunSettings settings, FleetOptions fleet) {
         this.options = options;
         this.settings = settings.boundStorage(
-                options, IngestScenario.DEFAULT_RETENTION.plus(fleet.replayAge).plus(ColdReplay.PASS_SPAN));
+                options, IngestScenario.DEFAULT_RETENTION.plus(fleet.replayAge).plus(ColdReplay.MIN_PASS_SPAN));
         this.fleet = fleet;
         Duration retention = this.settings.retention();
         if (retention != null) {
-            long minSeconds =
-                    fleet.replayAge.plus(ColdReplay.PASS_SPAN.multipliedBy(2)).toSeconds();
+            long minSeconds = fleet.replayAge
+                    .plus(ColdReplay.MIN_PASS_SPAN.multipliedBy(2))
+                    .toSeconds();
             BenchOptions.checkRange(
                     "retention in seconds, which must outlast the replay,",
                     retention.toSeconds(),
@@ -92,8 +93,9 @@ public final class FleetScenario {
             dispatch.start();
             dispatchReport = startTask("dispatch", dispatch::finish);
         }
-        FutureTask<Long> replayRate =
-                startTask("replay-driver", new ColdReplay(run, options, settings.shard(), fleet.replayAge)::runPasses);
+        FutureTask<Long> replayRate = startTask(
+                "replay-driver",
+                new ColdReplay(run, options, settings.shard(), fleet.replayAge, choosePassSpan())::runPasses);
         if (killer != null) {
             killBusiestNode(run, killer);
         }
@@ -113,6 +115,15 @@ public final class FleetScenario {
         }
         run.saveResult(fleet.resultFile);
         return report;
+    }
+
+    /** A pass fetches whole slices at both of its ends, so it is as long as the retention safely allows. */
+    private Duration choosePassSpan() {
+        Duration retention = settings.retention();
+        Duration retainedSpan = retention == null
+                ? Duration.ZERO
+                : retention.minus(fleet.replayAge).minus(IngestScenario.DEFAULT_RETENTION);
+        return Collections.max(List.of(retainedSpan, ColdReplay.MIN_PASS_SPAN));
     }
 
     private LoadRun openDispatch(BenchCluster cluster) {
