@@ -62,7 +62,7 @@ final class ChunkFooter {
     private long rowCount;
 
     /** Adds a row group whose first page is at {@code fileOffset}. */
-    void addRowGroup(long fileOffset, int groupRowCount, List<ColumnMetaData> columns) {
+    void addRowGroup(long fileOffset, int groupRowCount, boolean keyOrder, List<ColumnMetaData> columns) {
         List<ColumnChunk> columnChunks = new ArrayList<>(columns.size());
         long uncompressedBytes = 0;
         long compressedBytes = 0;
@@ -74,7 +74,7 @@ final class ChunkFooter {
         rowGroups.add(new RowGroup(columnChunks, uncompressedBytes, groupRowCount)
                 .setFile_offset(fileOffset)
                 .setTotal_compressed_size(compressedBytes)
-                .setSorting_columns(SORTING_COLUMNS));
+                .setSorting_columns(SORTING_COLUMNS.subList(keyOrder ? 0 : 1, SORTING_COLUMNS.size())));
         rowCount += groupRowCount;
     }
 

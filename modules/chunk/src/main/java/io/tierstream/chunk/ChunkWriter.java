@@ -37,7 +37,8 @@ public final class ChunkWriter {
             List<Slice> slices = new ArrayList<>(inputs.size());
             output.reserveBytes(Integer.BYTES).writeInt(ChunkFormat.PARQUET_MAGIC);
             for (SliceInput input : inputs) {
-                slices.add(writeSlice(objectKey, input, output, columnWriter, footer));
+                slices.add(
+                        writeSlice(objectKey, input, new SortedRows(input, compressor), output, columnWriter, footer));
             }
             footer.writeTo(output);
             return new EncodedChunk(output.detachContent(), List.copyOf(slices));
@@ -45,20 +46,28 @@ public final class ChunkWriter {
     }
 
     private static Slice writeSlice(
-            String objectKey, SliceInput input, ChunkOutput output, ColumnWriter writer, ChunkFooter footer) {
+            String objectKey,
+            SliceInput input,
+            SortedRows rows,
+            ChunkOutput output,
+            ColumnWriter writer,
+            ChunkFooter footer) {
         long byteOffset = output.getFileOffset();
         output.resetChecksum();
         output.reserveBytes(Integer.BYTES).writeMedium(ChunkFormat.SLICE_MAGIC).writeByte(ChunkFormat.VERSION);
         long firstPageOffset = output.getFileOffset();
-        var rows = new SortedRows(input);
         List<PageIndex.Boundary> boundaries = new ArrayList<>();
         IntConsumer boundaryListener = rowIndex -> boundaries.add(new PageIndex.Boundary(
                 rowIndex,
                 Math.toIntExact(output.getFileOffset() - byteOffset),
                 output.getChecksum(),
                 rows.copyKey(Math.min(rowIndex, input.getEventCount() - 1))));
-        footer.addRowGroup(firstPageOffset, input.getEventCount(), writeColumns(writer, input, rows, boundaryListener));
-        byte[] pageIndex = boundaries.size() > 2
+        footer.addRowGroup(
+                firstPageOffset,
+                input.getEventCount(),
+                rows.isInKeyOrder(),
+                writeColumns(writer, input, rows, boundaryListener));
+        byte[] pageIndex = rows.isInKeyOrder() && boundaries.size() > 2
                 ? RecordCodec.encodeToArray(PageIndex.class, new PageIndex(boundaries))
                 : new byte[0];
         output.reserveBytes(pageIndex.length).writeBytes(pageIndex);
@@ -83,7 +92,9 @@ public final class ChunkWriter {
                 writer.writeStreamName(input.getStreamName(), input.getEventCount()),
                 writer.writeSegmentId(input.getSegmentId(), input.getEventCount()),
                 writer.writeLongs(Column.EVENT_OFFSET, rows.collectOffsets()),
-                writer.writeKeys(rows.getKeys(), rows.collectKeyIds()),
+                rows.isInKeyOrder()
+                        ? writer.writeKeys(rows.getKeys(), rows.collectKeyIds())
+                        : writer.writeKeysWithDictionary(rows.getKeys(), rows.collectKeyIds()),
                 writer.writeLongs(Column.APPEND_TIME, rows.collectAppendTimes()),
                 writer.writeLongs(Column.EVENT_TIME, rows.collectEventTimes()),
                 writer.writeBinaries(headers.names(), entryIndex -> {}),

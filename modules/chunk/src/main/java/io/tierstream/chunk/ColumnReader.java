@@ -8,8 +8,11 @@ import io.tierstream.protocol.event.EventRecord;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.Limits;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.apache.parquet.format.DataPageHeaderV2;
+import org.apache.parquet.format.Encoding;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes what {@link ColumnWriter} wrote. Columns are read in stored order, and returned in row order. */
@@ -48,6 +51,29 @@ final class ColumnReader {
     /** Consecutive rows with equal keys share one object. */
     @Nullable
     Bytes[] readKeys() throws IOException {
+        ByteBuf dictionaryPage = pages.tryReadDictionaryPage();
+        return dictionaryPage == null ? readSortedKeys() : readKeysWithDictionary(dictionaryPage);
+    }
+
+    private @Nullable Bytes[] readKeysWithDictionary(ByteBuf dictionaryPage) throws IOException {
+        List<Bytes> dictionary = new ArrayList<>();
+        while (dictionaryPage.isReadable()) {
+            SliceChecks.checkRange("dictionary size", dictionary.size() + 1L, 1, rowCount);
+            dictionary.add(readKey(Bytes.EMPTY, 0, dictionaryPage.readIntLE(), dictionaryPage));
+        }
+        @Nullable Bytes[] keys = new Bytes[rowCount];
+        for (int rowIndex = 0; rowIndex < rowCount; ) {
+            Page page = pages.readDataPage(Column.KEY, Encoding.RLE_DICTIONARY, rowCount - rowIndex);
+            SliceChecks.checkEqual("key count", page.valueCount(), page.rowCount());
+            for (int index : DictionaryEncoding.readIndexes(page.body(), page.rowCount(), dictionary.size())) {
+                keys[rowIndex++] = dictionary.get(index);
+            }
+            checkConsumed(page);
+        }
+        return keys;
+    }
+
+    private @Nullable Bytes[] readSortedKeys() throws IOException {
         @Nullable Bytes[] keys = new Bytes[rowCount];
         for (int rowIndex = 0; rowIndex < rowCount; ) {
             Page page = pages.readDataPage(Column.KEY, rowCount - rowIndex);

@@ -94,6 +94,34 @@ final class ColumnWriter {
         return pages.finishColumn(Column.KEY).setStatistics(statistics.setNull_count(nullCount));
     }
 
+    /** Writes the key of each row, in any order. No key is null. */
+    ColumnMetaData writeKeysWithDictionary(KeyDictionary keys, int[] keyIds) {
+        int keyCount = keys.getKeyCount();
+        int[] sortedIds = keys.sortKeyIds();
+        int[] indexesById = new int[sortedIds.length];
+        body.clear();
+        for (int index = 0; index < keyCount; index++) {
+            int keyId = sortedIds[index + 1];
+            indexesById[keyId] = index;
+            keys.writeSuffix(keyId, 0, body.writeIntLE(keys.getKeyLength(keyId)));
+        }
+        pages.writeCompressedDictionaryPage(body, keyCount);
+        byte[] definitionLevels = new byte[PAGE_ENTRY_COUNT];
+        Arrays.fill(definitionLevels, (byte) 1);
+        for (int startIndex = 0; startIndex < keyIds.length; startIndex += PAGE_ENTRY_COUNT) {
+            int count = Math.min(PAGE_ENTRY_COUNT, keyIds.length - startIndex);
+            integers = LongArrays.grow(integers, count, 0);
+            for (int index = 0; index < count; index++) {
+                integers[index] = indexesById[keyIds[startIndex + index]];
+            }
+            DataPageHeaderV2 header = beginPage(Column.KEY, definitionLevels, 0, count, count);
+            DictionaryEncoding.writeIndexes(integers, count, keyCount, body);
+            pages.writeDataPage(header.setEncoding(Encoding.RLE_DICTIONARY), levels, body);
+        }
+        Statistics statistics = createStatistics(keys.copyKey(sortedIds[1]), keys.copyKey(sortedIds[keyCount]));
+        return pages.finishColumn(Column.KEY).setStatistics(statistics.setNull_count(0));
+    }
+
     /** Writes a column without statistics. {@code boundaryListener} gets the next entry index before and after each page. */
     ColumnMetaData writeBinaries(BinaryColumn entries, IntConsumer boundaryListener) {
         boundaryListener.accept(0);

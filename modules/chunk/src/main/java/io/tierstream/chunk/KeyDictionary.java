@@ -68,6 +68,11 @@ final class KeyDictionary {
         return keyIds;
     }
 
+    /** Returns the number of keys without the null key. */
+    int getKeyCount() {
+        return keyCount - 1;
+    }
+
     int getKeyLength(int keyId) {
         return getEndIndex(keyId) - getStartIndex(keyId);
     }

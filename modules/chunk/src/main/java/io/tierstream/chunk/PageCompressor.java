@@ -90,7 +90,8 @@ final class PageCompressor implements AutoCloseable {
         return result.writerIndex() <= inputLength - inputLength / MIN_SAVING_DIVISOR ? result : null;
     }
 
-    private ByteBuf compressWithZstd(ByteBuf input) {
+    /** Like {@link #tryCompress}, but also when that saves nothing. */
+    ByteBuf compressWithZstd(ByteBuf input) {
         if (context == null) {
             context = new ZstdCompressCtx().setLevel(LEVEL);
         }

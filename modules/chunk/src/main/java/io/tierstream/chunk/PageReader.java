@@ -57,8 +57,26 @@ final class PageReader implements AutoCloseable {
         return header;
     }
 
+    /** Reads the next page if it is a dictionary, which must be compressed. The result is valid until the next call. */
+    @Nullable
+    ByteBuf tryReadDictionaryPage() throws IOException {
+        int startIndex = input.readerIndex();
+        PageHeader header = readHeader();
+        if (!header.isSetDictionary_page_header()) {
+            input.readerIndex(startIndex);
+            return null;
+        }
+        return decompressBody(
+                input.readSlice(header.getCompressed_page_size()),
+                reserveBodyBytes(header.getUncompressed_page_size()));
+    }
+
     /** Reads the next page of {@code column}, which has {@code remainingRowCount} rows left. Its body is valid until the next call. */
     Page readDataPage(Column column, int remainingRowCount) throws IOException {
+        return readDataPage(column, column.getEncoding(), remainingRowCount);
+    }
+
+    Page readDataPage(Column column, Encoding encoding, int remainingRowCount) throws IOException {
         PageHeader header = readHeader();
         DataPageHeaderV2 dataHeader = header.getData_page_header_v2();
         if (dataHeader == null) {
@@ -75,17 +93,12 @@ final class PageReader implements AutoCloseable {
         SliceChecks.checkRange("page row count", rowCount, 1, remainingRowCount);
         int valueCount = LevelEncoding.countLevel(definitionLevels, 0, entryCount, column.getMaxDefinitionLevel());
         SliceChecks.checkEqual("num_nulls", dataHeader.getNum_nulls(), (long) entryCount - valueCount);
-        Encoding expectedEncoding = valueCount == 0 ? Encoding.PLAIN : column.getEncoding();
+        Encoding expectedEncoding = valueCount == 0 ? Encoding.PLAIN : encoding;
         if (dataHeader.getEncoding() != expectedEncoding) {
             throw new IllegalArgumentException("page of column=%s has encoding=%s, expected %s"
                     .formatted(column, dataHeader.getEncoding(), expectedEncoding));
         }
-        int bodyLength = SliceChecks.checkRange(
-                "page body length",
-                (long) header.getUncompressed_page_size() - stored.readerIndex(),
-                0,
-                remainingBodyBytes);
-        remainingBodyBytes -= bodyLength;
+        int bodyLength = reserveBodyBytes((long) header.getUncompressed_page_size() - stored.readerIndex());
         ByteBuf pageBody = dataHeader.isIs_compressed() ? decompressBody(stored, bodyLength) : stored;
         SliceChecks.checkEqual("page body length", pageBody.readableBytes(), bodyLength);
         return new Page(repetitionLevels, definitionLevels, rowCount, valueCount, pageBody);
@@ -96,6 +109,12 @@ final class PageReader implements AutoCloseable {
         if (context != null) {
             context.close();
         }
+    }
+
+    private int reserveBodyBytes(long length) {
+        int bodyLength = SliceChecks.checkRange("page body length", length, 0, remainingBodyBytes);
+        remainingBodyBytes -= bodyLength;
+        return bodyLength;
     }
 
     private PageHeader readHeader() throws IOException {

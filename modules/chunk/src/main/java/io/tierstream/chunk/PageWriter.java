@@ -46,11 +46,21 @@ final class PageWriter {
 
     /** Writes an uncompressed dictionary of one value. The column's data pages must be too short to compress. */
     void writeDictionaryPage(ByteBuf body) {
+        writeStoredDictionaryPage(1, body.writerIndex(), body);
+    }
+
+    /** A dictionary page has no flag of its own, so it must be compressed if any data page of its column may be. */
+    void writeCompressedDictionaryPage(ByteBuf body, int valueCount) {
+        metadata.setCodec(CompressionCodec.ZSTD);
+        writeStoredDictionaryPage(valueCount, body.writerIndex(), compressor.compressWithZstd(body));
+    }
+
+    private void writeStoredDictionaryPage(int valueCount, int uncompressedLength, ByteBuf storedBody) {
         metadata.setDictionary_page_offset(output.getFileOffset());
         encodings.add(Encoding.PLAIN);
-        PageHeader header = new PageHeader(PageType.DICTIONARY_PAGE, body.writerIndex(), body.writerIndex())
-                .setDictionary_page_header(new DictionaryPageHeader(1, Encoding.PLAIN));
-        writeBufferedPage(header, Unpooled.EMPTY_BUFFER, body);
+        PageHeader header = new PageHeader(PageType.DICTIONARY_PAGE, uncompressedLength, storedBody.writerIndex())
+                .setDictionary_page_header(new DictionaryPageHeader(valueCount, Encoding.PLAIN));
+        writeBufferedPage(header, Unpooled.EMPTY_BUFFER, storedBody);
     }
 
     void writeDataPage(DataPageHeaderV2 dataHeader, ByteBuf levels, ByteBuf body) {

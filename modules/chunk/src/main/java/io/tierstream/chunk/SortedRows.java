@@ -4,13 +4,21 @@ import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.event.EventBlock;
 import io.tierstream.protocol.event.EventRecord;
 import io.tierstream.protocol.model.Bytes;
+import java.util.Arrays;
 
 /**
  * The events of a {@link SliceInput} in (key, offset) order, as columns. One pass in append order reads every record
- * header; a counting sort by the rank of each distinct key then gives the row order. It borrows the input's buffers.
+ * header; a counting sort by the rank of each distinct key then gives the row order. Small incompressible values stay
+ * in append order. It borrows the input's buffers.
  */
 final class SortedRows {
     private static final int NULL_LENGTH = -1;
+
+    /** Key order costs about 5 bytes an event in offsets and times, which is under 3% of larger values. */
+    private static final int MAX_APPEND_ORDER_VALUE_BYTES = 192;
+
+    /** With fewer, a dictionary of the keys saves little. */
+    private static final int MIN_APPEND_ORDER_EVENTS_PER_KEY = 2;
 
     private final SliceInput input;
     private final KeyDictionary keys = new KeyDictionary();
@@ -27,7 +35,9 @@ final class SortedRows {
     /** The index of each row's event. */
     private final int[] eventIndexes;
 
-    SortedRows(SliceInput input) {
+    private final boolean keyOrder;
+
+    SortedRows(SliceInput input, PageCompressor compressor) {
         this.input = input;
         int eventCount = input.getEventCount();
         buffers = new ByteBuf[eventCount];
@@ -40,6 +50,15 @@ final class SortedRows {
         eventIndexes = new int[eventCount];
         scanBlocks();
         sortEvents();
+        keyOrder = !isAppendOrderSmaller(compressor);
+        if (!keyOrder) {
+            Arrays.setAll(eventIndexes, rowIndex -> rowIndex);
+        }
+    }
+
+    /** Returns false if the rows are in offset order, in which case no key is null. */
+    boolean isInKeyOrder() {
+        return keyOrder;
     }
 
     KeyDictionary getKeys() {
@@ -134,6 +153,22 @@ final class SortedRows {
         headersLengths[eventIndex] = headersLength;
         eventTimes[eventIndex] = EventRecord.getEventTimeMicros(buffer, recordIndex);
         return endIndex;
+    }
+
+    /** Samples the values in key order, in which those of one key are adjacent. */
+    private boolean isAppendOrderSmaller(PageCompressor compressor) {
+        int eventCount = keyIds.length;
+        int valueBytes = 0;
+        for (int eventIndex = 0; eventIndex < eventCount; eventIndex++) {
+            if (keyIds[eventIndex] == KeyDictionary.NULL_KEY_ID) {
+                return false;
+            }
+            valueBytes += Math.max(0, valueLengths[eventIndex]);
+        }
+        return keys.getKeyCount() > 1
+                && eventCount / keys.getKeyCount() >= MIN_APPEND_ORDER_EVENTS_PER_KEY
+                && valueBytes / eventCount <= MAX_APPEND_ORDER_VALUE_BYTES
+                && compressor.isIncompressible(new PagePayload(collectValues(), 0, eventCount, valueBytes));
     }
 
     private void sortEvents() {

@@ -4,11 +4,14 @@ import static io.tierstream.chunk.SliceFixture.generateBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.github.luben.zstd.Zstd;
+import io.tierstream.protocol.event.EventRecord;
 import io.tierstream.protocol.model.Bytes;
 import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -37,6 +40,38 @@ class ChunkSizeTest {
                 EVENT_COUNT, index -> generateBytes(random, 20, 256), index -> generateBytes(random, VALUE_BYTES, 256));
 
         assertThat(measureStoredBytes(fixture)).isLessThan(1.03 * EVENT_COUNT * VALUE_BYTES);
+    }
+
+    /** A store gives one append time to all events of a log entry. */
+    @ParameterizedTest
+    @CsvSource({"100, 80", "100, 4000", "193, 4000"})
+    void addsUnderThreePercentToSmallIncompressibleValues(int valueBytes, int keyCount) {
+        int eventCount = 60_000;
+        List<StoredEvent> events = new ArrayList<>();
+        long timeMicros = SliceFixture.START_TIME_MICROS;
+        for (int index = 0; index < eventCount; index++) {
+            timeMicros += random.nextInt(10) == 0 ? random.nextInt(2000) : 0;
+            events.add(new StoredEvent(
+                    index,
+                    timeMicros,
+                    TelemetryGenerator.createKey(random.nextInt(keyCount)),
+                    generateBytes(random, valueBytes, 256),
+                    EventRecord.NO_EVENT_TIME,
+                    List.of()));
+        }
+
+        assertThat(measureStoredBytes(new SliceFixture("fleet", 7, events))).isLessThan(1.03 * eventCount * valueBytes);
+    }
+
+    @Test
+    void clustersSmallValuesThatResembleOnlyThoseOfTheirKey() {
+        List<Bytes> values = Stream.generate(() -> generateBytes(random, 100, 256))
+                .limit(4000)
+                .toList();
+        var fixture = SliceFixture.create(
+                40_000, index -> TelemetryGenerator.createKey(index % 4000), index -> values.get(index % 4000));
+
+        assertThat(measureStoredBytes(fixture)).isLessThan(0.2 * 40_000 * 100);
     }
 
     /** With 80 trucks, each one's previous report is within zstd's window in append order too, so clustering gains little. */

@@ -30,7 +30,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** An independent Parquet reader sees the same events, in (key, offset) order within each row group. */
+/** An independent Parquet reader sees the same events, in (key, offset) order within each row group without a key dictionary. */
 class DuckDbTest {
     private static final String SELECT_ROWS = """
             SELECT stream, segment_id, event_offset, epoch_us(append_time), hex(key), hex(value), epoch_us(event_time),
@@ -79,6 +79,19 @@ class DuckDbTest {
                 SliceFixture.create(2, index -> null, index -> generateBytes(random, Limits.MAX_EVENT_BYTES, 256))));
 
         assertRowsMatch("true", row -> true);
+    }
+
+    @Test
+    void readsAndFiltersSmallIncompressibleValuesInAppendOrder() throws Exception {
+        storeChunk(List.of(SliceFixture.create(
+                40_001, index -> Bytes.ofUtf8("key-" + random.nextInt(777)), index -> generateBytes(random, 20, 256))));
+
+        assertThat(queryKeyEncodings()).singleElement().asString().contains("RLE_DICTIONARY");
+        assertRowsMatch("true", row -> true);
+        for (String key : List.of("key-0", "key-5", "key-99")) {
+            assertRowsMatch(
+                    "key = '%s'::BLOB".formatted(key), row -> Bytes.ofUtf8(key).equals(row.event.key()));
+        }
     }
 
     @Test
@@ -155,14 +168,25 @@ class DuckDbTest {
 
     private void storeChunk(List<SliceFixture> fixtures) throws IOException, SQLException {
         Files.write(file, ByteBufUtil.getBytes(SliceFixture.writeChunk(fixtures).content()));
-        for (SliceFixture fixture : fixtures) {
+        List<String> keyEncodings = queryKeyEncodings();
+        for (int index = 0; index < fixtures.size(); index++) {
+            SliceFixture fixture = fixtures.get(index);
             fixture.events().stream()
-                    .sorted(ROW_ORDER)
+                    .sorted(
+                            keyEncodings.get(index).contains("DICTIONARY")
+                                    ? Comparator.comparingLong(StoredEvent::offset)
+                                    : ROW_ORDER)
                     .forEach(event -> rows.add(new Row(fixture.streamName(), fixture.segmentId(), event)));
         }
         try (Statement statement = connection.createStatement()) {
             statement.execute("CREATE VIEW events AS SELECT * FROM read_parquet('%s')".formatted(file));
         }
+    }
+
+    private List<String> queryKeyEncodings() throws SQLException {
+        return queryStrings(
+                "SELECT encodings FROM parquet_metadata('%s') WHERE path_in_schema = 'key' ORDER BY row_group_id"
+                        .formatted(file));
     }
 
     private void assertRowsMatch(String condition, Predicate<Row> predicate) throws SQLException {
