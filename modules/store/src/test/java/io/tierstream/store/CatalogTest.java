@@ -30,6 +30,7 @@ import io.tierstream.store.catalog.CatalogManifest;
 import io.tierstream.store.state.ContainerState;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -106,10 +107,29 @@ class CatalogTest extends StoreFixture {
     }
 
     @Test
+    void repairsAPackWithOneDamagedCopyOfEachPage() {
+        tierEvents(0, 500);
+        Message expected = awaitFinalMessage(0);
+        String packKey = readManifest().checkpoint().catalog().root().objectKey();
+        byte[] pack = bucket.findObject(packKey);
+        Arrays.fill(pack, 0, pack.length / 2, (byte) 0);
+        startNextEpoch();
+
+        world.runFor(INTERVAL.multipliedBy(100));
+
+        assertThat(expected).isInstanceOf(TieredSlices.class);
+        assertThat(awaitFinalMessage(0)).isEqualTo(expected);
+        assertThat(getKeys("index/")).doesNotContain(packKey);
+    }
+
+    @Test
     void aCorruptPageIsAnErrorThatNamesIt() {
         tierEvents(0, 500);
         var root = readManifest().checkpoint().catalog().root();
-        bucket.findObject(root.objectKey())[(int) root.byteOffset() + root.byteLength() - 1] ^= 1;
+        byte[] pack = bucket.findObject(root.objectKey());
+        int lastIndex = (int) root.byteOffset() + root.byteLength() - 1;
+        pack[lastIndex] ^= 1;
+        pack[pack.length / 2 + lastIndex] ^= 1;
         startNextEpoch();
 
         var failure = (Failure) awaitFinalMessage(0);

@@ -17,6 +17,7 @@ import io.tierstream.store.index.IndexEntry;
 import io.tierstream.store.index.IndexEntry.SliceEntry;
 import io.tierstream.store.index.IndexPage;
 import io.tierstream.store.index.IndexSummary;
+import io.tierstream.store.index.PackCodec;
 import io.tierstream.store.index.PageReference;
 import io.tierstream.store.state.SliceTotals;
 import io.tierstream.store.state.StoreRecord.CatalogSnapshot;
@@ -151,7 +152,7 @@ public final class HistoryGenerator {
                 });
         var page = new IndexPage(entries, children);
         byte[] frame = FrameCodec.encodeFrame(IndexPage.class, page);
-        objects.put(objectKey, frame);
+        objects.put(objectKey, PackCodec.encodePack(frame));
         return page.createReference(objectKey, 0, frame.length);
     }
 

@@ -1,11 +1,9 @@
 package io.tierstream.store.catalog;
 
-import io.netty.buffer.ByteBuf;
-import io.tierstream.store.index.FrameCodec;
 import io.tierstream.store.index.IndexEntry;
 import io.tierstream.store.index.IndexEntry.ObjectEntry;
 import io.tierstream.store.index.IndexKey;
-import io.tierstream.store.index.IndexPage;
+import io.tierstream.store.index.PackCodec;
 import io.tierstream.store.index.PageReference;
 import io.tierstream.store.index.Tasks;
 import io.tierstream.store.index.TreeRewriter;
@@ -52,16 +50,17 @@ final class IndexUpdater {
         return previous.thenCompose(_ -> task.get()).whenComplete((_, _) -> finished.complete(null));
     }
 
-    /** Returns whether enough entries are recent. More streams spread them over more pages, and so raise the threshold. */
+    /** Returns whether a pack is damaged, or enough entries are recent. More streams spread those over more pages. */
     boolean isFlushDue() {
-        return context.getCatalogState().getRecentEntries().size()
-                >= context.getConfig().maxRecentEntries()
-                        + context.getState().getStreams().size();
+        return context.pages().hasDamagedPacks()
+                || context.getCatalogState().getRecentEntries().size()
+                        >= context.getConfig().maxRecentEntries()
+                                + context.getState().getStreams().size();
     }
 
-    /** Like {@link #commitWithoutCopies}, but also copies the live pages of some sparse packs. */
+    /** Like {@link #commitWithoutCopies}, but also copies the live pages of damaged packs and of some sparse ones. */
     CompletableFuture<Void> commitChanges(IndexChanges changes) {
-        List<String> packKeys = new ArrayList<>();
+        List<String> packKeys = new ArrayList<>(context.pages().takeDamagedPackKeys());
         while (!sparsePackKeys.isEmpty() && packKeys.size() < SPARSE_PACKS_PER_UPDATE) {
             packKeys.add(sparsePackKeys.removeFirst());
         }
@@ -131,17 +130,8 @@ final class IndexUpdater {
         return root == null
                 ? CompletableFuture.completedFuture(null)
                 : context.bucket()
-                        .readObject(packKey, pack -> readLastKeys(packKey, pack))
+                        .readObject(packKey, pack -> PackCodec.readLastKeys(packKey, pack))
                         .thenCompose(keys -> copyPagesOnPaths(root, keys, packKey, changes));
-    }
-
-    private static List<IndexKey> readLastKeys(String packKey, ByteBuf pack) {
-        List<IndexKey> keys = new ArrayList<>();
-        while (pack.isReadable()) {
-            keys.add(FrameCodec.decodeFrame(IndexPage.class, pack, "a page of objectKey=" + packKey)
-                    .getLastKey());
-        }
-        return keys;
     }
 
     /** Makes {@code changes} rewrite the pack's pages on the paths to {@code keys}. It reads each inner page once. */

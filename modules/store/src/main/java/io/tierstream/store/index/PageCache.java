@@ -7,13 +7,20 @@ import io.tierstream.protocol.runtime.Completions;
 import io.tierstream.store.index.IndexEntry.SegmentEntry;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Reads and verifies index pages, and keeps the most recently used ones. Confined to its container's loop. */
 public final class PageCache {
+    private static final Logger LOGGER = LoggerFactory.getLogger(PageCache.class);
+
     /** About the heap that one decoded entry or child reference occupies. */
     private static final int ELEMENT_BYTES = 320;
 
@@ -24,6 +31,7 @@ public final class PageCache {
     private final LongSupplier capacityBytes;
     private final SequencedMap<PageReference, IndexPage> pages = new LinkedHashMap<>(16, 0.75f, true);
     private final Map<PageReference, CompletableFuture<IndexPage>> pendingReads = new HashMap<>();
+    private final Set<String> damagedPackKeys = new TreeSet<>();
     private long cachedBytes;
 
     public PageCache(BucketClient bucket, LongSupplier capacityBytes) {
@@ -66,12 +74,26 @@ public final class PageCache {
         }
     }
 
+    public boolean hasDamagedPacks() {
+        return !damagedPackKeys.isEmpty();
+    }
+
+    /** Returns the packs in which a read has needed the second copy of a page since the previous call. */
+    public List<String> takeDamagedPackKeys() {
+        List<String> keys = List.copyOf(damagedPackKeys);
+        damagedPackKeys.clear();
+        return keys;
+    }
+
     private CompletableFuture<IndexPage> readPage(PageReference reference) {
         return bucket.readRange(
                         reference.objectKey(),
                         reference.byteOffset(),
                         reference.byteLength(),
                         content -> decodePage(reference, content))
+                .exceptionallyCompose(failure -> BucketClient.hasCode(failure, ErrorCode.DATA_CORRUPT)
+                        ? readEitherCopy(reference)
+                        : CompletableFuture.failedFuture(failure))
                 .handle((page, failure) -> {
                     pendingReads.remove(reference);
                     if (failure == null) {
@@ -87,6 +109,18 @@ public final class PageCache {
                                     code,
                                     "cannot read %s: %s".formatted(describePage(reference), cause.getMessage()),
                                     cause);
+                });
+    }
+
+    private CompletableFuture<IndexPage> readEitherCopy(PageReference reference) {
+        return bucket.readObject(
+                        reference.objectKey(),
+                        pack -> PackCodec.decodeEitherCopy(
+                                pack, reference.byteOffset(), content -> decodePage(reference, content)))
+                .thenApply(page -> {
+                    LOGGER.warn("Repairing {} from its second copy", describePage(reference));
+                    damagedPackKeys.add(reference.objectKey());
+                    return page;
                 });
     }
 

@@ -96,7 +96,7 @@ public final class TreeRewriter {
         }
         return new Result(
                 level.isEmpty() ? null : level.getFirst(),
-                pack.toByteArray(),
+                PackCodec.encodePack(pack.toByteArray()),
                 newPages,
                 List.copyOf(oldPages.keySet()));
     }
