@@ -5,6 +5,7 @@ import io.tierstream.bench.BenchOptions;
 import io.tierstream.bench.Report;
 import io.tierstream.bench.scenario.ManyStreamsScenario;
 import java.io.IOException;
+import java.time.Duration;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -19,6 +20,12 @@ final class BenchManyStreamsCommand extends ScenarioCommand {
             description = "The streams created during the load. Default: ${DEFAULT-VALUE}.")
     int creationsPerSecond = 50;
 
+    @Option(
+            names = "--retention",
+            paramLabel = "DURATION",
+            description = "Give every stream this retention, and time its expiry instead of reading it.")
+    Duration retention = Duration.ZERO;
+
     BenchManyStreamsCommand() {
         keyCount = 100_000;
         skew = 1.2;
@@ -26,6 +33,6 @@ final class BenchManyStreamsCommand extends ScenarioCommand {
 
     @Override
     Report runScenario(BenchOptions options, BenchCluster.Launcher launcher) throws IOException, InterruptedException {
-        return ManyStreamsScenario.runScenario(options, creationsPerSecond, launcher);
+        return ManyStreamsScenario.runScenario(options, creationsPerSecond, retention, launcher);
     }
 }

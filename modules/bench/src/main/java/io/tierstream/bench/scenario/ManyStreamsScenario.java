@@ -12,17 +12,19 @@ import io.tierstream.client.TierstreamClient;
 import io.tierstream.protocol.message.ControllerMessage.ClusterStatus;
 import io.tierstream.protocol.model.ContainerStatus;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 
 /**
  * One stream for each key of the load, so that a few are busy and most are nearly idle. Further streams are created on an
- * open-loop schedule while the load runs. Every stream is then flushed and verified.
+ * open-loop schedule while the load runs. Every stream is then flushed and verified, or with a retention must become empty.
  */
 public final class ManyStreamsScenario {
     private ManyStreamsScenario() {}
 
-    public static Report runScenario(BenchOptions options, int creationsPerSecond, BenchCluster.Launcher launcher)
+    public static Report runScenario(
+            BenchOptions options, int creationsPerSecond, Duration retention, BenchCluster.Launcher launcher)
             throws IOException, InterruptedException {
         BenchOptions.checkRange("creation rate", creationsPerSecond, 1, 10_000);
         try (BenchCluster cluster = launcher.launchCluster(Map.of(), options.estimateAppendedBytes());
@@ -30,7 +32,7 @@ public final class ManyStreamsScenario {
                         cluster.getEndpoints(),
                         cluster.getClientOptions().withThreadCount(Measurement.getMaxThreadCount()))) {
             var keySpace = new KeySpace(options.keyCount(), options.skew(), options.seed());
-            var streams = new StreamSet(options, keySpace, client);
+            var streams = new StreamSet(options, keySpace, retention, client);
             var setupClock = new RunClock();
             WriterSet writers = WriterSet.assignRoundRobin(streams.createStreams());
             Flow flow =
@@ -61,7 +63,11 @@ public final class ManyStreamsScenario {
             report.putDecimal("create_to_acknowledgement_p99_ms", creation.p99Millis());
             measurement.finish();
             List.of("tail_p50_ms", "tail_p99_ms", "split_count").forEach(name -> report.put(name, null));
-            streams.verifyStreams(options.keyCount() + createdCount, measurement.getGenerator(), report);
+            if (retention.isZero()) {
+                streams.verifyStreams(options.keyCount() + createdCount, measurement.getGenerator(), report);
+            } else {
+                streams.awaitExpiry(options.keyCount() + createdCount, report);
+            }
             measurement.addObjectWriteFigures();
             return report;
         }

@@ -14,16 +14,20 @@ import io.tierstream.client.Event;
 import io.tierstream.client.EventReader;
 import io.tierstream.client.EventWriter;
 import io.tierstream.client.ReaderOptions;
+import io.tierstream.client.StreamDescription;
 import io.tierstream.client.TierstreamClient;
 import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.TierstreamException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntConsumer;
 
 /**
@@ -35,12 +39,17 @@ final class StreamSet {
     private static final int PROGRESS_INTERVAL = 20_000;
     private static final Duration READ_TIMEOUT = Duration.ofMinutes(1);
 
+    private static final Duration EXPIRY_TIMEOUT = Duration.ofMinutes(10);
+    private static final Duration EXPIRY_POLL_INTERVAL = Duration.ofSeconds(1);
+
     private final BenchOptions options;
+    private final Duration retention;
     private final TierstreamClient client;
     private final Report report = new Report();
     private final HistoryChecker checker;
 
-    StreamSet(BenchOptions options, KeySpace keySpace, TierstreamClient client) {
+    StreamSet(BenchOptions options, KeySpace keySpace, Duration retention, TierstreamClient client) {
+        this.retention = retention;
         this.options = options;
         this.client = client;
         this.checker = new HistoryChecker(options.payloadFormat(), options.seed(), keySpace);
@@ -79,7 +88,8 @@ final class StreamSet {
 
     /** Returns the writer of a new stream, once its first event is acknowledged. */
     private EventWriter createStream(int index) {
-        client.getAdmin().createStream(getName(index));
+        client.getAdmin()
+                .createStream(getName(index), StreamConfig.DEFAULT.withRetention(retention.toMillis(), 0), List.of());
         EventWriter writer = client.createWriter(getName(index));
         var _ = writer.append("name", getName(index).getBytes(UTF_8));
         writer.flush();
@@ -93,6 +103,29 @@ final class StreamSet {
         result.addViolations(report.getViolationCount(), report.getViolations());
         result.addViolations(checker.getViolationCount(), checker.getExamples());
         result.put("verified_event_count", checker.getVerifiedCount());
+    }
+
+    /** Waits until retention has emptied the first {@code streamCount} streams. */
+    void awaitExpiry(int streamCount, Report result) {
+        var clock = new RunClock();
+        forEachStream("expired", streamCount, index -> awaitStreamExpiry(index, clock));
+        result.putDecimal("expiry_s", clock.getMicros() / 1e6);
+        result.addViolations(report.getViolationCount(), report.getViolations());
+    }
+
+    private void awaitStreamExpiry(int index, RunClock clock) {
+        while (clock.getElapsed().compareTo(retention.plus(EXPIRY_TIMEOUT)) < 0) {
+            StreamDescription stream = client.getAdmin().describeStream(getName(index));
+            Instant startTime = stream.startTime();
+            if (startTime != null && startTime.isAfter(Instant.now().minus(retention))) {
+                throw new IllegalStateException(
+                        "startTime=%s is less than retention=%s ago".formatted(startTime, retention));
+            } else if (startTime != null && stream.storedBytes() + stream.untieredBytes() == 0) {
+                return;
+            }
+            LockSupport.parkNanos(EXPIRY_POLL_INTERVAL.toNanos());
+        }
+        throw new IllegalStateException("it still has events %s after their expiry".formatted(EXPIRY_TIMEOUT));
     }
 
     /** Runs an operation on a stream, and counts its failure as a violation. */
