@@ -78,6 +78,13 @@ instead of `a`. Disabling `append-entries.compose.enabled` would remove only tha
 a vote can still pass between an append's term check and its entries (from the source; not reproduced). `RaftCallHandler` therefore runs
 incoming calls one at a time. That costs no pipelining, since the default appender has one call in flight.
 
+Two more concern snapshots, and each was reproduced by a test before its fix.
+
+- A follower kept a conflicting log that extended beyond a received snapshot. By the source, it would later replicate those entries as a
+  leader. The log is now truncated at the snapshot's index first.
+- A log that ended before the voter's own snapshot, here after one corrupt byte, made every append fail with "gap between entries 40 and 5",
+  without end. Such a log is now discarded at the start. A corrupt closed segment still stops the start, with instructions.
+
 The same reading showed that one earlier correction changed nothing, and it was removed: a follower's reply to an append already names the
 index after the request's last entry. An append that races with a close is never completed. A timeout on the close hid that and leaked the
 thread; now the waiting thread ends by itself.

@@ -21,8 +21,10 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.apache.ratis.util.ProtoUtils;
 
 /**
  * Passes incoming calls to one Ratis server, within the rules of {@link VoterRecovery}. Thread-safe.
@@ -93,12 +95,38 @@ final class RaftCallHandler {
                 .build();
     }
 
-    private InstallSnapshotReplyProto handleSnapshot(InstallSnapshotRequestProto request) throws IOException {
+    private InstallSnapshotReplyProto handleSnapshot(InstallSnapshotRequestProto request)
+            throws IOException, InterruptedException {
         checkRecipient(request.getServerRequest());
         if (request.getLeaderTerm() < recovery.getMinLeaderTerm()) {
             throw new IOException("leaderTerm=%d may be superseded".formatted(request.getLeaderTerm()));
         }
+        truncateConflictingLog(request);
         return server.installSnapshot(request);
+    }
+
+    /**
+     * Ratis discards only a log that ends within the snapshot. It would keep a longer one that conflicts with the snapshot,
+     * and as a leader replicate those entries, which were never committed.
+     */
+    private void truncateConflictingLog(InstallSnapshotRequestProto request) throws IOException, InterruptedException {
+        RaftLog log = server.getDivision(
+                        ProtoUtils.toRaftGroupId(request.getServerRequest().getRaftGroupId()))
+                .getRaftLog();
+        TermIndex lastIncluded = TermIndex.valueOf(request.getSnapshotChunk().getTermIndex());
+        TermIndex ownEntry = log.getTermIndex(lastIncluded.getIndex());
+        if (ownEntry == null || ownEntry.equals(lastIncluded)) {
+            return;
+        }
+        // The heartbeat makes this voter a follower, whose log only incoming calls change.
+        AppendEntriesReplyProto reply = handleAppend(AppendEntriesRequestProto.newBuilder()
+                .setServerRequest(request.getServerRequest())
+                .setLeaderTerm(request.getLeaderTerm())
+                .setInitializing(true)
+                .build());
+        if (reply.getResult() == AppendResult.SUCCESS) {
+            awaitWrite(log.truncate(lastIncluded.getIndex()));
+        }
     }
 
     private AppendEntriesReplyProto handleAppend(AppendEntriesRequestProto request)
@@ -109,24 +137,23 @@ final class RaftCallHandler {
             throw new IOException(recovery.getAwaitedCondition());
         }
         return request.getLeaderTerm() >= minLeaderTerm
-                ? awaitReply(server.appendEntriesAsync(limitCommitIndex(request)))
+                ? awaitWrite(server.appendEntriesAsync(limitCommitIndex(request)))
                 : AppendEntriesReplyProto.newBuilder()
                         .setResult(AppendResult.NOT_LEADER)
                         .setTerm(minLeaderTerm)
                         .build();
     }
 
-    /** Ratis never completes an append whose log write is still queued when the server closes. */
-    private AppendEntriesReplyProto awaitReply(CompletableFuture<AppendEntriesReplyProto> reply)
-            throws IOException, InterruptedException {
+    /** Ratis never completes a log write that is still queued when the server closes. */
+    private <T> T awaitWrite(CompletableFuture<T> result) throws IOException, InterruptedException {
         while (true) {
             try {
-                return reply.get(CLOSE_CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+                return result.get(CLOSE_CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
             } catch (ExecutionException exception) {
                 throw new IOException(exception.getCause());
             } catch (TimeoutException exception) {
                 if (server.getLifeCycleState().isClosingOrClosed()) {
-                    throw new IOException("the Raft server closed during an append", exception);
+                    throw new IOException("the Raft server closed during a log write", exception);
                 }
             }
         }

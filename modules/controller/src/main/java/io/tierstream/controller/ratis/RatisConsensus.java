@@ -157,6 +157,9 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
                                     storedVoters.stream().map(RaftVoter::nodeId).toList(),
                                     config.raftAddresses().keySet()));
         }
+        if (storedVoters.size() > 1) {
+            discardLogBeforeSnapshot(getDivision());
+        }
         network.serveCalls(workers, (method, body) -> switch (method) {
             case GET_VOTER_STATE -> readOwnState(getDivision());
             case COMMIT_BARRIER -> commitBarrier(getDivision());
@@ -164,6 +167,18 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
         });
         control.scheduleWithFixedDelay(
                 () -> runOrFail(() -> pollServer(bridge)), 0, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    /**
+     * Corruption, or a crash while a snapshot is installed, leaves a log that ends before the snapshot. Ratis would keep its
+     * open segment, and then refuse every append because of the gap.
+     */
+    private static void discardLogBeforeSnapshot(RaftServer.Division division) {
+        SnapshotInfo snapshot = division.getStateMachine().getLatestSnapshot();
+        TermIndex lastEntry = division.getRaftLog().getLastEntryTermIndex();
+        if (snapshot != null && lastEntry != null && lastEntry.getIndex() < snapshot.getIndex()) {
+            division.getRaftLog().onSnapshotInstalled(snapshot.getIndex()).join();
+        }
     }
 
     /** The configured voters apply only until the log has a configuration. */

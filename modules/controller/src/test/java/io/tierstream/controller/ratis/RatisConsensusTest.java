@@ -1,5 +1,6 @@
 package io.tierstream.controller.ratis;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.protocol.runtime.ConsensusLog;
@@ -7,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -230,6 +232,27 @@ class RatisConsensusTest {
 
         cluster.startVoters(followerId);
         cluster.awaitEntries(List.of("a", "torn-entry"));
+    }
+
+    @Test
+    void followerRepairsLogThatIsCorruptBeforeItsSnapshot() throws IOException {
+        List<String> entries = new ArrayList<>(
+                IntStream.range(0, 50).mapToObj(index -> "entry-" + index).toList());
+        startCluster(entries.toArray(String[]::new));
+        int followerId = cluster.getOtherIds(cluster.awaitLeader().nodeId).getFirst();
+        cluster.stopVoters(followerId);
+        try (Stream<Path> files = Files.walk(cluster.getDirectory(followerId))) {
+            for (Path file : files.filter(path -> path.getFileName().toString().startsWith("log_"))
+                    .toList()) {
+                Files.writeString(file, Files.readString(file, ISO_8859_1).replace("entry-5", "entry-?"), ISO_8859_1);
+            }
+        }
+
+        cluster.startVoters(followerId);
+        cluster.commitEntries("last");
+
+        entries.add("last");
+        cluster.awaitEntries(entries);
     }
 
     private void startCluster(String... entries) throws IOException {

@@ -18,13 +18,17 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.FileChunkProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.CodeInjectionForTesting;
+import org.apache.ratis.util.MD5FileUtil;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -123,6 +127,51 @@ class RatisFollowerTest {
                 "the append's thread ends", () -> !appendThreads.getFirst().isAlive());
     }
 
+    /** As a leader, the voter would send the entries that it kept to a lagging follower. */
+    @Test
+    void snapshotDiscardsConflictingLogThatExtendsBeyondIt() throws IOException {
+        writesEnabled.complete(true);
+        sendAppend(2, 2, -1, createEntry(2, 0, "stale"), createEntry(2, 1, "stale"), createEntry(2, 2, "stale"));
+
+        assertThat(sendCall(1, RaftMethod.INSTALL_SNAPSHOT, createSnapshotRequest(1, 3, 1, "a,b"))
+                        .join())
+                .isInstanceOf(RaftReply.class);
+        cluster.awaitEntries(List.of("a", "b"));
+
+        var state = (VoterState)
+                sendCall(1, RaftMethod.GET_VOTER_STATE, new byte[0]).join();
+        assertThat(TermIndex.valueOf(state.lastEntryTerm(), state.lastEntryIndex()))
+                .isEqualTo(TermIndex.valueOf(3, 1));
+        sendAppend(1, 3, 2, createEntry(3, 2, "c"));
+        cluster.awaitEntries(List.of("a", "b", "c"));
+    }
+
+    private static byte[] createSnapshotRequest(int leaderId, long term, long index, String text) {
+        ByteString content = ByteString.copyFromUtf8(text);
+        return InstallSnapshotRequestProto.newBuilder()
+                .setServerRequest(createHeader(leaderId))
+                .setLeaderTerm(term)
+                .setSnapshotChunk(InstallSnapshotRequestProto.SnapshotChunkProto.newBuilder()
+                        .setRequestId("request")
+                        .setTermIndex(TermIndex.valueOf(term, index).toProto())
+                        .addFileChunks(FileChunkProto.newBuilder()
+                                .setFilename("sm/snapshot.%d_%d".formatted(term, index))
+                                .setFileDigest(
+                                        ByteString.copyFrom(MD5FileUtil.newMD5().digest(content.toByteArray())))
+                                .setData(content)
+                                .setDone(true))
+                        .setDone(true))
+                .build()
+                .toByteArray();
+    }
+
+    private static RaftRpcRequestProto.Builder createHeader(int leaderId) {
+        return RaftRpcRequestProto.newBuilder()
+                .setRequestorId(ByteString.copyFromUtf8(Integer.toString(leaderId)))
+                .setReplyId(ByteString.copyFromUtf8(Integer.toString(FOLLOWER_ID)))
+                .setRaftGroupId(RaftGroupIdProto.newBuilder().setId(RatisConsensus.GROUP_ID.toByteString()));
+    }
+
     private static LogEntryProto createEntry(long term, long index, String text) {
         return LogEntryProto.newBuilder()
                 .setTerm(term)
@@ -149,16 +198,19 @@ class RatisFollowerTest {
 
     private CompletableFuture<Message> startAppend(
             int leaderId, long term, long commitIndex, LogEntryProto... entries) {
-        byte[] request = AppendEntriesRequestProto.newBuilder()
-                .setServerRequest(RaftRpcRequestProto.newBuilder()
-                        .setRequestorId(ByteString.copyFromUtf8(Integer.toString(leaderId)))
-                        .setReplyId(ByteString.copyFromUtf8(Integer.toString(FOLLOWER_ID)))
-                        .setRaftGroupId(RaftGroupIdProto.newBuilder().setId(RatisConsensus.GROUP_ID.toByteString())))
+        AppendEntriesRequestProto.Builder request = AppendEntriesRequestProto.newBuilder()
+                .setServerRequest(createHeader(leaderId))
                 .setLeaderTerm(term)
                 .setLeaderCommit(commitIndex)
-                .addAllEntries(List.of(entries))
-                .build()
-                .toByteArray();
-        return leaders.get(leaderId - 1).sendCall(cluster.getAddress(FOLLOWER_ID), RaftMethod.APPEND_ENTRIES, request);
+                .addAllEntries(List.of(entries));
+        if (entries.length > 0 && entries[0].getIndex() > 0) {
+            request.setPreviousLog(
+                    TermIndex.valueOf(term, entries[0].getIndex() - 1).toProto());
+        }
+        return sendCall(leaderId, RaftMethod.APPEND_ENTRIES, request.build().toByteArray());
+    }
+
+    private CompletableFuture<Message> sendCall(int leaderId, RaftMethod method, byte[] request) {
+        return leaders.get(leaderId - 1).sendCall(cluster.getAddress(FOLLOWER_ID), method, request);
     }
 }
