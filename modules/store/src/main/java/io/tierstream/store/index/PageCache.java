@@ -91,7 +91,7 @@ public final class PageCache {
                         reference.byteOffset(),
                         reference.byteLength(),
                         content -> decodePage(reference, content))
-                .exceptionallyCompose(failure -> BucketClient.hasCode(failure, ErrorCode.DATA_CORRUPT)
+                .exceptionallyCompose(failure -> Completions.hasCode(failure, ErrorCode.DATA_CORRUPT)
                         ? readEitherCopy(reference)
                         : CompletableFuture.failedFuture(failure))
                 .handle((page, failure) -> {
