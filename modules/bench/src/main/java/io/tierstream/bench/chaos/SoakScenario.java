@@ -93,7 +93,9 @@ public final class SoakScenario {
             while (clock.getElapsed().compareTo(duration) < 0) {
                 Thread.sleep(random.nextLong(killInterval.toMillis() / 2, killInterval.toMillis() * 3 / 2));
                 health.awaitHealth();
-                sampler.takeSample();
+                if (clock.getElapsed().compareTo(duration) < 0) { // Only under load.
+                    sampler.takeSample();
+                }
                 restartRandomNode(control, health);
                 clients.awaitDelivery();
             }
