@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -173,7 +174,10 @@ class DurabilityIT {
             client.getAdmin().createStream("filler");
             try (EventWriter writer = client.createWriter("filler")) {
                 byte[] value = new byte[FILLER_EVENT_BYTES];
+                var random = new SplittableRandom(1);
                 for (long index = 0; index < byteCount / FILLER_EVENT_BYTES; index++) {
+                    random.nextBytes(value); // The journal would compress repeated bytes.
+
                     writer.append("key", value);
                 }
             }
