@@ -16,3 +16,6 @@ unit tests, which then still included the simulator.
 
 Concurrent clusters cannot choose ports by probing, since a killed node's port looks free. A UDP socket with the same number
 reserves each one until its JVM exits, and needs no clean-up.
+
+Running the multi-process tests beside the other stages was a mistake. At a load average of 200, a node's return took 35 s instead of 13,
+and `BenchFailoverIT` passed its 180 s limit. They now run last, with one JVM for every six cores. The tests and their limits are unchanged.

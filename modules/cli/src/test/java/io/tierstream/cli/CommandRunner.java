@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -24,6 +25,7 @@ import java.util.concurrent.TimeUnit;
  */
 record CommandRunner(Path workingDirectory, String endpoints) {
     private static final long TIMEOUT_SECONDS = 180;
+    private static final long EXIT_TIMEOUT_SECONDS = 20;
     private static final ObjectMapper MAPPER =
             new ObjectMapper().enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
 
@@ -91,6 +93,11 @@ record CommandRunner(Path workingDirectory, String endpoints) {
             CompletableFuture.allOf(output, errors, process.onExit())
                     .orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS)
                     .join();
+        } catch (CompletionException exception) {
+            process.toHandle().destroy(); // Unlike Process.destroy, this leaves the outputs readable.
+            String lastErrors = errors.completeOnTimeout("unavailable", EXIT_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                    .join();
+            throw new AssertionError("the command did not finish; its standard error:\n" + lastErrors, exception);
         } finally {
             process.destroy();
         }
