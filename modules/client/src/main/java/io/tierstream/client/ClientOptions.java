@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
  * @param threadCount the number of event loops. Writers and readers are assigned to them round-robin.
  * @param connectTimeout the limit on {@link TierstreamClient#connect}
  * @param requestTimeout the limit on each step of an admin operation, or of opening a writer or a reader
- * @param maxBatchDelay the interval between the append requests of a busy connection, unless they are large. Sporadic events
- *     are sent at once. A longer delay costs latency under load and saves server CPU.
+ * @param maxBatchDelay the longest interval between a writer's append requests, unless they are large. The interval grows
+ *     from zero to this value with the load of the containers. A longer delay costs latency under load and saves server CPU.
  * @param credentials null for a cluster without TLS and authentication
  */
 public record ClientOptions(

@@ -49,7 +49,7 @@ final class DrainScheduler {
         long nowNanos = loop.getNanos();
         int eventCount = 0;
         for (AppendBuffer buffer : drainedBuffers) {
-            eventCount += buffer.drainEvents(nowNanos);
+            eventCount += buffer.drainEvents();
         }
         drainedBuffers.clear();
         boolean busy = eventCount > 1 || (eventCount == 1 && nowNanos - lastDrainNanos < POLL_INTERVAL_NANOS);

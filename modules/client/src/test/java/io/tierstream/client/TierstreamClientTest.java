@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -83,6 +84,22 @@ class TierstreamClientTest {
                 .isEqualTo(List.of(
                         new Event(original, original, List.of(new Header("unit", original)), 42, 1000, 0, 0),
                         new Event(null, null, List.of(), EventWriter.NO_EVENT_TIME, 1000, 0, 1)));
+    }
+
+    @Test
+    void acknowledgesBurstsOfAnySizeWithoutAFlushWhileTheBatchingLevelChanges() {
+        var random = new Random(1);
+        try (EventWriter writer = client.createWriter(STREAM)) {
+            for (int burstIndex = 0; burstIndex < 60; burstIndex++) {
+                int batchingPercent = 50 * random.nextInt(3);
+                changeCluster(() -> cluster.batchingPercent = batchingPercent);
+                CompletableFuture<?>[] appends = IntStream.range(0, 1 << random.nextInt(10))
+                        .mapToObj(index -> writer.append("a", VALUE))
+                        .toArray(CompletableFuture<?>[]::new);
+
+                assertThat(CompletableFuture.allOf(appends)).succeedsWithin(Duration.ofSeconds(30));
+            }
+        }
     }
 
     @Test

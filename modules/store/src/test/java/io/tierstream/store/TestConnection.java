@@ -48,8 +48,12 @@ final class TestConnection {
     }
 
     void send(Message message) {
+        send(message, Duration.ofMillis(50));
+    }
+
+    void send(Message message, Duration runDuration) {
         connection.send(message);
-        world.runFor(Duration.ofMillis(50));
+        world.runFor(runDuration);
     }
 
     /** Sends a request and returns its result, or null when there is none yet. */

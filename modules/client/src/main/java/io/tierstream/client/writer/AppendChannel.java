@@ -19,7 +19,6 @@ import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.runtime.EventLoop;
-import io.tierstream.protocol.runtime.Timer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -31,7 +30,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The append protocol towards one container, for one or many writers. It packs batches of its segment queues into requests,
@@ -51,7 +49,9 @@ final class AppendChannel implements OwnerConnection.Listener {
     private final EventLoop loop;
     private final OwnerConnection connection;
     private final RequestPacer pacer;
-    private final Runnable sendTask = this::sendRequests;
+    private final Prefetcher prefetcher = new Prefetcher();
+    private final Runnable sendTask = this::runSendTask;
+    private final Runnable pacedSendTask = this::sendPacedRequests;
     private final Deque<SegmentQueue> sendOrder = new ArrayDeque<>(4);
     private final List<SegmentQueue> selectedQueues = new ArrayList<>();
     /** For each request in flight, the number that follows its last batch. */
@@ -68,11 +68,12 @@ final class AppendChannel implements OwnerConnection.Listener {
     private boolean urgent;
     private boolean probing;
     private boolean sendTaskQueued;
-    private @Nullable Timer pacingTimer;
+    private boolean awaitingRound;
+    private int queueCount;
 
-    AppendChannel(ClusterClient cluster, int containerId, long maxBatchDelayNanos) {
+    AppendChannel(ClusterClient cluster, int containerId, RequestPacer pacer) {
         this.loop = cluster.getLoop();
-        this.pacer = new RequestPacer(maxBatchDelayNanos, loop.getNanos());
+        this.pacer = pacer;
         this.connection = new OwnerConnection(cluster, containerId, true, this);
     }
 
@@ -87,19 +88,26 @@ final class AppendChannel implements OwnerConnection.Listener {
                 connection.startWaiting();
             }
         }
-        if (pacingTimer == null || unsentBytes >= EFFICIENT_REQUEST_BYTES) {
-            queueSendTask();
-        }
+        scheduleSend();
     }
 
     /** Notes that {@code queue} has events that should not wait for more. */
     void scheduleQueueUrgently(SegmentQueue queue) {
         urgent = true;
         scheduleQueue(queue, 0);
-        queueSendTask();
     }
 
-    void cancelReadyWait(SegmentQueue queue) {
+    void addQueue() {
+        queueCount++;
+    }
+
+    boolean hasQueues() {
+        return queueCount > 0;
+    }
+
+    /** Forgets a queue that has been superseded. */
+    void removeQueue(SegmentQueue queue) {
+        queueCount--;
         queuesWithEarlyReady.remove(queue);
         queuesAwaitingReady.computeIfPresent(queue.getSegment().segmentId(), (segmentId, queues) -> {
             queues.remove(queue);
@@ -115,7 +123,7 @@ final class AppendChannel implements OwnerConnection.Listener {
         }
     }
 
-    /** Closes the connection. All its writers must have ended. */
+    /** Closes the connection. All its queues must have been superseded. */
     void close() {
         connection.close();
         openHandles.clear();
@@ -128,7 +136,7 @@ final class AppendChannel implements OwnerConnection.Listener {
 
     @Override
     public void onConnected() {
-        queueSendTask();
+        scheduleSend();
     }
 
     @Override
@@ -182,43 +190,42 @@ final class AppendChannel implements OwnerConnection.Listener {
                 && connection.isConnected();
     }
 
-    private void queueSendTask() {
-        if (!sendTaskQueued && canSend()) {
-            sendTaskQueued = true;
-            loop.execute(sendTask);
+    private boolean isRequestDue() {
+        return urgent || unsentBytes >= EFFICIENT_REQUEST_BYTES;
+    }
+
+    private void scheduleSend() {
+        if (isRequestDue()) {
+            if (!sendTaskQueued && canSend()) {
+                sendTaskQueued = true;
+                loop.execute(sendTask);
+            }
+        } else if (!awaitingRound && !sendOrder.isEmpty()) {
+            awaitingRound = true;
+            pacer.scheduleSend(pacedSendTask);
         }
     }
 
-    private void sendRequests() {
+    private void runSendTask() {
         sendTaskQueued = false;
-        while (canSend()) {
-            long nowNanos = loop.getNanos();
-            long delayNanos = urgent || unsentBytes >= EFFICIENT_REQUEST_BYTES
-                    ? 0
-                    : pacer.getDelayNanos(nowNanos, !requestEndNumbers.isEmpty());
-            if (delayNanos > 0) {
-                if (pacingTimer == null) {
-                    pacingTimer = loop.schedule(delayNanos, this::handlePacingTimeout);
-                }
-                return;
-            }
-            if (pacingTimer != null) {
-                pacingTimer.cancel();
-                pacingTimer = null;
-            }
+        sendDueRequests();
+    }
+
+    private void sendPacedRequests() {
+        awaitingRound = false;
+        urgent = !sendOrder.isEmpty();
+        sendDueRequests();
+    }
+
+    private void sendDueRequests() {
+        while (isRequestDue() && canSend()) {
             int requestBytes = selectBatches(probing ? SegmentQueue.PROBE_BYTES : MAX_REQUEST_BYTES);
             if (requestBytes > 0) {
-                sendSelectedBatches(requestBytes, nowNanos);
+                sendSelectedBatches(requestBytes, loop.getNanos());
             }
             unsentBytes = 0;
             urgent = !sendOrder.isEmpty(); // What did not fit has already waited.
         }
-    }
-
-    private void handlePacingTimeout() {
-        pacingTimer = null;
-        urgent = !sendOrder.isEmpty();
-        sendRequests();
     }
 
     /** Moves queues from the send order to {@code selectedQueues}, and returns the length of their batches. */
@@ -259,7 +266,7 @@ final class AppendChannel implements OwnerConnection.Listener {
         }
         selectedQueues.clear();
         requestEndNumbers.add(sentBatches.getEndNumber());
-        pacer.recordRequest(nowNanos, requestEventCount);
+        pacer.recordRequest(requestEventCount);
         ByteBuf compressed = requestBytes >= AdaptiveCompressor.MIN_ORIGINAL_BYTES
                         && loop.getCpuPercent() < MAX_COMPRESSING_CPU_PERCENT
                 ? compressor.tryCompress(batches)
@@ -274,6 +281,8 @@ final class AppendChannel implements OwnerConnection.Listener {
 
     private void handleResult(AppendResult result) {
         probing = false;
+        pacer.recordResult(result.batchingPercent());
+        sentBatches.prefetchQueues(prefetcher, result.batchCount());
         while (!requestEndNumbers.isEmpty() && requestEndNumbers.element() <= result.batchCount()) {
             requestEndNumbers.remove();
         }
@@ -305,7 +314,7 @@ final class AppendChannel implements OwnerConnection.Listener {
         if (sentBatches.isEmpty()) {
             queuesWithEarlyReady.clear();
         }
-        queueSendTask();
+        scheduleSend();
     }
 
     private void handleRefusal(SegmentQueue queue, Refusal refusal) {

@@ -2,23 +2,39 @@ package io.tierstream.client.writer;
 
 import io.tierstream.client.cluster.ClusterClient;
 import java.util.BitSet;
+import java.util.Iterator;
 import java.util.Map;
 import java.util.TreeMap;
 
 /** The channels that a group of writers shares, one for each container, and their writer handles. Confined to its loop. */
 final class ChannelPool {
     private final ClusterClient cluster;
-    private final long maxBatchDelayNanos;
+    private final RequestPacer pacer;
     private final Map<Integer, AppendChannel> channels = new TreeMap<>();
     private final BitSet usedHandles = new BitSet();
 
     ChannelPool(ClusterClient cluster, long maxBatchDelayNanos) {
         this.cluster = cluster;
-        this.maxBatchDelayNanos = maxBatchDelayNanos;
+        this.pacer = new RequestPacer(cluster.getLoop(), maxBatchDelayNanos);
+    }
+
+    RequestPacer getPacer() {
+        return pacer;
     }
 
     AppendChannel getChannel(int containerId) {
-        return channels.computeIfAbsent(containerId, id -> new AppendChannel(cluster, id, maxBatchDelayNanos));
+        return channels.computeIfAbsent(containerId, id -> new AppendChannel(cluster, id, pacer));
+    }
+
+    /** Closes the connections to containers that no longer host a segment to which the writers have appended. */
+    void closeUnusedChannels() {
+        for (Iterator<AppendChannel> iterator = channels.values().iterator(); iterator.hasNext(); ) {
+            AppendChannel channel = iterator.next();
+            if (!channel.hasQueues()) {
+                channel.close();
+                iterator.remove();
+            }
+        }
     }
 
     /** Returns the smallest free handle, which is valid on every channel of the pool. */

@@ -71,6 +71,7 @@ final class SegmentQueue {
         this.writer = writer;
         this.segment = segment;
         this.channel = channel;
+        channel.addQueue();
     }
 
     StreamWriter getWriter() {
@@ -263,8 +264,10 @@ final class SegmentQueue {
         tail = null;
         startAttempt();
         cancelRetry();
-        state = State.SUPERSEDED;
-        channel.cancelReadyWait(this);
+        if (state != State.SUPERSEDED) {
+            state = State.SUPERSEDED;
+            channel.removeQueue(this);
+        }
     }
 
     private void cancelRetry() {

@@ -74,6 +74,7 @@ public final class FakeCluster {
     public BiFunction<Integer, Message, Message> containerScript;
     public String clusterId = "fake";
     public long appendTimeMicros = 1000;
+    public int batchingPercent = 100;
     public boolean hasQuorum = true;
     public boolean refusalsNameSuccessors = true;
     public boolean repeatsPreviousBlock;

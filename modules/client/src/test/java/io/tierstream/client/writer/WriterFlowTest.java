@@ -55,6 +55,32 @@ class WriterFlowTest {
     }
 
     @Test
+    void adaptsTheBatchDelayToTheLevelThatTheContainerReports() {
+        cluster.createStream();
+        RecordingWriter writer = openConnectedWriter();
+
+        cluster.batchingPercent = 40;
+        assertThat(countRequestsForSteadyLoad(writer)).isBetween(48, 52);
+        cluster.batchingPercent = 0;
+        assertThat(countRequestsForSteadyLoad(writer)).isBetween(190, 201);
+        cluster.batchingPercent = 100;
+        assertThat(countRequestsForSteadyLoad(writer)).isBetween(20, 24);
+    }
+
+    @Test
+    void closesTheConnectionToAContainerThatItsKeysHaveLeft() {
+        List<FakeSegment> parents = cluster.createStream();
+        RecordingWriter writer = openConnectedWriter();
+        cluster.activateSegments(cluster.sealSegments(parents));
+
+        writer.appendKeys("a");
+        fixture.runForMillis(50);
+
+        assertThat(writer.isFullyAcknowledged()).isTrue();
+        assertThat(cluster.getOpenConnectionCount()).isEqualTo(1);
+    }
+
+    @Test
     void putsTheBatchesOfManySegmentsAndWritersInOneRequest() {
         cluster.createStream("b", "c", "d");
         RecordingWriter first = fixture.openWriter(WriterOptions.DEFAULT);
@@ -277,6 +303,16 @@ class WriterFlowTest {
         fixture.awaitResult(flush);
 
         assertThat(writer.acknowledged).containsExactly("z=1", "a=0");
+    }
+
+    /** Appends two events every 500 microseconds for 100 ms. */
+    private int countRequestsForSteadyLoad(RecordingWriter writer) {
+        cluster.appendRequestSizes.clear();
+        for (int count = 0; count < 200; count++) {
+            writer.appendKeys("a", "a");
+            fixture.world.runFor(Duration.ofNanos(500_000));
+        }
+        return cluster.appendRequestSizes.size();
     }
 
     private RecordingWriter openConnectedWriter() {

@@ -9,7 +9,7 @@ import java.util.concurrent.locks.LockSupport;
  * and then handles many sockets at once. A quiet loop, or one that always has work, is never delayed. Confined to its loop.
  */
 final class PollModerator {
-    private static final long POLL_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+    private static final long POLL_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
     private static final long RATE_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     /** Above the rate that one caller reaches by waiting for each response. */

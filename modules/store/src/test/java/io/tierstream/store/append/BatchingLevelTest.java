@@ -1,0 +1,35 @@
+package io.tierstream.store.append;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class BatchingLevelTest {
+    private final BatchingLevel level = new BatchingLevel(0);
+
+    @ParameterizedTest
+    @CsvSource({"1, 0", "12, 0", "21, 50", "30, 100", "5000, 100"})
+    void growsWithTheEventRate(int eventsPerMilli, int expectedPercent) {
+        recordOneSecond(eventsPerMilli);
+
+        assertThat(level.getPercent()).isEqualTo(expectedPercent);
+    }
+
+    @Test
+    void returnsToZeroWithTheFirstEventAfterAnIdlePeriod() {
+        recordOneSecond(100);
+
+        level.recordEvents(1, TimeUnit.SECONDS.toNanos(2));
+
+        assertThat(level.getPercent()).isZero();
+    }
+
+    private void recordOneSecond(int eventsPerMilli) {
+        for (int millis = 0; millis < 1000; millis++) {
+            level.recordEvents(eventsPerMilli, TimeUnit.MILLISECONDS.toNanos(millis));
+        }
+    }
+}
