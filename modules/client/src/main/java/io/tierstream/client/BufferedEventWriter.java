@@ -65,7 +65,7 @@ final class BufferedEventWriter implements EventWriter {
     @Override
     public void flush() {
         loop.runOperation(() -> {
-            buffer.drainEvents(loop.getLoop().getNanos());
+            buffer.drainEvents();
             return writer.flush();
         });
     }

@@ -1,4 +1,5 @@
 package io.tierstream.client;
+import io.tierstream.protocol.runtime.Knobs;
 
 import io.tierstream.protocol.runtime.EventLoop;
 import java.util.ArrayList;
@@ -49,7 +50,7 @@ final class DrainScheduler {
         long nowNanos = loop.getNanos();
         int eventCount = 0;
         for (AppendBuffer buffer : drainedBuffers) {
-            eventCount += buffer.drainEvents(nowNanos);
+            eventCount += buffer.drainEvents();
         }
         drainedBuffers.clear();
         boolean busy = eventCount > 1 || (eventCount == 1 && nowNanos - lastDrainNanos < POLL_INTERVAL_NANOS);
@@ -60,6 +61,6 @@ final class DrainScheduler {
                 return;
             }
         }
-        loop.schedule(POLL_INTERVAL_NANOS, drainTask);
+        loop.schedule(Knobs.drain * 1000L, drainTask);
     }
 }

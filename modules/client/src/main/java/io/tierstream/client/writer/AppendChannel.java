@@ -1,4 +1,5 @@
 package io.tierstream.client.writer;
+import io.tierstream.protocol.runtime.Connector;
 
 import io.netty.buffer.ByteBuf;
 import io.tierstream.client.cluster.ClusterClient;
@@ -45,7 +46,9 @@ final class AppendChannel implements OwnerConnection.Listener {
     private final EventLoop loop;
     private final OwnerConnection connection;
     private final RequestPacer pacer;
-    private final Runnable sendTask = this::sendRequests;
+    private final Prefetcher prefetcher = new Prefetcher();
+    private final Runnable sendTask = this::runSendTask;
+    private final Runnable pacedSendTask = this::sendPacedRequests;
     private final Deque<SegmentQueue> sendOrder = new ArrayDeque<>(4);
     private final List<SegmentQueue> selectedQueues = new ArrayList<>();
     /** For each request in flight, the number that follows its last batch. */
@@ -61,12 +64,12 @@ final class AppendChannel implements OwnerConnection.Listener {
     private boolean urgent;
     private boolean probing;
     private boolean sendTaskQueued;
-    private @Nullable Timer pacingTimer;
+    private boolean awaitingRound;
 
-    AppendChannel(ClusterClient cluster, int containerId, long maxBatchDelayNanos) {
+    AppendChannel(ClusterClient cluster, Connector connector, int containerId, RequestPacer pacer) {
         this.loop = cluster.getLoop();
-        this.pacer = new RequestPacer(maxBatchDelayNanos, loop.getNanos());
-        this.connection = new OwnerConnection(cluster, containerId, true, this);
+        this.pacer = pacer;
+        this.connection = new OwnerConnection(cluster, connector, containerId, true, this);
     }
 
     /** Notes that {@code queue} has {@code addedBytes} more to send. */
@@ -80,16 +83,13 @@ final class AppendChannel implements OwnerConnection.Listener {
                 connection.startWaiting();
             }
         }
-        if (pacingTimer == null || unsentBytes >= EFFICIENT_REQUEST_BYTES) {
-            queueSendTask();
-        }
+        scheduleSend();
     }
 
     /** Notes that {@code queue} has events that should not wait for more. */
     void scheduleQueueUrgently(SegmentQueue queue) {
         urgent = true;
         scheduleQueue(queue, 0);
-        queueSendTask();
     }
 
     void cancelReadyWait(SegmentQueue queue) {
@@ -121,7 +121,7 @@ final class AppendChannel implements OwnerConnection.Listener {
 
     @Override
     public void onConnected() {
-        queueSendTask();
+        scheduleSend();
     }
 
     @Override
@@ -175,43 +175,42 @@ final class AppendChannel implements OwnerConnection.Listener {
                 && connection.isConnected();
     }
 
-    private void queueSendTask() {
-        if (!sendTaskQueued && canSend()) {
-            sendTaskQueued = true;
-            loop.execute(sendTask);
+    private boolean isRequestDue() {
+        return urgent || unsentBytes >= EFFICIENT_REQUEST_BYTES;
+    }
+
+    private void scheduleSend() {
+        if (isRequestDue()) {
+            if (!sendTaskQueued && canSend()) {
+                sendTaskQueued = true;
+                loop.execute(sendTask);
+            }
+        } else if (!awaitingRound && !sendOrder.isEmpty()) {
+            awaitingRound = true;
+            pacer.scheduleSend(pacedSendTask);
         }
     }
 
-    private void sendRequests() {
+    private void runSendTask() {
         sendTaskQueued = false;
-        while (canSend()) {
-            long nowNanos = loop.getNanos();
-            long delayNanos = urgent || unsentBytes >= EFFICIENT_REQUEST_BYTES
-                    ? 0
-                    : pacer.getDelayNanos(nowNanos, !requestEndNumbers.isEmpty());
-            if (delayNanos > 0) {
-                if (pacingTimer == null) {
-                    pacingTimer = loop.schedule(delayNanos, this::handlePacingTimeout);
-                }
-                return;
-            }
-            if (pacingTimer != null) {
-                pacingTimer.cancel();
-                pacingTimer = null;
-            }
+        sendDueRequests();
+    }
+
+    private void sendPacedRequests() {
+        awaitingRound = false;
+        urgent = !sendOrder.isEmpty();
+        sendDueRequests();
+    }
+
+    private void sendDueRequests() {
+        while (isRequestDue() && canSend()) {
             int requestBytes = selectBatches(probing ? SegmentQueue.PROBE_BYTES : MAX_REQUEST_BYTES);
             if (requestBytes > 0) {
-                sendSelectedBatches(requestBytes, nowNanos);
+                sendSelectedBatches(requestBytes, loop.getNanos());
             }
             unsentBytes = 0;
             urgent = !sendOrder.isEmpty(); // What did not fit has already waited.
         }
-    }
-
-    private void handlePacingTimeout() {
-        pacingTimer = null;
-        urgent = !sendOrder.isEmpty();
-        sendRequests();
     }
 
     /** Moves queues from the send order to {@code selectedQueues}, and returns the length of their batches. */
@@ -252,12 +251,14 @@ final class AppendChannel implements OwnerConnection.Listener {
         }
         selectedQueues.clear();
         requestEndNumbers.add(sentBatches.getEndNumber());
-        pacer.recordRequest(nowNanos, requestEventCount);
+        pacer.recordRequest(requestEventCount);
         connection.send(new Append(batches));
     }
 
     private void handleResult(AppendResult result) {
         probing = false;
+        pacer.recordResult(result.batchingPercent());
+        sentBatches.prefetchQueues(prefetcher, result.batchCount());
         while (!requestEndNumbers.isEmpty() && requestEndNumbers.element() <= result.batchCount()) {
             requestEndNumbers.remove();
         }
@@ -289,7 +290,7 @@ final class AppendChannel implements OwnerConnection.Listener {
         if (sentBatches.isEmpty()) {
             queuesWithEarlyReady.clear();
         }
-        queueSendTask();
+        scheduleSend();
     }
 
     private void handleRefusal(SegmentQueue queue, Refusal refusal) {

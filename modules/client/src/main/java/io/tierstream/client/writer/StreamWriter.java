@@ -47,6 +47,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StreamWriter {
     private static final long LOOKUP_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final int MAX_ROUTING_GROUP_SIZE = 127;
 
     private final ClusterClient cluster;
     private final EventLoop loop;
@@ -56,6 +57,7 @@ public final class StreamWriter {
     private final long deliveryTimeoutNanos;
     private final int handle;
     private final EventRouter router;
+    private final Prefetcher prefetcher = new Prefetcher();
     private final KeyRouter keyRouter;
     private final LongObjectMap<SegmentQueue> queues = new LongObjectHashMap<>();
     private final Deque<FlushRequest> flushRequests = new ArrayDeque<>(1);
@@ -133,20 +135,29 @@ public final class StreamWriter {
     public void append(long sequence, byte[] record, AppendCallback callback, long context) {
         var event = new PendingEvent(record, callback, context);
         event.assignSequence(sequence, lastSequence);
-        addEvent(event, loop.getNanos());
+        appendAll(List.of(event));
     }
 
-    /** Appends the events that are linked from {@code first}, whose sequences are assigned, and returns their number. */
-    public int appendAll(PendingEvent first, long nowNanos) {
-        int eventCount = 0;
-        PendingEvent event = first;
-        while (event != null) {
-            PendingEvent next = event.next;
-            addEvent(event, nowNanos);
-            eventCount++;
-            event = next;
+    /** Appends events whose sequences are assigned. */
+    public void appendAll(List<PendingEvent> events) {
+        if (failure != null) {
+            events.forEach(event -> event.complete(failure));
+            return;
         }
-        return eventCount;
+        for (int index = 0; index < events.size(); index += MAX_ROUTING_GROUP_SIZE) {
+            addEvents(events.subList(index, Math.min(index + MAX_ROUTING_GROUP_SIZE, events.size())));
+        }
+    }
+
+    /** If requests are being delayed, arranges that {@code task} runs just before the next ones, and returns true. */
+    public boolean tryScheduleBeforeRequests(Runnable task) {
+        RequestPacer pacer = channels.getPacer();
+        if (!pacer.isPacing()) {
+            return false;
+        }
+        if (io.tierstream.protocol.runtime.Knobs.align == 0) { return false; } //KNOB
+        pacer.scheduleDrain(task);
+        return true;
     }
 
     /** Returns a future that completes after the callbacks of all events appended so far, or fails with the session. */
@@ -204,18 +215,25 @@ public final class StreamWriter {
         releaseListener.run();
     }
 
-    private void addEvent(PendingEvent event, long nowNanos) {
-        if (failure != null) {
-            event.complete(failure);
-            return;
-        }
-        lastSequence = event.sequence;
-        event.startNanos = nowNanos;
-        pendingEventCount++;
+    /** Routes a group of events in stages, so that the cache misses of each stage overlap. */
+    private void addEvents(List<PendingEvent> events) {
+        long nowNanos = loop.getNanos();
+        lastSequence = events.get(events.size() - 1).sequence;
+        pendingEventCount += events.size();
         if (deliveryTimer == null) {
             deliveryTimer = loop.schedule(deliveryTimeoutNanos, this::checkDeliveryTimeout);
         }
-        routeEvent(event);
+        prefetcher.prefetchRecords(events);
+        var targets = new SegmentQueue[2 * Integer.highestOneBit(events.size())];
+        for (int index = 0; index < events.size(); index++) {
+            targets[index] = findQueue(events.get(index));
+        }
+        prefetcher.prefetchQueues(targets, 0, events.size());
+        for (int index = 0; index < events.size(); index++) {
+            PendingEvent event = events.get(index);
+            event.startNanos = nowNanos;
+            targets[index].addEvent(event);
+        }
     }
 
     /** Completes the acknowledged events that are linked from {@code first}. */
@@ -286,14 +304,15 @@ public final class StreamWriter {
         }
     }
 
-    private void routeEvent(PendingEvent event) {
+    private SegmentQueue findQueue(PendingEvent event) {
         int intervalIndex = router.findIntervalIndex(segments, keyRouter, event.record);
+        if (io.tierstream.protocol.runtime.Knobs.qbi == 0) { return getQueue(segments.getSegment(intervalIndex)); } //KNOB
         SegmentQueue queue = queuesByInterval[intervalIndex];
         if (queue == null) {
             queue = getQueue(segments.getSegment(intervalIndex));
             queuesByInterval[intervalIndex] = queue;
         }
-        queue.addEvent(event);
+        return queue;
     }
 
     private SegmentQueue getQueue(SegmentInfo segment) {
@@ -325,7 +344,7 @@ public final class StreamWriter {
                 }
             }
         }
-        removeQueues(supersededQueues).forEach(this::routeEvent);
+        removeQueues(supersededQueues).forEach(event -> findQueue(event).addEvent(event));
         for (SegmentInfo segment : learned) {
             SegmentQueue queue = queues.get(segment.segmentId());
             if (queue != null) {

@@ -14,6 +14,7 @@ public sealed interface Message
                 Message.Success,
                 Message.Failure,
                 Message.ExpectCluster,
+                ChannelMessage,
                 AppendMessage,
                 ReadMessage,
                 JournalMessage,

@@ -129,7 +129,7 @@ final class ContainerServices {
 
     void onCommitted(long endIndex) {
         context.writer().onCommitted(endIndex);
-        readService.onCommitted();
+        readService.onCommitted(appendService.getBatchingPercent());
         appendService.onCommitted();
         tierer.advanceTiering();
         truncator.advanceTruncation();
