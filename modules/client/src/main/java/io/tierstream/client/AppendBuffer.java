@@ -1,6 +1,4 @@
 package io.tierstream.client;
-import java.util.ArrayList;
-import java.util.List;
 
 import io.tierstream.client.cluster.Failures;
 import io.tierstream.client.writer.PendingEvent;
@@ -16,18 +14,10 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The thread-safe, bounded entrance to a {@link StreamWriter}. Callers assign sequences and add their events under one
+ * The thread-safe, bounded entrance to a {@link StreamWriter}. Callers assign sequences and link their events under one
  * lock; the event loop takes the whole list at once. An event occupies the buffer until it is acknowledged.
- *
- * <p>While requests are paced, the loop takes the list just before each round of requests. That needs no wake-up by a caller,
- * and the events are still in the CPU cache when they are sent.
  */
 final class AppendBuffer {
-    /** This many bytes may fill a request, so they do not wait for a round. */
-    private static final int MAX_DELAYED_BYTES = 256 << 10;
-
-    private static final int MAX_INITIAL_LIST_CAPACITY = 256;
-
     private final StreamWriter writer;
     private final DrainScheduler scheduler;
     private final WriterOptions options;
@@ -35,15 +25,10 @@ final class AppendBuffer {
     private final ReentrantLock lock = new ReentrantLock();
     private final Condition spaceReleased = lock.newCondition();
     private final AtomicInteger waiterCount = new AtomicInteger();
-    private final Runnable pacedDrainTask = this::drainBeforeRequests;
-
-    // Confined to the loop.
-    private boolean pacedDrainScheduled;
 
     // Guarded by the lock.
-    private List<PendingEvent> events = new ArrayList<>();
-    private long undrainedBytes;
-    private boolean drainExpected;
+    private @Nullable PendingEvent head;
+    private @Nullable PendingEvent tail;
     private long lastSequence = -1;
     private long acceptedBytes;
     private long observedReleasedBytes;
@@ -62,7 +47,7 @@ final class AppendBuffer {
         writer.setReleaseListener(this::signalWaiters);
         writer.getTermination().thenAccept(error -> {
             rejectAppends(error);
-            drainEvents(); // Fails the events that the writer has not seen, even if the loop is stopping.
+            drainEvents(0); // Fails the events that the writer has not seen, even if the loop is stopping.
         });
     }
 
@@ -85,13 +70,13 @@ final class AppendBuffer {
             event.assignSequence(sequence, lastSequence);
             lastSequence = sequence;
             acceptedBytes += event.getBufferBytes();
-            events.add(event);
-            boolean wasSmall = undrainedBytes < MAX_DELAYED_BYTES;
-            undrainedBytes += event.getBufferBytes();
-            if (!drainExpected || (wasSmall && undrainedBytes >= MAX_DELAYED_BYTES)) {
-                drainExpected = true;
+            if (tail == null) {
+                head = event;
                 scheduler.scheduleDrain(this);
+            } else {
+                tail.linkNext(event);
             }
+            tail = event;
         } finally {
             lock.unlock();
         }
@@ -111,27 +96,17 @@ final class AppendBuffer {
     }
 
     /** Passes the accepted events to the writer, and returns their number. Called on the loop. */
-    int drainEvents() {
-        List<PendingEvent> drained;
+    int drainEvents(long nowNanos) {
+        PendingEvent event;
         lock.lock();
         try {
-            drained = events;
-            events = new ArrayList<>(Math.min(2 * drained.size(), MAX_INITIAL_LIST_CAPACITY));
-            undrainedBytes = 0;
-            if (!pacedDrainScheduled && drained.size() > 1) {
-                pacedDrainScheduled = writer.tryScheduleBeforeRequests(pacedDrainTask);
-            }
-            drainExpected = pacedDrainScheduled;
+            event = head;
+            head = null;
+            tail = null;
         } finally {
             lock.unlock();
         }
-        writer.appendAll(drained);
-        return drained.size();
-    }
-
-    private void drainBeforeRequests() {
-        pacedDrainScheduled = false;
-        drainEvents();
+        return event == null ? 0 : writer.appendAll(event, nowNanos);
     }
 
     /** Reads the counter that the loop writes only when the last observed value does not suffice. */

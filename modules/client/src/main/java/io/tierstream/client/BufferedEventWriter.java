@@ -65,7 +65,7 @@ final class BufferedEventWriter implements EventWriter {
     @Override
     public void flush() {
         loop.runOperation(() -> {
-            buffer.drainEvents();
+            buffer.drainEvents(loop.getLoop().getNanos());
             return writer.flush();
         });
     }

@@ -1,5 +1,4 @@
 package io.tierstream.client;
-import io.tierstream.protocol.runtime.Knobs;
 
 import io.tierstream.protocol.runtime.EventLoop;
 import java.util.ArrayList;
@@ -50,7 +49,7 @@ final class DrainScheduler {
         long nowNanos = loop.getNanos();
         int eventCount = 0;
         for (AppendBuffer buffer : drainedBuffers) {
-            eventCount += buffer.drainEvents();
+            eventCount += buffer.drainEvents(nowNanos);
         }
         drainedBuffers.clear();
         boolean busy = eventCount > 1 || (eventCount == 1 && nowNanos - lastDrainNanos < POLL_INTERVAL_NANOS);
@@ -61,6 +60,6 @@ final class DrainScheduler {
                 return;
             }
         }
-        loop.schedule(Knobs.drain * 1000L, drainTask);
+        loop.schedule(POLL_INTERVAL_NANOS, drainTask);
     }
 }

@@ -191,9 +191,7 @@ public final class LoadGenerator implements AppendCallback {
             failure.compareAndSet(null, error);
             return;
         }
-        int counterIndex = (int) (context & ((1 << COUNTER_INDEX_BITS) - 1));
-        // A key has one writer, whose callbacks run on one thread.
-        acknowledgedCounts.setRelease(counterIndex, acknowledgedCounts.getPlain(counterIndex) + 1);
+        acknowledgedCounts.incrementAndGet((int) (context & ((1 << COUNTER_INDEX_BITS) - 1)));
         long nowMicros = clock.getMicros();
         appendLatencies.recordLatency(context >>> COUNTER_INDEX_BITS, nowMicros);
         lastAcknowledgementMicros.accumulate(nowMicros);

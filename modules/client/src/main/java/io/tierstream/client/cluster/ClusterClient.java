@@ -1,5 +1,4 @@
 package io.tierstream.client.cluster;
-import io.tierstream.protocol.runtime.Connector;
 
 import io.tierstream.protocol.message.ControllerMessage.GetLayout;
 import io.tierstream.protocol.message.ControllerMessage.GetView;
@@ -25,7 +24,6 @@ public final class ClusterClient {
     private static final long STALL_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final EventLoop loop;
-    private final Connector multiplexer;
     private final long requestTimeoutNanos;
     private final ViewTracker viewTracker;
     private final ControllerClient controllerClient;
@@ -37,7 +35,6 @@ public final class ClusterClient {
     /** Creates a client that starts from {@code endpoints}, which may be any nodes. It connects on first use. */
     public ClusterClient(EventLoop loop, List<Address> endpoints, Duration requestTimeout) {
         this.loop = loop;
-        this.multiplexer = loop.createMultiplexer();
         this.requestTimeoutNanos = requestTimeout.toNanos();
         this.viewTracker = new ViewTracker(loop, endpoints);
         this.controllerClient = new ControllerClient(loop, endpoints);
@@ -46,10 +43,6 @@ public final class ClusterClient {
             controllerClient.onViewChanged(view);
             containerClient.onViewChanged(view);
         });
-    }
-
-    public Connector getMultiplexer() {
-        return multiplexer;
     }
 
     public EventLoop getLoop() {

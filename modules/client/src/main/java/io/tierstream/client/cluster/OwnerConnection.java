@@ -1,6 +1,4 @@
 package io.tierstream.client.cluster;
-import io.tierstream.protocol.runtime.Connector;
-import io.tierstream.protocol.runtime.Knobs;
 
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.ExpectCluster;
@@ -37,9 +35,6 @@ public final class OwnerConnection implements ConnectionHandler, ViewTracker.Lis
 
     private final EventLoop loop;
     private final ViewTracker viewTracker;
-    private final Connector connector;
-    private int mode;
-    private int getMode() { return (silenceIsStall ? Knobs.mux : Knobs.rmux) * (1 + Knobs.io); }
     private final int containerId;
     private final boolean silenceIsStall;
     private final Listener listener;
@@ -79,11 +74,6 @@ public final class OwnerConnection implements ConnectionHandler, ViewTracker.Lis
      * @param silenceIsStall true if a healthy container answers promptly, so that a short silence starts fast view polls
      */
     public OwnerConnection(ClusterClient cluster, int containerId, boolean silenceIsStall, Listener listener) {
-        this(cluster, cluster.getMultiplexer(), containerId, silenceIsStall, listener);
-    }
-
-    public OwnerConnection(ClusterClient cluster, Connector connector, int containerId, boolean silenceIsStall, Listener listener) {
-        this.connector = connector;
         this.loop = cluster.getLoop();
         this.viewTracker = cluster.getViewTracker();
         this.containerId = containerId;
@@ -141,7 +131,6 @@ public final class OwnerConnection implements ConnectionHandler, ViewTracker.Lis
         silenceTimeoutNanos = INITIAL_SILENCE_TIMEOUT_NANOS;
         backoff.reset();
         listener.onMessage(message);
-        if (mode != getMode() && connection != null) { reconnect("mode"); listener.onOwnerChanged(); }
     }
 
     @Override
@@ -179,8 +168,7 @@ public final class OwnerConnection implements ConnectionHandler, ViewTracker.Lis
             viewTracker.reportStall();
             return;
         }
-        mode = getMode();
-        connection = (mode > 0 ? connector : (Connector) loop::connect).connect(address, Service.ofContainer(containerId), this);
+        connection = loop.connect(address, Service.ofContainer(containerId), this);
         connection.send(new ExpectCluster(viewTracker.getView().clusterId()));
         silenceStartNanos = loop.getNanos();
         listener.onConnected();

@@ -1,5 +1,4 @@
 package io.tierstream.client.writer;
-import io.tierstream.protocol.runtime.Connector;
 
 import io.netty.buffer.ByteBuf;
 import io.tierstream.client.cluster.ClusterClient;
@@ -46,9 +45,7 @@ final class AppendChannel implements OwnerConnection.Listener {
     private final EventLoop loop;
     private final OwnerConnection connection;
     private final RequestPacer pacer;
-    private final Prefetcher prefetcher = new Prefetcher();
-    private final Runnable sendTask = this::runSendTask;
-    private final Runnable pacedSendTask = this::sendPacedRequests;
+    private final Runnable sendTask = this::sendRequests;
     private final Deque<SegmentQueue> sendOrder = new ArrayDeque<>(4);
     private final List<SegmentQueue> selectedQueues = new ArrayList<>();
     /** For each request in flight, the number that follows its last batch. */
@@ -64,12 +61,12 @@ final class AppendChannel implements OwnerConnection.Listener {
     private boolean urgent;
     private boolean probing;
     private boolean sendTaskQueued;
-    private boolean awaitingRound;
+    private @Nullable Timer pacingTimer;
 
-    AppendChannel(ClusterClient cluster, Connector connector, int containerId, RequestPacer pacer) {
+    AppendChannel(ClusterClient cluster, int containerId, long maxBatchDelayNanos) {
         this.loop = cluster.getLoop();
-        this.pacer = pacer;
-        this.connection = new OwnerConnection(cluster, connector, containerId, true, this);
+        this.pacer = new RequestPacer(maxBatchDelayNanos, loop.getNanos());
+        this.connection = new OwnerConnection(cluster, containerId, true, this);
     }
 
     /** Notes that {@code queue} has {@code addedBytes} more to send. */
@@ -83,13 +80,16 @@ final class AppendChannel implements OwnerConnection.Listener {
                 connection.startWaiting();
             }
         }
-        scheduleSend();
+        if (pacingTimer == null || unsentBytes >= EFFICIENT_REQUEST_BYTES) {
+            queueSendTask();
+        }
     }
 
     /** Notes that {@code queue} has events that should not wait for more. */
     void scheduleQueueUrgently(SegmentQueue queue) {
         urgent = true;
         scheduleQueue(queue, 0);
+        queueSendTask();
     }
 
     void cancelReadyWait(SegmentQueue queue) {
@@ -121,7 +121,7 @@ final class AppendChannel implements OwnerConnection.Listener {
 
     @Override
     public void onConnected() {
-        scheduleSend();
+        queueSendTask();
     }
 
     @Override
@@ -175,42 +175,43 @@ final class AppendChannel implements OwnerConnection.Listener {
                 && connection.isConnected();
     }
 
-    private boolean isRequestDue() {
-        return urgent || unsentBytes >= EFFICIENT_REQUEST_BYTES;
-    }
-
-    private void scheduleSend() {
-        if (isRequestDue()) {
-            if (!sendTaskQueued && canSend()) {
-                sendTaskQueued = true;
-                loop.execute(sendTask);
-            }
-        } else if (!awaitingRound && !sendOrder.isEmpty()) {
-            awaitingRound = true;
-            pacer.scheduleSend(pacedSendTask);
+    private void queueSendTask() {
+        if (!sendTaskQueued && canSend()) {
+            sendTaskQueued = true;
+            loop.execute(sendTask);
         }
     }
 
-    private void runSendTask() {
+    private void sendRequests() {
         sendTaskQueued = false;
-        sendDueRequests();
-    }
-
-    private void sendPacedRequests() {
-        awaitingRound = false;
-        urgent = !sendOrder.isEmpty();
-        sendDueRequests();
-    }
-
-    private void sendDueRequests() {
-        while (isRequestDue() && canSend()) {
+        while (canSend()) {
+            long nowNanos = loop.getNanos();
+            long delayNanos = urgent || unsentBytes >= EFFICIENT_REQUEST_BYTES
+                    ? 0
+                    : pacer.getDelayNanos(nowNanos, !requestEndNumbers.isEmpty());
+            if (delayNanos > 0) {
+                if (pacingTimer == null) {
+                    pacingTimer = loop.schedule(delayNanos, this::handlePacingTimeout);
+                }
+                return;
+            }
+            if (pacingTimer != null) {
+                pacingTimer.cancel();
+                pacingTimer = null;
+            }
             int requestBytes = selectBatches(probing ? SegmentQueue.PROBE_BYTES : MAX_REQUEST_BYTES);
             if (requestBytes > 0) {
-                sendSelectedBatches(requestBytes, loop.getNanos());
+                sendSelectedBatches(requestBytes, nowNanos);
             }
             unsentBytes = 0;
             urgent = !sendOrder.isEmpty(); // What did not fit has already waited.
         }
+    }
+
+    private void handlePacingTimeout() {
+        pacingTimer = null;
+        urgent = !sendOrder.isEmpty();
+        sendRequests();
     }
 
     /** Moves queues from the send order to {@code selectedQueues}, and returns the length of their batches. */
@@ -251,14 +252,12 @@ final class AppendChannel implements OwnerConnection.Listener {
         }
         selectedQueues.clear();
         requestEndNumbers.add(sentBatches.getEndNumber());
-        pacer.recordRequest(requestEventCount);
+        pacer.recordRequest(nowNanos, requestEventCount);
         connection.send(new Append(batches));
     }
 
     private void handleResult(AppendResult result) {
         probing = false;
-        pacer.recordResult(result.batchingPercent());
-        sentBatches.prefetchQueues(prefetcher, result.batchCount());
         while (!requestEndNumbers.isEmpty() && requestEndNumbers.element() <= result.batchCount()) {
             requestEndNumbers.remove();
         }
@@ -290,7 +289,7 @@ final class AppendChannel implements OwnerConnection.Listener {
         if (sentBatches.isEmpty()) {
             queuesWithEarlyReady.clear();
         }
-        scheduleSend();
+        queueSendTask();
     }
 
     private void handleRefusal(SegmentQueue queue, Refusal refusal) {

@@ -1,5 +1,4 @@
 package io.tierstream.client.writer;
-import io.tierstream.protocol.runtime.Connector;
 
 import io.tierstream.client.cluster.ClusterClient;
 import java.util.BitSet;
@@ -9,23 +8,17 @@ import java.util.TreeMap;
 /** The channels that a group of writers shares, one for each container, and their writer handles. Confined to its loop. */
 final class ChannelPool {
     private final ClusterClient cluster;
-    private final RequestPacer pacer;
-    private final Connector multiplexer;
+    private final long maxBatchDelayNanos;
     private final Map<Integer, AppendChannel> channels = new TreeMap<>();
     private final BitSet usedHandles = new BitSet();
 
     ChannelPool(ClusterClient cluster, long maxBatchDelayNanos) {
         this.cluster = cluster;
-        this.pacer = new RequestPacer(cluster.getLoop(), maxBatchDelayNanos);
-        this.multiplexer = cluster.getLoop().createMultiplexer();
-    }
-
-    RequestPacer getPacer() {
-        return pacer;
+        this.maxBatchDelayNanos = maxBatchDelayNanos;
     }
 
     AppendChannel getChannel(int containerId) {
-        return channels.computeIfAbsent(containerId, id -> new AppendChannel(cluster, multiplexer, id, pacer));
+        return channels.computeIfAbsent(containerId, id -> new AppendChannel(cluster, id, maxBatchDelayNanos));
     }
 
     /** Returns the smallest free handle, which is valid on every channel of the pool. */

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** An accepted, unacknowledged event. Once routed, it is in the linked list of one segment queue. */
+/** An accepted, unacknowledged event. It is in one linked list at a time: the append buffer's, then a segment queue's. */
 public final class PendingEvent {
     /** An estimate of the memory that an event occupies besides its record. */
     private static final int OVERHEAD_BYTES = 72;
@@ -47,6 +47,11 @@ public final class PendingEvent {
                                     .formatted(newSequence, previousSequence));
         }
         sequence = newSequence;
+    }
+
+    /** Extends a list that has not been passed to a writer yet. */
+    public void linkNext(PendingEvent event) {
+        next = event;
     }
 
     /** Returns the bytes that the event occupies in an {@link AppendBatch}. */

@@ -1,94 +1,30 @@
 package io.tierstream.client.writer;
 
-import io.tierstream.protocol.runtime.EventLoop;
-import java.util.ArrayDeque;
-import java.util.Queue;
-
 /**
- * Sends the small requests of one {@link ChannelPool} in rounds, so that under load requests grow instead of multiplying.
- * The interval is the share of {@code maxDelayNanos} that the busiest container asks for. The first events after a silent
- * interval are not delayed. Nor is a caller that waits for each acknowledgement, since there is nothing to batch its events
- * with. Confined to its event loop.
+ * Decides when a connection may send a request that is not full. It is a token bucket of one request per
+ * {@code maxDelayNanos}: sporadic events are never delayed, and under load requests grow instead of multiplying. A caller
+ * that waits for each acknowledgement is not delayed either, since there is nothing to batch its events with.
  */
 final class RequestPacer {
-    private final EventLoop loop;
+    private static final int BURST_REQUEST_COUNT = 8;
+
     private final long maxDelayNanos;
-    private final Queue<Runnable> drainTasks = new ArrayDeque<>(1);
-    private final Queue<Runnable> sendTasks = new ArrayDeque<>(1);
-    private final Runnable roundTask = this::runRound;
-    private boolean roundScheduled;
-    private long lastRoundNanos;
-    private int eventCountSinceRound;
-    private boolean answeredSinceRound;
-    private int maxPercentSinceRound;
-    private long intervalNanos;
+    private long nextSendNanos;
+    private int lastEventCount;
 
-    RequestPacer(EventLoop loop, long maxDelayNanos) {
-        this.loop = loop;
+    RequestPacer(long maxDelayNanos, long nowNanos) {
         this.maxDelayNanos = maxDelayNanos;
-        this.lastRoundNanos = loop.getNanos();
+        this.nextSendNanos = nowNanos - BURST_REQUEST_COUNT * maxDelayNanos;
     }
 
-    /** Returns whether the next round has to wait for the end of an interval. */
-    boolean isPacing() {
-        return intervalNanos > 0 && !(answeredSinceRound && eventCountSinceRound <= 1);
+    /** Returns how long the next request should wait, between 0 and {@code maxDelayNanos}. */
+    long getDelayNanos(long nowNanos, boolean requestInFlight) {
+        return !requestInFlight && lastEventCount <= 1 ? 0 : Math.max(nextSendNanos - nowNanos, 0);
     }
 
-    /** Runs {@code task} at the start of the next round, which then sends the events that the task appends. */
-    void scheduleDrain(Runnable task) {
-        drainTasks.add(task);
-        scheduleRound();
-    }
-
-    /** Runs {@code task} in the running round, or else in the next one. */
-    void scheduleSend(Runnable task) {
-        sendTasks.add(task);
-        scheduleRound();
-    }
-
-    void recordRequest(int eventCount) {
-        eventCountSinceRound += eventCount;
-    }
-
-    void recordResult(int batchingPercent) {
-        answeredSinceRound = true;
-        maxPercentSinceRound = Math.max(maxPercentSinceRound, Math.min(batchingPercent, 100));
-    }
-
-    private void scheduleRound() {
-        if (roundScheduled) {
-            return;
-        }
-        roundScheduled = true;
-        long nowNanos = loop.getNanos();
-        long delayNanos = isPacing() ? Math.max(lastRoundNanos + intervalNanos - nowNanos, 0) : 0;
-        lastRoundNanos = nowNanos + delayNanos;
-        if (delayNanos > 0) {
-            loop.schedule(delayNanos, roundTask);
-        } else {
-            loop.execute(roundTask);
-        }
-    }
-
-    private void runRound() {
-        if (answeredSinceRound) {
-            intervalNanos = maxDelayNanos * maxPercentSinceRound / 100;
-            if (maxDelayNanos > 0) { intervalNanos = io.tierstream.protocol.runtime.Knobs.pace * 10L * (io.tierstream.protocol.runtime.Knobs.fixed > 0 ? 100 : maxPercentSinceRound); } //KNOB
-        }
-        answeredSinceRound = false;
-        maxPercentSinceRound = 0;
-        eventCountSinceRound = 0;
-        runQueuedTasks(drainTasks);
-        runQueuedTasks(sendTasks);
-        roundScheduled = false;
-        if (!drainTasks.isEmpty() || !sendTasks.isEmpty()) {
-            scheduleRound();
-        }
-    }
-
-    private static void runQueuedTasks(Queue<Runnable> tasks) {
-        for (int remainingCount = tasks.size(); remainingCount > 0; remainingCount--) {
-            tasks.remove().run();
-        }
+    void recordRequest(long nowNanos, int eventCount) {
+        long balanceNanos = Math.min(nowNanos - nextSendNanos, (BURST_REQUEST_COUNT - 1) * maxDelayNanos);
+        nextSendNanos = nowNanos - Math.max(balanceNanos, 0) + maxDelayNanos;
+        lastEventCount = eventCount;
     }
 }

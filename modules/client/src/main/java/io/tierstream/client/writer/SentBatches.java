@@ -51,11 +51,6 @@ final class SentBatches {
         return queue != null && queue.getAttempt() == attempts[index] ? queue : null;
     }
 
-    /** Prefetches the queues of the batches below {@code batchCount}. */
-    void prefetchQueues(Prefetcher prefetcher, long batchCount) {
-        prefetcher.prefetchQueues(queues, getIndex(firstNumber), (int) (batchCount - firstNumber));
-    }
-
     /** Removes the oldest batch, and returns its event count. */
     int removeFirst() {
         int index = getIndex(firstNumber++);

@@ -47,7 +47,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StreamWriter {
     private static final long LOOKUP_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-    private static final int MAX_ROUTING_GROUP_SIZE = 127;
 
     private final ClusterClient cluster;
     private final EventLoop loop;
@@ -57,7 +56,6 @@ public final class StreamWriter {
     private final long deliveryTimeoutNanos;
     private final int handle;
     private final EventRouter router;
-    private final Prefetcher prefetcher = new Prefetcher();
     private final KeyRouter keyRouter;
     private final LongObjectMap<SegmentQueue> queues = new LongObjectHashMap<>();
     private final Deque<FlushRequest> flushRequests = new ArrayDeque<>(1);
@@ -135,29 +133,20 @@ public final class StreamWriter {
     public void append(long sequence, byte[] record, AppendCallback callback, long context) {
         var event = new PendingEvent(record, callback, context);
         event.assignSequence(sequence, lastSequence);
-        appendAll(List.of(event));
+        addEvent(event, loop.getNanos());
     }
 
-    /** Appends events whose sequences are assigned. */
-    public void appendAll(List<PendingEvent> events) {
-        if (failure != null) {
-            events.forEach(event -> event.complete(failure));
-            return;
+    /** Appends the events that are linked from {@code first}, whose sequences are assigned, and returns their number. */
+    public int appendAll(PendingEvent first, long nowNanos) {
+        int eventCount = 0;
+        PendingEvent event = first;
+        while (event != null) {
+            PendingEvent next = event.next;
+            addEvent(event, nowNanos);
+            eventCount++;
+            event = next;
         }
-        for (int index = 0; index < events.size(); index += MAX_ROUTING_GROUP_SIZE) {
-            addEvents(events.subList(index, Math.min(index + MAX_ROUTING_GROUP_SIZE, events.size())));
-        }
-    }
-
-    /** If requests are being delayed, arranges that {@code task} runs just before the next ones, and returns true. */
-    public boolean tryScheduleBeforeRequests(Runnable task) {
-        RequestPacer pacer = channels.getPacer();
-        if (!pacer.isPacing()) {
-            return false;
-        }
-        if (io.tierstream.protocol.runtime.Knobs.align == 0) { return false; } //KNOB
-        pacer.scheduleDrain(task);
-        return true;
+        return eventCount;
     }
 
     /** Returns a future that completes after the callbacks of all events appended so far, or fails with the session. */
@@ -215,25 +204,18 @@ public final class StreamWriter {
         releaseListener.run();
     }
 
-    /** Routes a group of events in stages, so that the cache misses of each stage overlap. */
-    private void addEvents(List<PendingEvent> events) {
-        long nowNanos = loop.getNanos();
-        lastSequence = events.get(events.size() - 1).sequence;
-        pendingEventCount += events.size();
+    private void addEvent(PendingEvent event, long nowNanos) {
+        if (failure != null) {
+            event.complete(failure);
+            return;
+        }
+        lastSequence = event.sequence;
+        event.startNanos = nowNanos;
+        pendingEventCount++;
         if (deliveryTimer == null) {
             deliveryTimer = loop.schedule(deliveryTimeoutNanos, this::checkDeliveryTimeout);
         }
-        prefetcher.prefetchRecords(events);
-        var targets = new SegmentQueue[2 * Integer.highestOneBit(events.size())];
-        for (int index = 0; index < events.size(); index++) {
-            targets[index] = findQueue(events.get(index));
-        }
-        prefetcher.prefetchQueues(targets, 0, events.size());
-        for (int index = 0; index < events.size(); index++) {
-            PendingEvent event = events.get(index);
-            event.startNanos = nowNanos;
-            targets[index].addEvent(event);
-        }
+        routeEvent(event);
     }
 
     /** Completes the acknowledged events that are linked from {@code first}. */
@@ -304,15 +286,14 @@ public final class StreamWriter {
         }
     }
 
-    private SegmentQueue findQueue(PendingEvent event) {
+    private void routeEvent(PendingEvent event) {
         int intervalIndex = router.findIntervalIndex(segments, keyRouter, event.record);
-        if (io.tierstream.protocol.runtime.Knobs.qbi == 0) { return getQueue(segments.getSegment(intervalIndex)); } //KNOB
         SegmentQueue queue = queuesByInterval[intervalIndex];
         if (queue == null) {
             queue = getQueue(segments.getSegment(intervalIndex));
             queuesByInterval[intervalIndex] = queue;
         }
-        return queue;
+        queue.addEvent(event);
     }
 
     private SegmentQueue getQueue(SegmentInfo segment) {
@@ -344,7 +325,7 @@ public final class StreamWriter {
                 }
             }
         }
-        removeQueues(supersededQueues).forEach(event -> findQueue(event).addEvent(event));
+        removeQueues(supersededQueues).forEach(this::routeEvent);
         for (SegmentInfo segment : learned) {
             SegmentQueue queue = queues.get(segment.segmentId());
             if (queue != null) {

@@ -169,7 +169,7 @@ final class FakeContainerConnection implements ConnectionHandler {
             }
         }
         if (batchCount > reportedBatchCount && !cluster.silentContainerIds.contains(containerId)) {
-            connection.send(new AppendResult(batchCount, List.copyOf(refusals), List.copyOf(duplicates), cluster.batchingPercent));
+            connection.send(new AppendResult(batchCount, List.copyOf(refusals), List.copyOf(duplicates)));
             reportedBatchCount = batchCount;
             refusals.clear();
             duplicates.clear();

@@ -32,11 +32,9 @@ public sealed interface AppendMessage extends Message {
     /**
      * A cumulative result. Of the batches below {@code batchCount} that no earlier result covered, those in
      * {@code refusals} were not stored, and every other one is durable. Both lists are in batch order.
-     *
-     * @param batchingPercent from 0 to 100, the share of its longest batch delay that the client should use
      */
     @TypeId(13)
-    record AppendResult(long batchCount, List<Refusal> refusals, List<Duplicates> duplicates, int batchingPercent)
+    record AppendResult(long batchCount, List<Refusal> refusals, List<Duplicates> duplicates)
             implements AppendMessage {}
 
     /** Tells a connection that was refused with {@code SEGMENT_NOT_READY} that the segment is now active. */

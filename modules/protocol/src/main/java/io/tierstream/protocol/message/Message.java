@@ -14,7 +14,6 @@ public sealed interface Message
                 Message.Success,
                 Message.Failure,
                 Message.ExpectCluster,
-                ChannelMessage,
                 AppendMessage,
                 ReadMessage,
                 JournalMessage,

@@ -1,6 +1,4 @@
 package io.tierstream.protocol.netty;
-import io.netty.channel.uring.IoUringChannelOption;
-import io.netty.channel.uring.IoUringSocketChannel;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -54,9 +52,7 @@ final class ChannelInput extends ChannelInboundHandlerAdapter {
     static void install(Channel channel, Receiver receiver, @Nullable ChannelHandler tlsHandler) {
         var input = new ChannelInput(receiver);
         channel.config().setAllocator(NettyRuntime.getAllocator());
-        if (tlsHandler == null && channel instanceof IoUringSocketChannel) {
-            channel.config().setOption(IoUringChannelOption.IO_URING_BUFFER_GROUP_ID, (short) 1);
-        } else if (tlsHandler == null) {
+        if (tlsHandler == null) {
             channel.config().setRecvByteBufAllocator(input.new ReadBufferSource());
         } else {
             channel.config()

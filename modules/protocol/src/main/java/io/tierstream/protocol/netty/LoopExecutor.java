@@ -1,9 +1,4 @@
 package io.tierstream.protocol.netty;
-import java.util.IdentityHashMap;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
-import io.tierstream.protocol.runtime.Knobs;
 
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.SingleThreadIoEventLoop;
@@ -26,14 +21,12 @@ final class LoopExecutor extends SingleThreadIoEventLoop {
     private final Queue<Runnable> tasks = PlatformDependent.newMpscQueue();
     private final Queue<Runnable> flushTasks = new ArrayDeque<>();
     private final Consumer<Throwable> fatalErrorHandler;
-    private final PollModerator moderator;
-    private final Map<LoopExecutor, List<Runnable>> batchesByTarget = new IdentityHashMap<>();
+    private final PollModerator moderator = new PollModerator();
     private volatile boolean stopped;
 
     LoopExecutor(String threadName, IoHandlerFactory ioHandlerFactory, Consumer<Throwable> fatalErrorHandler) {
         super(null, createThreadFactory(threadName), ioHandlerFactory);
         this.fatalErrorHandler = fatalErrorHandler;
-        this.moderator = new PollModerator(threadName);
     }
 
     private static ThreadFactory createThreadFactory(String threadName) {
@@ -62,19 +55,6 @@ final class LoopExecutor extends SingleThreadIoEventLoop {
         flushTasks.add(flushTask);
     }
 
-    /** Queues {@code task} on {@code target} at the end of this iteration, together with the others for it. */
-    void submitBatched(LoopExecutor target, Runnable task) {
-        if (batchesByTarget.isEmpty()) {
-            submitFlush(this::submitBatches);
-        }
-        batchesByTarget.computeIfAbsent(target, key -> new ArrayList<>()).add(task);
-    }
-
-    private void submitBatches() {
-        batchesByTarget.forEach((target, batch) -> target.submitTask(() -> batch.forEach(target::runTaskGuarded)));
-        batchesByTarget.clear();
-    }
-
     /** Runs state machine code now, unless the loop has stopped. Called on the loop. */
     void runTaskGuarded(Runnable task) {
         if (!stopped) {
@@ -96,20 +76,16 @@ final class LoopExecutor extends SingleThreadIoEventLoop {
 
     @Override
     protected boolean hasTasks() {
-        return hasWork() || (Knobs.spin > 0 && moderator.isBusy());
-    }
-
-    private boolean hasWork() {
         return super.hasTasks() || !tasks.isEmpty() || !flushTasks.isEmpty();
     }
 
     @Override
     protected int runIo() {
-        if (!hasWork()) {
+        if (!hasTasks()) {
             moderator.awaitNextPoll();
         }
         int eventCount = super.runIo();
-        moderator.recordPoll(eventCount + (Knobs.thr < 120 ? tasks.size() : 0));
+        moderator.recordPoll(eventCount);
         for (int remainingCount = tasks.size(); remainingCount > 0; remainingCount--) {
             runTaskGuarded(tasks.remove());
         }

@@ -1,5 +1,4 @@
 package io.tierstream.protocol.netty;
-import io.tierstream.protocol.runtime.Connector;
 
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.util.concurrent.Future;
@@ -75,11 +74,6 @@ final class NettyEventLoop implements EventLoop {
         return localServer == null
                 ? SocketConnection.connect(this, address, service, handler)
                 : LocalConnection.connect(this, localServer.findBinding(service), handler);
-    }
-
-    @Override
-    public Connector createMultiplexer() {
-        return new ClientMultiplexer(this);
     }
 
     /** Turns a call from another thread, which would be a data race, into an immediate failure. */

@@ -1,6 +1,4 @@
 package io.tierstream.protocol.netty;
-import java.util.ArrayList;
-import io.tierstream.protocol.runtime.Knobs;
 
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -32,8 +30,6 @@ import org.jspecify.annotations.Nullable;
 public final class NettyServer implements ServiceRegistry {
     private final Map<Service, ServiceBinding> bindings = new ConcurrentHashMap<>();
     private final ConnectionLimiter limiter = new ConnectionLimiter();
-    private final List<NettyEventLoop> socketLoops = new ArrayList<>();
-    private int socketCount;
     private final Address address;
     private final NettyEventLoop acceptLoop;
 
@@ -49,7 +45,7 @@ public final class NettyServer implements ServiceRegistry {
                         Tls tls = acceptLoop.getRuntime().getTls();
                         ChannelInput.install(
                                 channel,
-                                new Handshake(acceptLoop, channel, NettyServer.this::findBinding, limiter),
+                                new Handshake(acceptLoop, channel, bindings::get, limiter),
                                 tls == null
                                         ? null
                                         : new OptionalSslHandler(Objects.requireNonNull(tls.serverContext())));
@@ -111,14 +107,6 @@ public final class NettyServer implements ServiceRegistry {
 
     @Nullable
     ServiceBinding findBinding(Service service) {
-        if (service.equals(Service.MULTIPLEXER)) {
-            List<NettyEventLoop> loops = Knobs.io > 0 ? socketLoops : bindings.entrySet().stream().filter(e -> e.getKey().kind() == Service.Kind.CONTAINER).map(e -> e.getValue().getLoop()).toList();
-            while (socketLoops.size() < Knobs.io) {
-                socketLoops.add((NettyEventLoop) acceptLoop.getRuntime().createLoop("socket-" + socketLoops.size()));
-            }
-            NettyEventLoop loop = loops.get(socketCount++ % (Knobs.io > 0 ? Knobs.io : loops.size()));
-            return new ServiceBinding(loop, socket -> new ServerMultiplexer(loop, (SocketConnection) socket, this));
-        }
         return bindings.get(service);
     }
 }

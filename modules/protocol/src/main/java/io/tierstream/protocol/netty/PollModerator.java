@@ -1,5 +1,4 @@
 package io.tierstream.protocol.netty;
-import io.tierstream.protocol.runtime.Knobs;
 
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -21,22 +20,18 @@ final class PollModerator {
     private long lastPollNanos;
     private boolean busy;
 
-    private final int kind;
-    PollModerator(String name) { kind = name.startsWith("container") ? 0 : name.startsWith("journal") ? 1 : name.startsWith("socket") ? 2 : 3; }
     void awaitNextPoll() {
-        long POLL_INTERVAL_NANOS = 1000L * (kind == 0 ? Knobs.pc : kind == 1 ? Knobs.pj : kind == 2 ? Knobs.pi : Knobs.pk);
         if (busy) {
             LockSupport.parkNanos(lastPollNanos + POLL_INTERVAL_NANOS - System.nanoTime());
         }
     }
 
-    boolean isBusy() { return busy && (kind != 1 || Knobs.spin > 1); }
     void recordPoll(int eventCount) {
         long nowNanos = System.nanoTime();
         windowEventCount += eventCount;
         long elapsedNanos = nowNanos - windowStartNanos;
         if (elapsedNanos >= RATE_WINDOW_NANOS) {
-            busy = windowEventCount * RATE_WINDOW_NANOS >= Knobs.thr * elapsedNanos;
+            busy = windowEventCount * RATE_WINDOW_NANOS >= MIN_EVENTS_PER_WINDOW * elapsedNanos;
             windowStartNanos = nowNanos;
             windowEventCount = 0;
         }

@@ -66,7 +66,6 @@ final class SocketConnection extends AbstractConnection implements ChannelInput.
     private boolean watched;
     private boolean outputBacklogged;
     private long flushedBytes;
-    private volatile long publishedQueuedBytes;
     private long receivedFrameCount;
 
     SocketConnection(NettyEventLoop loop) {
@@ -160,9 +159,6 @@ final class SocketConnection extends AbstractConnection implements ChannelInput.
         }
         long backlogBytes = getBacklogBytes();
         watched = backlogBytes > 0;
-        if (publishedQueuedBytes != backlogBytes) {
-            publishedQueuedBytes = backlogBytes;
-        }
         return backlogBytes;
     }
 
@@ -177,11 +173,6 @@ final class SocketConnection extends AbstractConnection implements ChannelInput.
     /** Returns whether the input waits for the service, and not for the peer. */
     boolean isWaitingForService() {
         return readPaused && getQueuedBytes() < StallMonitor.MIN_WATCHED_OUTPUT_BYTES;
-    }
-
-    /** Returns the backlog at the last flush or check. Thread-safe. */
-    long getPublishedQueuedBytes() {
-        return publishedQueuedBytes;
     }
 
     private boolean mayBeClient() {

@@ -37,9 +37,4 @@ public interface EventLoop extends Executor {
      * or an unregistered service is reported through {@link ConnectionHandler#onClosed}.
      */
     Connection connect(Address address, Service service, ConnectionHandler handler);
-
-    /** Returns a connector whose connections to the containers of one node may share a socket. */
-    default Connector createMultiplexer() {
-        return this::connect;
-    }
 }

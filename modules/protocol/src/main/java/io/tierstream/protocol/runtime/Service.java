@@ -18,9 +18,6 @@ public record Service(Kind kind, int id) {
     /** Serves a secured node's copy of the token table to other nodes. */
     public static final Service TOKEN_TABLE = new Service(Kind.TOKEN_TABLE, 0);
 
-    /** Carries the connections of one client to several containers. */
-    public static final Service MULTIPLEXER = new Service(Kind.MULTIPLEXER, 0);
-
     /** Encoded by ordinal: add constants only at the end. */
     public enum Kind {
         CONTROLLER,
@@ -29,8 +26,7 @@ public record Service(Kind kind, int id) {
         CONTAINER,
         /** The owner's end of a container's log, which journal replicas ask to truncate. */
         CONTAINER_LOG,
-        TOKEN_TABLE,
-        MULTIPLEXER
+        TOKEN_TABLE
     }
 
     public static Service ofContainer(int containerId) {

@@ -135,7 +135,7 @@ public final class AppendConnection {
             refusals = concatenate(earlier.refusals(), refusals);
             duplicates = concatenate(earlier.duplicates(), duplicates);
         }
-        pendingResults.addLast(new PendingResult(endIndex, new AppendResult(batchCount, refusals, duplicates, service.getBatchingPercent())));
+        pendingResults.addLast(new PendingResult(endIndex, new AppendResult(batchCount, refusals, duplicates)));
         refusals = List.of();
         duplicates = List.of();
         if (!extendsLast) {

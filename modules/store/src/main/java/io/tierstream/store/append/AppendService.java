@@ -46,7 +46,6 @@ public final class AppendService {
     private final LoadMeter loadMeter;
     private final AppendClock clock;
     private final AppendThrottle throttle;
-    private final BatchingLevel batchingLevel;
     private final KeyScanner scanner = new KeyScanner();
     private final Set<AppendConnection> pausedConnections = new LinkedHashSet<>();
     private final Map<Long, Set<AppendConnection>> connectionsByAwaitedSegment = new TreeMap<>();
@@ -58,7 +57,6 @@ public final class AppendService {
         this.loadMeter = loadMeter;
         this.clock = context.clock();
         this.throttle = new AppendThrottle(context);
-        this.batchingLevel = new BatchingLevel(context.loop().getNanos());
     }
 
     public AppendConnection createConnection(Connection connection) {
@@ -67,11 +65,6 @@ public final class AppendService {
 
     public void setQuotaShares(List<QuotaShare> shares) {
         throttle.setQuotaShares(shares);
-    }
-
-    /** See {@link BatchingLevel}. */
-    public int getBatchingPercent() {
-        return batchingLevel.getPercent();
     }
 
     public boolean isPacing() {
@@ -301,6 +294,5 @@ public final class AppendService {
     void appendEvents(LoggedSession session, AcceptedEvents events) {
         context.writer().appendEvents(session, events, appendTimeMicros, nowNanos);
         loadMeter.recordEvents(events);
-        batchingLevel.recordEvents(events.eventCount(), nowNanos);
     }
 }

@@ -129,7 +129,7 @@ final class ContainerServices {
 
     void onCommitted(long endIndex) {
         context.writer().onCommitted(endIndex);
-        readService.onCommitted(appendService.getBatchingPercent());
+        readService.onCommitted();
         appendService.onCommitted();
         tierer.advanceTiering();
         truncator.advanceTruncation();

@@ -1,5 +1,4 @@
 package io.tierstream.store.log;
-import io.tierstream.protocol.runtime.Knobs;
 
 import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.codec.RecordCodec;
@@ -248,13 +247,6 @@ public final class LogWriter {
     }
 
     private void scheduleFlush() {
-        if (Knobs.cut > 0) {
-            if (!flushScheduled && openIndex - committedIndex < MAX_PIPELINED_PARTIAL_ENTRIES) {
-                flushScheduled = true;
-                loop.schedule(Math.max(0, lastCutNanos + Knobs.cut * 1000L - loop.getNanos()), flushTask);
-            }
-            return;
-        }
         if (!flushScheduled && (openIndex == committedIndex || isPipelinedCutDue())) {
             flushScheduled = true;
             loop.execute(flushTask);

@@ -1,7 +1,4 @@
 package io.tierstream.store.read;
-import io.tierstream.protocol.runtime.Timer;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.TimeUnit;
 
 import io.tierstream.protocol.runtime.Connection;
 import io.tierstream.store.catalog.Catalog;
@@ -11,20 +8,15 @@ import java.util.Set;
 
 /** The readers of a container. */
 public final class ReadService {
-    private static final long MAX_PUSH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
-
     private final ContainerContext context;
     private final Catalog catalog;
     private final JournalReadQueue journalReads;
     private final Set<ReadCursor> cursors = new LinkedHashSet<>();
-    private long lastPushNanos;
-    private @Nullable Timer pushTimer;
 
     public ReadService(ContainerContext context, Catalog catalog) {
         this.catalog = catalog;
         this.context = context;
         this.journalReads = new JournalReadQueue(context);
-        this.lastPushNanos = context.loop().getNanos();
     }
 
     public ReadCursor createCursor(Connection connection) {
@@ -38,26 +30,8 @@ public final class ReadService {
         cursor.close();
     }
 
-    /**
-     * Pushes newly committed events and seals to every reader that has credit. A push costs a socket call for each reader, so
-     * pushes are at least {@code batchingPercent} of {@link #MAX_PUSH_INTERVAL_NANOS} apart.
-     */
-    public void onCommitted(int batchingPercent) {
-        if (pushTimer != null) {
-            return;
-        }
-        long delayNanos = lastPushNanos + MAX_PUSH_INTERVAL_NANOS * batchingPercent / 100 - context.loop().getNanos();
-        delayNanos = lastPushNanos + io.tierstream.protocol.runtime.Knobs.tail * 10L * batchingPercent - context.loop().getNanos(); //KNOB
-        if (delayNanos > 0 && !cursors.isEmpty()) {
-            pushTimer = context.loop().schedule(delayNanos, this::pushEvents);
-        } else {
-            pushEvents();
-        }
-    }
-
-    private void pushEvents() {
-        pushTimer = null;
-        lastPushNanos = context.loop().getNanos();
+    /** Pushes newly committed events and seals to every reader that has credit. */
+    public void onCommitted() {
         for (ReadCursor cursor : cursors) {
             cursor.sendAvailable();
         }
@@ -69,9 +43,6 @@ public final class ReadService {
     }
 
     public void close() {
-        if (pushTimer != null) {
-            pushTimer.cancel();
-        }
         journalReads.close();
     }
 }
