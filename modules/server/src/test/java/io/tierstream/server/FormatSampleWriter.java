@@ -43,6 +43,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -135,12 +136,13 @@ class FormatSampleWriter {
         }
     }
 
-    /** Leaves a slice with several pages, a lineage mark, and the index pages of a truncation. */
+    /** Leaves slices in key order and in append order, a lineage mark, and the index pages of a truncation. */
     private void writeHistory() throws Exception {
         appendEvents(TRUNCATED_STREAM, 4, 10);
         appendedEvents.clear();
         Instant startTime = Instant.now();
         appendEvents(MAIN_STREAM, 24, 100_000);
+        appendEvents("hashed", 100, 100);
         flushStreams();
         List<Bytes> boundary = List.of(Bytes.ofUtf8("key-1"));
         for (int epoch = 0; epoch < LineageMark.INTERVAL_EPOCHS; epoch += 2) {
@@ -202,19 +204,14 @@ class FormatSampleWriter {
         SMALL_STREAMS.forEach(name -> appendEvents(name, 8, 10));
     }
 
-    /** Some of the small events have a null key or value. */
+    /** Some events have a null value. A short series also has a null key, which prevents a slice in append order. */
     private void appendEvents(String streamName, int eventCount, int valueBytes) {
         WriterOptions options = WriterOptions.DEFAULT.withCallerSequences(SampleCluster.WRITER_ID);
         try (EventWriter writer = cluster.client.createWriter(streamName, options)) {
             for (int index = 0; index < eventCount; index++) {
                 int sequence = nextSequence++;
-                byte[] key = index == 5 ? null : ("key-" + index % 4).getBytes(UTF_8);
-                byte[] value = index == 6
-                        ? null
-                        : "value-%04d"
-                                .formatted(sequence)
-                                .repeat(valueBytes / 10)
-                                .getBytes(UTF_8);
+                byte[] key = index == 5 && eventCount < 100 ? null : ("key-" + index % 4).getBytes(UTF_8);
+                byte[] value = index == 6 ? null : createValue(sequence, valueBytes);
                 long timeMicros = index % 2 == 0 ? EventWriter.NO_EVENT_TIME : 1_700_000_000_000_000L + sequence;
                 List<Header> headers = index % 3 == 0
                         ? List.of(new Header("unit", new byte[] {0, -1}), new Header("unit", null))
@@ -223,6 +220,15 @@ class FormatSampleWriter {
                 appendedEvents.add(SampleCluster.describeContent(streamName, key, value, timeMicros, headers));
             }
         }
+    }
+
+    /** Small values are incompressible, which selects another layout of their slice. */
+    private static byte[] createValue(int sequence, int valueBytes) {
+        byte[] value = "value-%04d".formatted(sequence).repeat(valueBytes / 10).getBytes(UTF_8);
+        if (valueBytes <= 100) {
+            new Random(sequence).nextBytes(value);
+        }
+        return value;
     }
 
     /** Returns when a manifest includes every event. */
