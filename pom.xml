@@ -359,13 +359,6 @@
                     <plugin>
                         <artifactId>maven-source-plugin</artifactId>
                         <version>3.3.1</version>
-                        <executions>
-                            <execution>
-                                <goals>
-                                    <goal>jar-no-fork</goal>
-                                </goals>
-                            </execution>
-                        </executions>
                     </plugin>
                     <plugin>
                         <artifactId>maven-javadoc-plugin</artifactId>
@@ -375,13 +368,6 @@
                             <detectOfflineLinks>false</detectOfflineLinks>
                             <quiet>true</quiet>
                         </configuration>
-                        <executions>
-                            <execution>
-                                <goals>
-                                    <goal>jar</goal>
-                                </goals>
-                            </execution>
-                        </executions>
                     </plugin>
                 </plugins>
             </build>
