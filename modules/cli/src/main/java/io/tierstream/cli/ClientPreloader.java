@@ -9,6 +9,7 @@ import java.security.spec.ECGenParameterSpec;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import javax.net.ssl.SSLContext;
 import org.slf4j.LoggerFactory;
 
 /** Initializes the client's classes on other threads while the main thread builds the command model. See journal/packaging.md. */
@@ -25,6 +26,7 @@ final class ClientPreloader {
         boolean usesTls = System.getenv(CredentialOptions.CA_FILE_VARIABLE) != null || arguments.contains("--ca-file");
         if (usesTls) {
             startThread(ClientPreloader::initializeCurve);
+            startThread(ClientPreloader::initializeJdkTls);
         }
         return CompletableFuture.runAsync(() -> initializeClient(usesTls), ClientPreloader::startThread);
     }
@@ -39,6 +41,16 @@ final class ClientPreloader {
         Epoll.isAvailable();
         if (usesTls) {
             OpenSsl.isAvailable();
+        }
+    }
+
+    /** Netty lists the JDK's cipher suites, and the JDK parses its root certificates to verify a host name. */
+    private static void initializeJdkTls() {
+        try {
+            SSLContext.getInstance("TLS");
+            Class.forName("sun.security.util.AnchorCertificates");
+        } catch (GeneralSecurityException | ClassNotFoundException exception) {
+            // Another JDK does this work during the handshake, which also reports any failure.
         }
     }
 

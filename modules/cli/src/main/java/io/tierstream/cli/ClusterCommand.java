@@ -20,6 +20,7 @@ import picocli.CommandLine.Parameters;
         name = "cluster",
         description = "Start, inspect, change and stop a cluster.",
         synopsisSubcommandLabel = "COMMAND",
+        addMethodSubcommands = false,
         subcommands = {ClusterStartCommand.class, ClusterStatusCommand.class, ClusterDrainCommand.class})
 final class ClusterCommand {
     @Command(

@@ -18,7 +18,8 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "group",
         description = "Inspect, reset and delete the reader groups of a stream.",
-        synopsisSubcommandLabel = "COMMAND")
+        synopsisSubcommandLabel = "COMMAND",
+        addMethodSubcommands = false)
 final class GroupCommand {
     private static final String GROUP_HELP = "The name of the reader group.";
     private static final String JSON_HELP = "Print one JSON object.";

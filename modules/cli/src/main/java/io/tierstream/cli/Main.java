@@ -13,6 +13,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -86,13 +87,11 @@ public final class Main {
 
     /** Builds the model of only the command that {@code arguments} name, if they name one, to shorten the start-up. */
     static CommandLine createCommandLine(String... arguments) {
-        List<Class<?>> namedCommands = COMMANDS.stream()
-                .filter(type -> arguments.length > 0
-                        && type.getAnnotation(Command.class).name().equals(arguments[0]))
-                .toList();
         var commandLine = new CommandLine(new Main());
         if (!List.of(arguments).equals(List.of("--version"))) {
-            (namedCommands.isEmpty() ? COMMANDS : namedCommands).forEach(commandLine::addSubcommand);
+            // Reading the annotations of all commands would load each of their subcommands.
+            selectNamed(COMMANDS, type -> type.getSimpleName().replace("Command", ""), arguments, 0)
+                    .forEach(type -> commandLine.addSubcommand(createCommand(type, arguments)));
         }
         return commandLine
                 .setCaseInsensitiveEnumValuesAllowed(true)
@@ -104,6 +103,31 @@ public final class Main {
                 .registerConverter(Instant.class, Converters::convertTime)
                 .setParameterExceptionHandler(Main::handleUsageError)
                 .setExecutionExceptionHandler(Main::handleFailure);
+    }
+
+    /** Adds the methods of a command with {@code addMethodSubcommands = false}, since the model of each takes about 15 ms. */
+    private static CommandLine createCommand(Class<?> type, String[] arguments) {
+        var command = new CommandLine(type);
+        if (!command.getCommandSpec().isAddMethodSubcommands()) {
+            selectNamed(
+                            CommandLine.getCommandMethods(type, null),
+                            method -> method.getAnnotation(Command.class).name(),
+                            arguments,
+                            1)
+                    .forEach(command::addSubcommand);
+        }
+        return command;
+    }
+
+    /** Returns the command that the argument at {@code index} names, or else all {@code commands}. */
+    private static <T> List<T> selectNamed(
+            List<T> commands, Function<T, String> nameGetter, String[] arguments, int index) {
+        for (T command : commands) {
+            if (index < arguments.length && nameGetter.apply(command).equalsIgnoreCase(arguments[index])) {
+                return List.of(command);
+            }
+        }
+        return commands;
     }
 
     private static int handleUsageError(ParameterException exception, String[] arguments) {

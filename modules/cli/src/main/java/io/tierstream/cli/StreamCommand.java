@@ -27,7 +27,8 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "stream",
         description = "Create, inspect, scale and delete streams.",
-        synopsisSubcommandLabel = "COMMAND")
+        synopsisSubcommandLabel = "COMMAND",
+        addMethodSubcommands = false)
 final class StreamCommand {
     static final String NAME_HELP = "The name of the stream.";
 

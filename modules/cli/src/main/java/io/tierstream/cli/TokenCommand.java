@@ -22,7 +22,8 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "token",
         description = "Create, list and revoke the tokens of a secured cluster.",
-        synopsisSubcommandLabel = "COMMAND")
+        synopsisSubcommandLabel = "COMMAND",
+        addMethodSubcommands = false)
 final class TokenCommand {
     private static final String PREFIX_HELP = " streams whose name starts with PREFIX; '*' for all.";
 
