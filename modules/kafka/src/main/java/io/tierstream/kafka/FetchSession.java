@@ -87,7 +87,7 @@ final class FetchSession {
 
     /** Frees the events that were read ahead, unless a request is about to take them. They are read again later. */
     void dropBufferedCursors() {
-        if (pending == null) {
+        if (pending == null && memory.getQueuedBytes() > 0) {
             reader.dropCursors(cursor -> cursor.getBufferedBytes() > 0);
         }
     }

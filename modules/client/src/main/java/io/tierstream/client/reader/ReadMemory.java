@@ -1,13 +1,24 @@
 package io.tierstream.client.reader;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Bounds the memory of all readers that a node runs for its HTTP and Kafka clients. A tiered slice waits before it is
- * fetched, and again before it is decoded. Events from the tail cannot wait, so the listeners stop readers while {@link
- * #isOverLimit}. Thread-safe.
+ * fetched, and again before it is decoded. Events from the tail do not wait for other readers: their windows shrink as readers
+ * are added, and the listeners stop readers while {@link #isOverLimit}. Thread-safe.
  */
 public final class ReadMemory {
+    /** Decoded events are counted when they reach their loop, so the workers must not run far ahead of it. */
+    private static final int MAX_RUNNING_TASK_COUNT = 32;
+
+    private static final long MIN_TAIL_WINDOW_BYTES = 64 << 10;
+
+    private final SharedBudget taskBudget = new SharedBudget(MAX_RUNNING_TASK_COUNT);
+    private final AtomicInteger subscriberCount = new AtomicInteger();
+    private final long totalWindowBytes;
     private final SharedBudget storedBudget;
     private final SharedBudget decodedBudget;
     private final long limitBytes;
@@ -16,6 +27,7 @@ public final class ReadMemory {
     public ReadMemory(long targetBytes) {
         this.storedBudget = new SharedBudget(targetBytes);
         this.decodedBudget = new SharedBudget(targetBytes);
+        this.totalWindowBytes = targetBytes / 4; // Credit that was granted to fewer readers cannot be taken back.
         this.limitBytes = 2 * targetBytes;
     }
 
@@ -36,13 +48,19 @@ public final class ReadMemory {
     }
 
     /** The memory and the workers of one {@link SegmentReader} at a time. Confined to the reader's loop. */
-    public final class Share implements SliceExecutor {
+    public final class Share implements Executor {
+        private final Executor loop;
+        private final Deque<Runnable> waitingTasks = new ArrayDeque<>(1);
+        private final SharedBudget.Account runningTasks;
         private final Executor workers;
         private final SharedBudget.Account stored;
         private final SharedBudget.Account decoded;
         private long queuedBytes;
+        private boolean subscribed;
 
         private Share(Executor loop, Executor workers) {
+            this.loop = loop;
+            this.runningTasks = taskBudget.new Account(loop);
             this.workers = workers;
             this.stored = storedBudget.new Account(loop);
             this.decoded = decodedBudget.new Account(loop);
@@ -69,16 +87,34 @@ public final class ReadMemory {
 
         @Override
         public void execute(Runnable task) {
-            workers.execute(task);
+            waitingTasks.add(task);
+            startTasks();
         }
 
-        @Override
-        public boolean tryStartFetch(long storedBytes, Runnable retry) {
+        private void startTasks() {
+            while (!waitingTasks.isEmpty() && runningTasks.tryReserve(1, this::startTasks)) {
+                Runnable task = waitingTasks.remove();
+                workers.execute(() -> {
+                    task.run();
+                    loop.execute(() -> runningTasks.addBytes(-1)); // Follows the delivery of the task's result.
+                });
+            }
+        }
+
+        /** Returns the limit on the reader's credit and unreleased events from the tail. */
+        long computeTailWindowBytes() {
+            int count = subscribed ? subscriberCount.get() : subscriberCount.incrementAndGet();
+            subscribed = true;
+            return Math.max(totalWindowBytes / count, MIN_TAIL_WINDOW_BYTES);
+        }
+
+        /** Reserves {@code storedBytes}, or returns false and runs {@code retry} in a later task. */
+        boolean tryStartFetch(long storedBytes, Runnable retry) {
             return stored.tryReserve(storedBytes, retry);
         }
 
-        @Override
-        public boolean tryStartDecoding(long storedBytes, long decodedBytes, Runnable retry) {
+        /** Replaces the reservation of a fetch by {@code decodedBytes}, or returns false and runs {@code retry} later. */
+        boolean tryStartDecoding(long storedBytes, long decodedBytes, Runnable retry) {
             boolean reserved = decoded.tryReserve(decodedBytes, retry);
             if (reserved) {
                 stored.addBytes(-storedBytes);
@@ -86,13 +122,16 @@ public final class ReadMemory {
             return reserved;
         }
 
-        @Override
-        public void finishDecoding(long decodedBytes) {
+        void finishDecoding(long decodedBytes) {
             decoded.addBytes(-decodedBytes);
         }
 
-        @Override
-        public void cancelSlices() {
+        /** Frees a closed reader's tail window, and the slices whose decoding has not started. */
+        void releaseReader() {
+            if (subscribed) {
+                subscribed = false;
+                subscriberCount.decrementAndGet();
+            }
             stored.cancelWaiting();
             decoded.cancelWaiting();
             stored.addBytes(-stored.getHeldBytes());

@@ -143,7 +143,10 @@ public final class SegmentReader {
 
     /** Returns each container's share of the memory for pushed events. */
     long getWindowBytes() {
-        return Math.max(Math.min(tailBudgetBytes / channels.size(), MAX_WINDOW_BYTES), MIN_WINDOW_BYTES);
+        long budgetBytes = !closed && workers instanceof ReadMemory.Share share
+                ? Math.min(tailBudgetBytes, share.computeTailWindowBytes())
+                : tailBudgetBytes;
+        return Math.max(Math.min(budgetBytes / channels.size(), MAX_WINDOW_BYTES), MIN_WINDOW_BYTES);
     }
 
     void deliverEvents(List<Event> events, long byteCount, Runnable releaseAction) {

@@ -4,7 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.Executor;
 
-/** A number of bytes that readers on several loops reserve, in arrival order. Thread-safe. */
+/** A number of bytes, or of tasks, that readers on several loops reserve, in arrival order. Thread-safe. */
 final class SharedBudget {
     private final long targetBytes;
     private final Map<Account, Reservation> waitingReservations = new LinkedHashMap<>();

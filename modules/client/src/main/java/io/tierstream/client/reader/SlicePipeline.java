@@ -39,7 +39,7 @@ final class SlicePipeline {
 
     private final EventLoop loop;
     private final Executor workers;
-    private final @Nullable SliceExecutor sharedMemory;
+    private final ReadMemory.@Nullable Share sharedMemory;
     private final SegmentReader reader;
     private final EventFilter filter;
     private final long budgetBytes;
@@ -96,7 +96,7 @@ final class SlicePipeline {
     SlicePipeline(ClusterClient cluster, Executor workers, SegmentReader reader, EventFilter filter, long budgetBytes) {
         this.loop = cluster.getLoop();
         this.workers = workers;
-        this.sharedMemory = workers instanceof SliceExecutor bounded ? bounded : null;
+        this.sharedMemory = workers instanceof ReadMemory.Share share ? share : null;
         this.reader = reader;
         this.filter = filter;
         this.budgetBytes = budgetBytes;
@@ -115,7 +115,7 @@ final class SlicePipeline {
 
     void close() {
         if (!closed && sharedMemory != null) {
-            sharedMemory.cancelSlices();
+            sharedMemory.releaseReader();
         }
         closed = true;
         runsByTime.clear();

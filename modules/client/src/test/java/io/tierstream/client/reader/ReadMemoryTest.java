@@ -37,7 +37,7 @@ class ReadMemoryTest {
     void startsFetchesInArrivalOrder() {
         fetchSlice(first, "first");
         fetchSlice(second, "second");
-        first.cancelSlices();
+        first.releaseReader();
         fetchSlice(third, "third");
         runLoopTasks();
         assertThat(startedSlices).containsExactly("first", "second");
@@ -52,8 +52,8 @@ class ReadMemoryTest {
         fetchSlice(first, "first");
         assertThat(second.tryStartFetch(TARGET_BYTES, () -> {})).isFalse();
         fetchSlice(third, "third");
-        first.cancelSlices();
-        second.cancelSlices();
+        first.releaseReader();
+        second.releaseReader();
         runLoopTasks();
         assertThat(startedSlices).containsExactly("first", "third");
         assertThat(memory.countWaitingSlices()).isZero();
@@ -66,6 +66,28 @@ class ReadMemoryTest {
         assertThat(memory.isOverLimit()).isFalse();
         third.addQueuedBytes(1);
         assertThat(memory.isOverLimit()).isTrue();
+    }
+
+    @Test
+    void dividesTheTailWindowAmongOpenReaders() {
+        var large = new ReadMemory(64 << 20);
+        ReadMemory.Share earlier = large.openShare(loopTasks::add, Runnable::run);
+        ReadMemory.Share later = large.openShare(loopTasks::add, Runnable::run);
+        assertThat(earlier.computeTailWindowBytes()).isEqualTo(16 << 20);
+        assertThat(later.computeTailWindowBytes()).isEqualTo(8 << 20);
+        assertThat(earlier.computeTailWindowBytes()).isEqualTo(8 << 20);
+        later.releaseReader();
+        assertThat(earlier.computeTailWindowBytes()).isEqualTo(16 << 20);
+    }
+
+    @Test
+    void stopsTheWorkersUntilTheLoopHasReceivedTheirResults() {
+        for (int index = 0; index < 100; index++) {
+            (index % 2 == 0 ? first : second).execute(() -> startedSlices.add("task"));
+        }
+        assertThat(startedSlices).hasSize(32);
+        runLoopTasks();
+        assertThat(startedSlices).hasSize(100);
     }
 
     private ReadMemory.Share openShare() {
