@@ -118,6 +118,7 @@ public final class NodeProcess implements AutoCloseable {
      * @throws TierstreamException as {@link #start} does
      */
     public static void runUntilTerminated(NodeConfig config, CompletableFuture<?> warmUp) {
+        AddressSpaceHolder.startProcess();
         NodeProcess node = start(config, NodeProcess::haltOnError);
         node.assembly.setWarmingUp(true);
         warmUp.whenComplete((_, _) -> node.assembly.setWarmingUp(false));

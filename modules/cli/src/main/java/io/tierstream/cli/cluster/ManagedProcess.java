@@ -80,8 +80,12 @@ public final class ManagedProcess {
 
     /** Sends SIGKILL, and waits until the process has ended. Has no effect if it is not running. */
     public void kill() throws IOException {
+        // A node's child shares its memory, and so has its arguments. It ends by itself, just after the node.
+        List<ProcessHandle> children =
+                findHandle().stream().flatMap(ProcessHandle::children).toList();
         findHandle().ifPresent(ProcessHandle::destroyForcibly);
-        if (!Polling.waitUntil(() -> !isRunning(), EXIT_TIMEOUT)) {
+        if (!Polling.waitUntil(
+                () -> !isRunning() && children.stream().noneMatch(this::hasExpectedArguments), EXIT_TIMEOUT)) {
             throw new IOException("%s still runs %d s after SIGKILL".formatted(name, EXIT_TIMEOUT.toSeconds()));
         }
         Files.deleteIfExists(pidFile);
