@@ -221,8 +221,9 @@ final class Leader {
                         reply, () -> streamRequests.awaitExpiry(streamId, request.beforeMicros(), reply)));
     }
 
+    /** A stopping leader could exit between a seal and the activation, and those keys would wait for the election. */
     private void submitAutomaticEpoch(Command.StartEpoch epoch) {
-        if (!streamRequests.hasBlockedRequest(epoch.streamId())) {
+        if (!streamRequests.hasBlockedRequest(epoch.streamId()) && !detector.isStopping(state.getView(), nodeId)) {
             proposer.submitCommand(epoch, _ -> {}); // The policy decides again from the next reports.
         }
     }

@@ -53,6 +53,20 @@ class AutoScalingTest {
     }
 
     @Test
+    void stoppingLeaderLeavesSplitsToItsSuccessor() {
+        cluster.createStream("fleet");
+        TestNode leader = cluster.getLeader();
+        leader.agent.startDrain(() -> {});
+        setUniformLoad("region", 1000, TARGET * 1.5);
+        assertLayoutStaysFor(5);
+
+        leader.process.kill();
+        runForSeconds(5);
+
+        assertThat(getLayout().segments()).hasSizeGreaterThan(1);
+    }
+
+    @Test
     void loadJustBelowTargetNeverSplitsAndJustAboveSplitsInTwo() {
         cluster.createStream("fleet");
         setUniformLoad("region", 1000, TARGET * 0.95);

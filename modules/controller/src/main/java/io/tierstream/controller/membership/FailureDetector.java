@@ -143,6 +143,12 @@ public final class FailureDetector {
         return selectLiveSessions(view).containsKey(nodeId);
     }
 
+    /** Returns whether the process of {@code nodeId} has announced that it is about to end. */
+    public boolean isStopping(ClusterView view, int nodeId) {
+        NodeSession session = selectLiveSessions(view).get(nodeId);
+        return session != null && session.heartbeat.draining();
+    }
+
     /** Returns whether a node has missed at most one heartbeat. */
     boolean wasHeardRecently(int nodeId) {
         long maxSilenceNanos = 2 * config.heartbeatInterval().toNanos();
