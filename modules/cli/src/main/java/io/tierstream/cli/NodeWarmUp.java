@@ -21,7 +21,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,21 +35,22 @@ final class NodeWarmUp {
     private static final String TOPIC_NAME = "warm-up-topic";
     private static final int PARTITION_COUNT = 8;
     private static final Duration KAFKA_ROUND_DURATION = Duration.ofMillis(1500);
-    private static final int ROUND_COUNT = 4;
+    private static final int MAX_ROUND_COUNT = 10;
+    private static final int HISTORY_ROUND_COUNT = 2;
     private static final int SEGMENT_COUNT = 256;
     private static final int KEY_COUNT = 8 * SEGMENT_COUNT;
     private static final int WRITER_COUNT = 16;
 
-    /** Somewhat more than a checkpoint interval, so that a recovery reads both a checkpoint and events. */
-    private static final int EVENTS_PER_ROUND = 10_000;
-
+    private static final int EVENTS_PER_ROUND = 4_000;
     private static final int EVENT_BYTES = 1024;
 
     /** Small, since the code that runs once for each request and log entry needs many calls too. */
     private static final int EVENTS_PER_REQUEST = 4;
 
-    /** Keeps the warm-up from competing with real load for long on a busy machine. */
-    private static final long MAX_ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(800);
+    private static final long MAX_ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    /** No round starts this long after the first, which loads the classes. Containers return only after the last. */
+    private static final long LATER_ROUNDS_NANOS = TimeUnit.MILLISECONDS.toNanos(2500);
 
     /** Selects 100 of the keys, which keeps the seek short. */
     private static final String HISTORY_KEY_PREFIX = "key-205";
@@ -86,18 +86,24 @@ final class NodeWarmUp {
         var cluster = new ScratchCluster(errorHandler);
         Instant startTime = Instant.now();
         var readCount = new AtomicLong();
-        for (int round = 0; round < ROUND_COUNT; round++) {
-            boolean first = round == 0;
+        long deadlineNanos = 0;
+        for (int round = 0; round < MAX_ROUND_COUNT && (round == 0 || System.nanoTime() - deadlineNanos < 0); round++) {
+            int roundIndex = round;
             cluster.runNode(endpoint -> {
                 try (var client = TierstreamClient.connect(
                         endpoint, ClientOptions.DEFAULT.withThreadCount(1).withMaxBatchDelay(Duration.ZERO))) {
-                    if (first) {
+                    if (roundIndex == 0) {
                         client.getAdmin().createStream(STREAM_NAME, StreamConfig.DEFAULT, chooseSplitKeys(keys));
                     }
-                    readCount.addAndGet(appendAndRead(client, keys));
-                    readCount.addAndGet(readHistory(client, startTime));
+                    readCount.addAndGet(appendAndRead(client, keys, roundIndex));
+                    if (roundIndex < HISTORY_ROUND_COUNT) {
+                        readCount.addAndGet(readHistory(client, startTime));
+                    }
                 }
             });
+            if (round == 0) {
+                deadlineNanos = System.nanoTime() + LATER_ROUNDS_NANOS;
+            }
         }
         LOGGER.info("Warmed up in {} ms", TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
         return readCount.get();
@@ -134,10 +140,11 @@ final class NodeWarmUp {
         }
     }
 
-    private static long appendAndRead(TierstreamClient client, List<Bytes> keys) {
+    /** Every round starts with the same request of each writer, which is then a duplicate, as after a failover. */
+    private static long appendAndRead(TierstreamClient client, List<Bytes> keys, int roundIndex) {
         WriterOptions options = WriterOptions.DEFAULT.withDedicatedConnections(true);
-        List<EventWriter> writers = Stream.generate(() -> client.createWriter(STREAM_NAME, options))
-                .limit(WRITER_COUNT)
+        List<EventWriter> writers = IntStream.range(0, WRITER_COUNT)
+                .mapToObj(index -> client.createWriter(STREAM_NAME, options.withCallerSequences("writer-" + index)))
                 .toList();
         var random = new SplittableRandom(0);
         byte[] value = new byte[EVENT_BYTES];
@@ -149,9 +156,11 @@ final class NodeWarmUp {
                     sentCount < EVENTS_PER_ROUND
                             && (sentCount == 0 || System.nanoTime() - startNanos < MAX_ROUND_NANOS);
                     sentCount += EVENTS_PER_REQUEST * WRITER_COUNT) {
+                long firstSequence = sentCount == 0 ? 0 : (long) roundIndex * EVENTS_PER_ROUND + sentCount;
                 for (EventWriter writer : writers) {
                     for (int index = 0; index < EVENTS_PER_REQUEST; index++) {
-                        writer.append(keys.get(random.nextInt(KEY_COUNT)).getArray(), value, (_, _) -> {}, 0);
+                        byte[] key = keys.get(random.nextInt(KEY_COUNT)).getArray();
+                        var _ = writer.appendWithSequence(firstSequence + index, key, value);
                     }
                 }
                 writers.forEach(EventWriter::flush);

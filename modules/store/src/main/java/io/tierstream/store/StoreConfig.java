@@ -51,6 +51,19 @@ public record StoreConfig(
                 catalog);
     }
 
+    public StoreConfig withCheckpointIntervalBytes(long byteCount) {
+        return new StoreConfig(
+                memoryBytes,
+                entryBytes,
+                maxUncommittedBytes,
+                byteCount,
+                windowBytes,
+                windowAgeNanos,
+                sliceBytes,
+                journalReadBytesPerSecond,
+                catalog);
+    }
+
     public StoreConfig withCatalog(CatalogConfig newCatalog) {
         return new StoreConfig(
                 memoryBytes,

@@ -42,6 +42,9 @@ public final class ScratchCluster {
     private static final long MEMORY_BYTES = 256 << 20;
     private static final long CLOSE_TIMEOUT_SECONDS = 5;
 
+    /** Small, so that a recovery restores a checkpoint also after the few appends of a busy machine. */
+    private static final long CHECKPOINT_INTERVAL_BYTES = 8 << 10;
+
     /** Moves entries to index pages at once, so that seeks read those. Compaction is disabled. */
     private static final CatalogConfig CATALOG_CONFIG = new CatalogConfig(
             CatalogConfig.DEFAULT.pageCapacity(),
@@ -120,7 +123,9 @@ public final class ScratchCluster {
                 "",
                 ControllerConfig.createDefault(List.of(new ControllerConfig.Voter(NODE_ID, address))),
                 JournalConfig.createDefault(1, JournalConfig.MIN_CAPACITY_BYTES),
-                StoreConfig.createDefault(MEMORY_BYTES).withCatalog(CATALOG_CONFIG),
+                StoreConfig.createDefault(MEMORY_BYTES)
+                        .withCatalog(CATALOG_CONFIG)
+                        .withCheckpointIntervalBytes(CHECKPOINT_INTERVAL_BYTES),
                 HistoryConfig.createDefault(MEMORY_BYTES));
     }
 
