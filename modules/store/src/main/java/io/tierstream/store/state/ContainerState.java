@@ -25,7 +25,6 @@ import io.tierstream.store.state.StoreRecord.GroupChanged;
 import io.tierstream.store.state.StoreRecord.HandoffReleased;
 import io.tierstream.store.state.StoreRecord.IndexUpdated;
 import io.tierstream.store.state.StoreRecord.ObjectsDeleted;
-import io.tierstream.store.state.StoreRecord.RunSnapshot;
 import io.tierstream.store.state.StoreRecord.SegmentActivated;
 import io.tierstream.store.state.StoreRecord.SegmentCreated;
 import io.tierstream.store.state.StoreRecord.SegmentRemoval;
@@ -341,13 +340,7 @@ public final class ContainerState {
             }
         }
         for (WindowSnapshot snapshot : checkpoint.windows()) {
-            var window = new Window(
-                    snapshot.firstIndex(), snapshot.endIndex(), snapshot.minAppendTimeMicros(), snapshot.closed());
-            windows.addLast(window);
-            for (RunSnapshot runSnapshot : snapshot.runs()) {
-                Segment segment = getSegment(runSnapshot.segmentId());
-                segment.addRun(new Run(segment, window, runSnapshot));
-            }
+            windows.addLast(Window.restoreSnapshot(snapshot, this::getSegment));
         }
     }
 

@@ -1,6 +1,7 @@
 package io.tierstream.store.state;
 
-import io.tierstream.store.state.StoreRecord.RunSnapshot;
+import io.netty.buffer.ByteBuf;
+import io.tierstream.protocol.codec.Varints;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 
@@ -23,14 +24,14 @@ public final class Run {
         this.window = window;
     }
 
-    /** Restores a run. A checkpoint holds only its first index element. */
-    Run(Segment segment, Window window, RunSnapshot snapshot) {
+    /** Restores a run from the fields that {@link #writeSnapshot} wrote. */
+    Run(Segment segment, Window window, ByteBuf snapshot) {
         this(segment, window);
-        indexedOffsets.add(snapshot.firstOffset());
-        entryIndexes.add(snapshot.firstIndex());
-        endOffset = snapshot.endOffset();
-        byteCount = snapshot.byteCount();
-        lastAppendTimeMicros = snapshot.lastAppendTimeMicros();
+        entryIndexes.add(window.getFirstIndex() + Varints.readUnsigned(snapshot));
+        indexedOffsets.add(Varints.readUnsigned(snapshot));
+        endOffset = getFirstOffset() + Varints.readUnsigned(snapshot);
+        byteCount = Varints.readUnsigned(snapshot);
+        lastAppendTimeMicros = window.getMinAppendTimeMicros() + Varints.readUnsigned(snapshot);
     }
 
     public Segment getSegment() {
@@ -75,8 +76,12 @@ public final class Run {
         lastAppendTimeMicros = appendTimeMicros;
     }
 
-    RunSnapshot createSnapshot() {
-        return new RunSnapshot(
-                segment.getId(), entryIndexes.getLong(0), getFirstOffset(), endOffset, byteCount, lastAppendTimeMicros);
+    /** Writes five varints. A checkpoint holds only the first index element. */
+    void writeSnapshot(ByteBuf output) {
+        Varints.writeUnsigned(entryIndexes.getLong(0) - window.getFirstIndex(), output);
+        Varints.writeUnsigned(getFirstOffset(), output);
+        Varints.writeUnsigned(endOffset - getFirstOffset(), output);
+        Varints.writeUnsigned(byteCount, output);
+        Varints.writeUnsigned(lastAppendTimeMicros - window.getMinAppendTimeMicros(), output);
     }
 }

@@ -185,14 +185,6 @@ public sealed interface StoreRecord {
     /** The events of a segment that have been tiered, whether or not they have been dropped since. */
     record TieredPrefix(long endOffset, long lastAppendTimeMicros) {}
 
-    record WindowSnapshot(
-            long firstIndex, long endIndex, long minAppendTimeMicros, boolean closed, List<RunSnapshot> runs) {}
-
-    record RunSnapshot(
-            long segmentId,
-            long firstIndex,
-            long firstOffset,
-            long endOffset,
-            long byteCount,
-            long lastAppendTimeMicros) {}
+    /** Each of {@code runs} is a segment id and a {@link Run#writeSnapshot}. They number segments times windows. */
+    record WindowSnapshot(long firstIndex, long endIndex, long minAppendTimeMicros, boolean closed, Bytes runs) {}
 }
