@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -46,7 +47,7 @@ class AddressSpaceHolderTest {
             holder = parent.children().findAny().orElseThrow();
             Path directory = Path.of("/proc", Long.toString(holder.pid()));
             File descriptorDirectory = directory.resolve("fd").toFile();
-            waitUntil(() -> descriptorDirectory.list() instanceof String[] names && names.length == 1);
+            waitUntil(() -> Objects.requireNonNull(descriptorDirectory.list()).length == 1);
 
             long blockedSignals = Long.parseUnsignedLong(
                     Files.readString(directory.resolve("status")).replaceAll("(?s).*SigBlk:\\s(\\w+).*", "$1"), 16);

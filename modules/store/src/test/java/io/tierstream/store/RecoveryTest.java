@@ -34,6 +34,25 @@ class RecoveryTest extends StoreFixture {
     }
 
     @Test
+    void readsARecoveredBacklogBackOneMoreWindowAtATime() {
+        var writer = connect().openWriter(SESSION);
+        appendEvents(writer, 0, 1000);
+        world.runFor(Duration.ofSeconds(10));
+        bucket.setOutage(true);
+        appendEvents(writer, 1000, 4000);
+        startNextEpoch();
+        journal.readBytes = 0;
+        long maxLogBytesPerWindow = 3 * CONFIG.windowBytes(); // The events are small, and checkpoints are frequent.
+
+        world.runFor(Duration.ofSeconds(2));
+        long firstWindowBytes = journal.readBytes;
+        assertThat(firstWindowBytes).isPositive().isLessThan(maxLogBytesPerWindow);
+
+        world.runFor(Duration.ofSeconds(2));
+        assertThat(journal.readBytes - firstWindowBytes).isPositive().isLessThan(maxLogBytesPerWindow);
+    }
+
+    @Test
     void aRequestedCheckpointShortensTheNextRecovery() {
         bucket.setOutage(true);
         List<String> events = appendEvents(connect().openWriter(SESSION), 0, 40);

@@ -44,6 +44,12 @@ public final class Tierer {
      */
     private int limitPercent;
 
+    /**
+     * After the recovery of a backlog, it starts at 0, and grows with each completed upload and at doubling intervals. Reading
+     * many windows back at once would delay appends, by disk reads and page faults.
+     */
+    private int uploadLimit = MAX_UPLOADS;
+
     private long uploadingBytes;
     private boolean compressible;
     private @Nullable Timer ageTimer;
@@ -59,10 +65,8 @@ public final class Tierer {
         this.limitPercent = context.loop().getRandom().nextInt(MIN_FIRST_LIMIT_PERCENT, 101);
         context.state().getWindows().stream().filter(Window::isClosed).forEach(queuedWindows::addLast);
         if (!queuedWindows.isEmpty()) {
-            backlogTimer = context.loop().schedule(BACKLOG_DELAY_NANOS, () -> {
-                backlogTimer = null;
-                startUploads();
-            });
+            uploadLimit = 0;
+            scheduleLimitIncrease(BACKLOG_DELAY_NANOS);
         }
         var _ = firstManifest.thenRun(this::startUploads);
     }
@@ -122,11 +126,22 @@ public final class Tierer {
         return limit / 100 * limitPercent;
     }
 
+    private void scheduleLimitIncrease(long delayNanos) {
+        backlogTimer = context.loop().schedule(delayNanos, () -> {
+            increaseUploadLimit();
+            if (uploadLimit < MAX_UPLOADS) {
+                scheduleLimitIncrease(2 * delayNanos);
+            }
+        });
+    }
+
+    private void increaseUploadLimit() {
+        uploadLimit = Math.min(uploadLimit + 1, MAX_UPLOADS);
+        startUploads();
+    }
+
     private void startUploads() {
-        while (firstManifest.isDone()
-                && backlogTimer == null
-                && !queuedWindows.isEmpty()
-                && uploads.size() < MAX_UPLOADS) {
+        while (firstManifest.isDone() && !queuedWindows.isEmpty() && uploads.size() < uploadLimit) {
             long byteCount = queuedWindows.getFirst().getByteCount();
             if (uploadingBytes > 0
                     && uploadingBytes + byteCount > context.budget().getMemoryBytes()) {
@@ -148,7 +163,7 @@ public final class Tierer {
         }
         repeatOvertakenUpload();
         runSatisfiedWaiters();
-        startUploads();
+        increaseUploadLimit();
     }
 
     /** A stalled request would otherwise hold back every later commit, and so the journal, until its timeout. */
