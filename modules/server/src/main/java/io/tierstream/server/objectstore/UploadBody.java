@@ -20,23 +20,22 @@ import software.amazon.awssdk.core.async.SdkPublisher;
  */
 final class UploadBody implements AsyncRequestBody {
     private final List<ByteBuffer> parts = new ArrayList<>();
+    private final ByteBuf content;
+    private final int maxPartBytes;
     private final long sizeBytes;
     private volatile boolean stopped;
 
     /** Each write has at most {@code maxPartBytes}, and must complete within the idle timeout. */
     UploadBody(ByteBuf content, int maxPartBytes) {
-        sizeBytes = content.readableBytes();
-        for (ByteBuffer component : content.nioBuffers()) {
-            for (int index = component.position(); index < component.limit(); index += maxPartBytes) {
-                parts.add(component.slice(index, Math.min(maxPartBytes, component.limit() - index)));
-            }
-        }
+        this.content = content;
+        this.maxPartBytes = maxPartBytes;
+        this.sizeBytes = content.readableBytes();
     }
 
     /** Returns the value of the {@code x-amz-checksum-crc32c} header. Reads the whole content. */
     String computeChecksum() {
         var checksum = new CRC32C();
-        parts.forEach(part -> checksum.update(part.duplicate()));
+        getParts().forEach(part -> checksum.update(part.duplicate()));
         byte[] bytes = ByteBuffer.allocate(Integer.BYTES)
                 .putInt((int) checksum.getValue())
                 .array();
@@ -54,7 +53,19 @@ final class UploadBody implements AsyncRequestBody {
 
     @Override
     public void subscribe(Subscriber<? super ByteBuffer> subscriber) {
-        SdkPublisher.fromIterable(parts).map(this::createView).subscribe(subscriber);
+        SdkPublisher.fromIterable(getParts()).map(this::createView).subscribe(subscriber);
+    }
+
+    /** Creates the parts on first use, on a worker. A chunk has thousands of components, which would delay an event loop. */
+    private synchronized List<ByteBuffer> getParts() {
+        if (parts.isEmpty()) {
+            for (ByteBuffer component : content.nioBuffers()) {
+                for (int index = component.position(); index < component.limit(); index += maxPartBytes) {
+                    parts.add(component.slice(index, Math.min(maxPartBytes, component.limit() - index)));
+                }
+            }
+        }
+        return parts;
     }
 
     private ByteBuffer createView(ByteBuffer part) {
