@@ -64,6 +64,7 @@ final class AppendChannel implements OwnerConnection.Listener {
     private final Set<SegmentQueue> queuesWithEarlyReady = new HashSet<>();
 
     private SentBatches sentBatches = new SentBatches();
+    private int connectionNumber;
     private long unsentBytes;
     private boolean urgent;
     private boolean probing;
@@ -75,6 +76,11 @@ final class AppendChannel implements OwnerConnection.Listener {
         this.loop = cluster.getLoop();
         this.pacer = pacer;
         this.connection = new OwnerConnection(cluster, containerId, true, this);
+    }
+
+    /** Returns the number of connections that have ended. */
+    int getConnectionNumber() {
+        return connectionNumber;
     }
 
     /** Notes that {@code queue} has {@code addedBytes} more to send. */
@@ -162,6 +168,7 @@ final class AppendChannel implements OwnerConnection.Listener {
 
     @Override
     public void onDisconnected() {
+        connectionNumber++;
         openHandles.clear();
         requestEndNumbers.clear();
         queuesWithEarlyReady.clear();

@@ -53,6 +53,7 @@ final class SegmentQueue {
     private @Nullable PendingEvent firstUnsent;
     private int attempt = 1;
     private int counter;
+    private int connectionNumber;
     private int probeBytes = PROBE_BYTES;
     private int selectedEventCount;
     private int selectedBytes;
@@ -135,9 +136,11 @@ final class SegmentQueue {
      * first event does. The selection has no effect until {@link #writeBatch}.
      */
     int selectBatch(int maxBytes) {
-        if (counter == Integer.MAX_VALUE) {
+        // A new owner knows no attempt, also of a queue that was idle, and would refuse every counter except 0.
+        if (counter == Integer.MAX_VALUE || (counter > 0 && connectionNumber != channel.getConnectionNumber())) {
             startAttempt();
         }
+        connectionNumber = channel.getConnectionNumber();
         int limitBytes = state == State.PROBE_DUE ? Math.min(maxBytes, probeBytes) : maxBytes;
         selectedEventCount = 0;
         selectedBytes = AppendBatch.HEADER_BYTES;

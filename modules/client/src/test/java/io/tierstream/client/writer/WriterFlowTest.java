@@ -228,6 +228,21 @@ class WriterFlowTest {
     }
 
     @Test
+    void startsANewAttemptAtANewOwnerEvenWithNothingToResend() {
+        FakeSegment segment = cluster.createStream().get(0);
+        RecordingWriter writer = openConnectedWriter();
+        fixture.nodes.get(0).kill();
+        cluster.moveContainer(0, 2);
+        fixture.runForMillis(1000);
+        segment.batches.clear();
+
+        writer.appendKeys("a");
+
+        fixture.world.runUntil(writer::isFullyAcknowledged, Duration.ofMillis(250));
+        assertThat(segment.batches).singleElement().matches(batch -> batch.counter() == 0);
+    }
+
+    @Test
     void probesTheSameOwnerAfterALostConnection() {
         cluster.createStream();
         RecordingWriter writer = openConnectedWriter();
