@@ -68,6 +68,7 @@ public final class FakeCluster {
 
     public final Map<String, byte[]> objects = new HashMap<>();
     public final List<Integer> appendRequestSizes = new ArrayList<>();
+    public final List<Integer> compressedRequestSizes = new ArrayList<>();
     public final List<Message> controllerRequests = new ArrayList<>();
     public final List<Slice> fetchedSlices = new ArrayList<>();
     public Function<Message, Message> controllerScript;

@@ -82,6 +82,7 @@ final class FakeContainerConnection implements ConnectionHandler {
         } else if (message instanceof Append append) {
             handleAppend(append.batches());
         } else if (message instanceof CompressedAppend compressed) {
+            cluster.compressedRequestSizes.add(compressed.payload().readableBytes());
             onMessage(source, compressed.decompressBatches());
         } else if (message instanceof Subscribe subscribe) {
             subscriptions.put(subscribe.segmentId(), subscribe);

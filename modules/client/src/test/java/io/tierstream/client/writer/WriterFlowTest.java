@@ -41,6 +41,19 @@ class WriterFlowTest {
     }
 
     @Test
+    void compressesARequestOfRepetitiveEvents() {
+        cluster.createStream();
+        RecordingWriter writer = openConnectedWriter();
+
+        for (int count = 0; count < 20; count++) {
+            writer.append("a", KILOBYTE);
+        }
+        fixture.world.runUntil(writer::isFullyAcknowledged, Duration.ofMillis(20));
+
+        assertThat(cluster.compressedRequestSizes).hasSize(1).allMatch(size -> size < 3000);
+    }
+
+    @Test
     void sendsOneRequestPerBatchDelayUnderLoad() {
         cluster.createStream();
         RecordingWriter writer = openConnectedWriter();

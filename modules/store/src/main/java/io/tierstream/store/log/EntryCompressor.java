@@ -59,8 +59,8 @@ public final class EntryCompressor {
         return LogEntry.copyCompressed(entry, payload);
     }
 
-    /** Releases the compressed blocks of the entries below {@code endIndex}. */
-    void releaseBlocks(long endIndex) {
+    /** Releases the compressed blocks of the entries below {@code endIndex}, which readers at the tail have been sent. */
+    public void releaseBlocks(long endIndex) {
         while (!blocksByEntryIndex.isEmpty() && blocksByEntryIndex.firstLongKey() < endIndex) {
             blocksByEntryIndex.removeFirst().payload.release();
         }

@@ -222,7 +222,7 @@ public final class LogWriter {
 
     public void onCommitted(long endIndex) {
         commitMeter.recordCommit(endIndex, loop.getNanos());
-        compressor.releaseBlocks(committedIndex); // Readers at the tail have been sent the earlier commits.
+
         for (; committedIndex < endIndex; committedIndex++) {
             uncommittedEntryBytes -= uncommittedEntrySizes.dequeueInt();
         }

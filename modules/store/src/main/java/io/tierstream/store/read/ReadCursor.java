@@ -39,7 +39,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReadCursor {
     private static final int MAX_SUBSCRIPTIONS = 1 << 17;
-    private static final int MAX_QUEUED_BYTES = 16 << 20;
     private static final long MAX_CREDIT_BYTES = 1L << 40;
     private static final long LOOKUP_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final long QUEUE_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
@@ -50,6 +49,7 @@ public final class ReadCursor {
     private final ContainerContext context;
     private final Catalog catalog;
     private final JournalReadQueue journalReads;
+    private final ReaderMemory memory;
     private final Connection connection;
     private final Long2ObjectMap<Subscription> subscriptions = new Long2ObjectLinkedOpenHashMap<>();
 
@@ -66,14 +66,21 @@ public final class ReadCursor {
     private long loadedFirstIndex;
     private long nextIndex;
     private long creditBytes;
+    private long reportedQueuedBytes;
     private boolean loading;
     private boolean resumeScheduled;
     private boolean closed;
 
-    ReadCursor(ContainerContext context, Catalog catalog, JournalReadQueue journalReads, Connection connection) {
+    ReadCursor(
+            ContainerContext context,
+            Catalog catalog,
+            JournalReadQueue journalReads,
+            ReaderMemory memory,
+            Connection connection) {
         this.context = context;
         this.catalog = catalog;
         this.journalReads = journalReads;
+        this.memory = memory;
         this.connection = connection;
         this.nextIndex = context.writer().getCommittedIndex();
     }
@@ -112,6 +119,16 @@ public final class ReadCursor {
 
     /** Sends what is committed, as far as credit, the socket and a fair share of the loop allow. */
     void sendAvailable() {
+        sendEntries();
+        reportQueuedBytes(closed ? 0 : connection.getQueuedBytes());
+    }
+
+    private void reportQueuedBytes(long queuedBytes) {
+        memory.addQueuedBytes(queuedBytes - reportedQueuedBytes);
+        reportedQueuedBytes = queuedBytes;
+    }
+
+    private void sendEntries() {
         long committedIndex = context.writer().getCommittedIndex();
         long scannedBytes = 0;
         while (true) {
@@ -124,7 +141,7 @@ public final class ReadCursor {
             if (creditBytes <= 0) {
                 return;
             }
-            if (scannedBytes >= MAX_SCAN_BYTES || connection.getQueuedBytes() >= MAX_QUEUED_BYTES) {
+            if (scannedBytes >= MAX_SCAN_BYTES || connection.getQueuedBytes() >= memory.getMaxQueuedBytes()) {
                 scheduleResume(scannedBytes >= MAX_SCAN_BYTES ? 0 : QUEUE_POLL_NANOS);
                 return;
             }
@@ -141,6 +158,7 @@ public final class ReadCursor {
 
     void close() {
         closed = true;
+        reportQueuedBytes(0);
         releaseLoadedEntries();
     }
 
@@ -244,6 +262,8 @@ public final class ReadCursor {
             loading = false;
             loadedEntries = entries;
             loadedFirstIndex = firstIndex;
+            memory.addLoad(
+                    this, entries.stream().mapToLong(ByteBuf::readableBytes).sum());
             if (closed) {
                 releaseLoadedEntries();
             } else {
@@ -326,7 +346,8 @@ public final class ReadCursor {
         }
     }
 
-    private void releaseLoadedEntries() {
+    void releaseLoadedEntries() {
+        memory.removeLoad(this);
         loadedEntries.forEach(ByteBuf::release);
         loadedEntries = List.of();
     }

@@ -16,6 +16,7 @@ public final class ReadService {
     private final ContainerContext context;
     private final Catalog catalog;
     private final JournalReadQueue journalReads;
+    private final ReaderMemory memory;
     private final Set<ReadCursor> cursors = new LinkedHashSet<>();
     private long lastPushNanos;
     private @Nullable Timer pushTimer;
@@ -24,11 +25,12 @@ public final class ReadService {
         this.catalog = catalog;
         this.context = context;
         this.journalReads = new JournalReadQueue(context);
+        this.memory = new ReaderMemory(context.budget());
         this.lastPushNanos = context.loop().getNanos();
     }
 
     public ReadCursor createCursor(Connection connection) {
-        var cursor = new ReadCursor(context, catalog, journalReads, connection);
+        var cursor = new ReadCursor(context, catalog, journalReads, memory, connection);
         cursors.add(cursor);
         return cursor;
     }
@@ -62,6 +64,7 @@ public final class ReadService {
         for (ReadCursor cursor : cursors) {
             cursor.sendAvailable();
         }
+        context.writer().getCompressor().releaseBlocks(context.writer().getCommittedIndex());
     }
 
     /** Called when a seal has been added to the log. Readers learn of it when it has committed. */
