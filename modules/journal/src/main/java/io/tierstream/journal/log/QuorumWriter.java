@@ -18,7 +18,6 @@ import java.util.List;
  */
 final class QuorumWriter {
     private final int majority;
-    private final LaggingReplica laggingReplica;
     private final Deque<PendingEntry> pendingEntries = new ArrayDeque<>();
     private final List<ReplicaStream> streams = new ArrayList<>();
 
@@ -33,7 +32,6 @@ final class QuorumWriter {
 
     QuorumWriter(LogContext context) {
         this.majority = LogContext.computeMajority(context.config.replicationFactor());
-        this.laggingReplica = new LaggingReplica(context, this);
         long capacityBytes = context.config.capacityBytes() - context.config.reserveBytes();
         this.space = new Space(capacityBytes, capacityBytes, 0);
     }
@@ -71,9 +69,7 @@ final class QuorumWriter {
         appendedBytes += content.readableBytes();
         pendingEntries.add(entry);
         for (ReplicaStream stream : streams) {
-            if (!laggingReplica.deferEntry(stream, entry)) {
-                stream.sendEntry(entry, commitIndex);
-            }
+            stream.sendEntry(entry, commitIndex);
         }
         return entry.index();
     }
@@ -84,7 +80,6 @@ final class QuorumWriter {
         stream.sendStart(start);
         stream.sendReservation(reservedBytes);
         pendingEntries.forEach(entry -> stream.sendEntry(entry, commitIndex));
-        laggingReplica.selectStream();
         if (!confirmationTasks.isEmpty()) {
             stream.requestConfirmation(confirmedRound + confirmationTasks.size());
         }
@@ -117,7 +112,6 @@ final class QuorumWriter {
 
     void detachStream(ReplicaStream stream) {
         streams.remove(stream);
-        laggingReplica.selectStream();
     }
 
     /** Commits what a majority has synced, and returns whether that is more than before. */
@@ -151,7 +145,6 @@ final class QuorumWriter {
         pendingEntries.clear();
         confirmationTasks.clear();
         streams.clear();
-        laggingReplica.sendDeferredEntries();
     }
 
     private int countSyncedCopies(long index) {
