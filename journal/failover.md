@@ -127,6 +127,49 @@ changes and at a load average of about 125, stalled for 602, 1032 and 815 ms, an
 A stopping leader does not transfer its leadership. Its successor led 740 ms after its exit in one run, and within 330 ms after the last change. Commits do not need the controller, but a split
 that is in progress at that moment waits for it.
 
+## Third round
+
+Five runs on the idle machine had kills of 350, 659, 299, 369 and 305 ms, and returns of 131, 397, 183, 216 and 152 ms. The logs of
+the two misses were gone, so their causes are not proven. Two temporary probes found four candidates: the age of each late
+acknowledgement by container, and a stack sample every 10 ms of each event loop that had not run a queued task.
+
+| Finding | Evidence | Change |
+| --- | --- | --- |
+| **A new owner refused the first batch of every idle segment queue.** Only queues with a batch in flight started a new attempt, and attempts are not persisted. The others got `OUT_OF_ORDER`, waited for a backoff, sent a probe and only then the rest | `refuseBatch` in the samples just after a recovery. The second round's "no timer or backoff was found" was wrong | A queue starts a new attempt on each new connection |
+| **A kill was detected by the failure timeout**, which is 200 ms at best. It is up to 550 ms for a node that has recently started or paused, as a victim of this benchmark may have | 237 and 239 ms from the kill to the view | `AddressSpaceHolder`, below |
+| **The backlog's read-back stalled more than the move.** After 1 s, each moved container loaded its whole memory budget of windows, into untouched memory and through all 16 read threads | On 16 busy cores, a move stalled for 365 ms, and the same containers for 1,790 ms from one second later | One window at first, and one more with each completed upload |
+| **The warm-up restored no checkpoint on a busy machine.** Its rounds ended by time, before the first 8 MiB | `checkpointBytes=0` in all four recoveries of a restarted node | A checkpoint interval of 8 KiB, up to ten shorter rounds, and duplicate batches |
+| Each checkpoint encoded every run of every untiered window by reflection | Checkpoints were 5% and 11% of the container loops' samples during stalls, in two runs | Packed runs, encoded once for a closed window |
+| `UploadBody` listed a chunk's components on the container's loop | One block of 50 ms | It does so on the worker |
+| A stopping leader could exit between a seal and its activation | Found by reading | It starts no automatic epoch |
+
+The first two rows of the next table show the holder by itself; the other changes were measured together. All figures are
+milliseconds, from `--faults graceful_stop,kill` on 32 cores with the probes. **The host was contended in the first run** (7 core-seconds
+of waiting per second, against 0.05), so it overstates the gain; compare also with the five runs above.
+
+| Step | Before | After | After, without speculative traps |
+| --- | --- | --- | --- |
+| SIGKILL to a closed socket, a bare JVM with 3 GiB, alternately | 497, 707, 504 | 1.9, 0.6, 0.6 | |
+| Kill to committed view, with the benchmark's search for the process | 239 | 43 | 52 |
+| Extent list, fence and tail copy | 36-82 | 9-12 | 5-7 |
+| Checkpoint and replay of 2 to 9 MB | 50-170 | 59-79 | 73-126 |
+| Extent registration, during the replay | 42-77 | 13-19 | 13-29 |
+| From the last recovery to the end of the longest stall | 179 | 9 | 20 |
+| **Stall of the kill** | **696** | **147** | **208** |
+| Graceful stops | 464, 105, 733 | 119, 78, 74 | 84, 62, 65 |
+| Returns | 205, 456, 270, 1138 | 90, 106, 109, 92 | 100, 78, 96, 88 |
+| Restart to the first returned container | 11,000-14,600 | 7,600-8,500 | 7,700-8,700 |
+
+Containers have since stopped waiting for the Kafka warm-up, which was 2.3 s of the last row.
+
+**The address space holder** is a `clone` with `CLONE_VM` alone. The first version prepared its descriptors in a Java thread with a
+private descriptor table. That crashed the JVM, which reads its own classes through a descriptor. Now the child runs a chain of
+`makecontext` calls, and no Java code sees another table. The alternative, a failure timeout near 100 ms, was not built: collections
+paused nodes for up to 55 ms on 32 cores, and for over 200 ms on 16 busy ones.
+
+**Not adopted: `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0`.** The compiler uses about one core of each survivor for 10 s
+after a fault, and deoptimization was the suspect. The flags did not lower that, and one run, above, shows no clear gain.
+
 ## Changes
 
 | Change | Why | Gain by itself |
@@ -163,6 +206,6 @@ resuming, or 10 ms while one syncs in 400 ms (`ReplicationTest`). This was not m
 
 - **A node that takes containers compiles for seconds**, on up to 1.5 cores, and its memory grows by gigabytes, at 0.6 s of page
   faults for each. Next: touch the memory budget at start, and warm the S3 client's read path.
-- A writer sends a new owner 4 KiB, and waits for its commit before it resends the rest. Skipping that probe would save one commit
-  latency, but exposes a cold owner to all backlogs at once, and was not measured.
+- At a load average of 200, where appends took seconds, one fence took 11 s after the old owner had given up its handover and
+  exited. It was seen once, and not explained.
 - A checkpoint keeps only the first index element of each run, so a tail reader that lags behind it scans the whole window.
