@@ -1,5 +1,6 @@
 package io.tierstream.checker.check;
 
+
 import io.tierstream.checker.history.Delivery;
 import io.tierstream.checker.history.Interval;
 import io.tierstream.checker.history.KeyHistory;

@@ -1,5 +1,6 @@
 package io.tierstream.checker.check;
 
+
 import io.tierstream.checker.history.Promise;
 
 /** A part of a history that contradicts {@code promise}. */

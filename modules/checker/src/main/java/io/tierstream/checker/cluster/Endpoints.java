@@ -1,5 +1,6 @@
 package io.tierstream.checker.cluster;
 
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;

@@ -1,5 +1,6 @@
 package io.tierstream.checker.cluster;
 
+
 import io.tierstream.checker.history.RunClock;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,5 +1,6 @@
 package io.tierstream.checker.cluster;
 
+
 import io.tierstream.checker.history.History;
 import io.tierstream.checker.history.Promise;
 import java.io.IOException;

@@ -1,5 +1,7 @@
 package io.tierstream.checker.history;
 
+
+
 /**
  * An event as a reader received it.
  *

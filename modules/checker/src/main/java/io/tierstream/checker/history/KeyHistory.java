@@ -1,5 +1,6 @@
 package io.tierstream.checker.history;
 
+
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

@@ -1,5 +1,6 @@
 package io.tierstream.checker.history;
 
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

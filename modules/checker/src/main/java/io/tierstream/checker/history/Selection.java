@@ -1,5 +1,7 @@
 package io.tierstream.checker.history;
 
+
+
 /**
  * The events that a read asks for.
  *

@@ -1,5 +1,6 @@
 package io.tierstream.checker.history;
 
+
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -1,5 +1,6 @@
 package io.tierstream.checker.workload;
 
+
 import io.tierstream.checker.history.Interval;
 import io.tierstream.checker.history.Promise;
 import io.tierstream.checker.history.RunClock;
@@ -67,25 +68,16 @@ final class AdminClients {
     static void recreateStream(ClientContext parent) {
         String name = parent.getStreamName();
         StreamHistory stream = parent.history().addStream(name, Duration.ZERO);
-        var context = new ClientContext(
-                parent.name(),
-                parent.history(),
-                stream,
-                parent.endpoints(),
-                parent.client(),
-                parent.random(),
-                parent.stopSignal());
+        var context = parent.withStream(stream);
         Admin admin = context.client().getAdmin();
         changeExistence(context, true, () -> admin.createStream(name));
-        context.tryOperation(() -> {
-            try (EventWriter writer = context.client().createWriter(name)) {
+        context.tryOperation(() -> context.runWithNewClient(user -> { try (EventWriter writer = user.client().createWriter(name)) {
                 new EventSource(stream, context.random(), 1_000, true)
                         .awaitEvents(50)
                         .forEach(event -> JavaWriters.appendEvent(context, writer, event));
             }
             RunClock.sleepMillis(context.random().nextInt(2_000));
-            JavaReaders.readWholeStream(context);
-        });
+            JavaReaders.readWholeStream(user); }));
         changeExistence(context, false, () -> admin.deleteStream(name));
     }
 

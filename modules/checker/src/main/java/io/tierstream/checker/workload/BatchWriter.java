@@ -1,5 +1,6 @@
 package io.tierstream.checker.workload;
 
+
 import java.util.ArrayList;
 import java.util.List;
 

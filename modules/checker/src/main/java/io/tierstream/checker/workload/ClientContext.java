@@ -1,18 +1,23 @@
 package io.tierstream.checker.workload;
 
+
 import io.tierstream.checker.cluster.Endpoints;
 import io.tierstream.checker.history.History;
 import io.tierstream.checker.history.RunClock;
 import io.tierstream.checker.history.StreamHistory;
+import io.tierstream.client.ClientOptions;
 import io.tierstream.client.TierstreamClient;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.common.errors.RebalanceInProgressException;
 import org.apache.kafka.common.errors.RetriableException;
@@ -42,7 +47,16 @@ record ClientContext(
         return elements.get(random.nextInt(elements.size()));
     }
 
-    /** Returns a random time within {@code maxDuration} from now. */
+    ClientContext withStream(StreamHistory newStream) { return new ClientContext(name, history, newStream, endpoints, client, random, stopSignal); }
+
+/** Runs {@code operation} with a new client, which first asks a random node, possibly one that is cut off. */
+void runWithNewClient(Consumer<ClientContext> operation) {
+List<String> addresses = Arrays.asList(endpoints.nativeEndpoints().split(","));
+Collections.shuffle(addresses, random);
+try (var newClient = TierstreamClient.connect(String.join(",", addresses), ClientOptions.DEFAULT.withThreadCount(1))) {
+operation.accept(new ClientContext(name, history, stream, endpoints, newClient, random, stopSignal)); } }
+
+/** Returns a random time within {@code maxDuration} from now. */
     long chooseDeadlineMicros(Duration maxDuration) {
         return RunClock.getMicrosAfter(Duration.ofMillis(random.nextLong(maxDuration.toMillis())));
     }

@@ -1,12 +1,11 @@
 package io.tierstream.checker.workload;
 
+
 import io.tierstream.checker.history.Delivery;
 import io.tierstream.checker.history.ReadHistory;
 import io.tierstream.checker.history.RunClock;
-import io.tierstream.client.ClientOptions;
 import io.tierstream.client.GroupOptions;
 import io.tierstream.client.GroupReader;
-import io.tierstream.client.TierstreamClient;
 import io.tierstream.protocol.model.TierstreamException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -37,14 +36,10 @@ final class GroupMembers {
     static void runFailingMember(ClientContext context, ReadHistory group) {
         group.recordMemberFailure();
         GroupOptions options = GroupOptions.DEFAULT.withSessionTimeout(Duration.ofSeconds(3));
-        try (var client = TierstreamClient.connect(
-                context.endpoints().nativeEndpoints(), ClientOptions.DEFAULT.withThreadCount(1))) {
-            GroupReader reader = client.joinReaderGroup(context.getStreamName(), group.getClientName(), options);
+        context.runWithNewClient(member -> { GroupReader reader = member.client().joinReaderGroup(context.getStreamName(), group.getClientName(), options);
             consumeEvents(context, group, () -> JavaReaders.pollEvents(context, reader, group), reader::commit);
             if (context.random().nextBoolean()) {
-                reader.abort();
-            }
-        }
+                reader.abort(); } });
     }
 
     /** Polls and commits for a random time. After the stop signal, it continues until the group has every event. */

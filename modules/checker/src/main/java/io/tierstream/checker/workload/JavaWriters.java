@@ -1,9 +1,8 @@
 package io.tierstream.checker.workload;
 
+
 import io.tierstream.checker.history.RunClock;
-import io.tierstream.client.ClientOptions;
 import io.tierstream.client.EventWriter;
-import io.tierstream.client.TierstreamClient;
 import io.tierstream.client.WriterOptions;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
@@ -55,23 +54,14 @@ final class JavaWriters {
 
     /** Sends a batch with caller sequences. Before that, other clients send prefixes of it and end without a flush. */
     static void sendBatchWithCrashes(ClientContext context, String writerId, List<EventSource.SentEvent> events) {
-        for (int crashCount = context.random().nextInt(3); crashCount >= 0; crashCount--) {
-            try (var client = TierstreamClient.connect(
-                    context.endpoints().nativeEndpoints(), ClientOptions.DEFAULT.withThreadCount(1))) {
-                EventWriter writer = client.createWriter(
-                        context.getStreamName(), WriterOptions.DEFAULT.withCallerSequences(writerId));
-                int eventCount =
-                        crashCount == 0 ? events.size() : context.random().nextInt(events.size() + 1);
-                for (EventSource.SentEvent event : events.subList(0, eventCount)) {
-                    writer.appendWithSequence(event.sequence(), event.getKeyBytes(), event.value())
-                            .thenRun(event::recordAcknowledgement);
-                }
-                if (crashCount == 0) {
-                    writer.close();
-                } else {
-                    RunClock.sleepMillis(context.random().nextInt(20));
-                }
-            }
-        }
-    }
-}
+for (int crashCount = context.random().nextInt(3); crashCount > 0; crashCount--) {
+context.runWithNewClient(crashing -> {
+startWriter(crashing, writerId, events.subList(0, context.random().nextInt(events.size() + 1)));
+RunClock.sleepMillis(context.random().nextInt(20)); }); }
+context.runWithNewClient(last -> startWriter(last, writerId, events).close()); }
+
+private static EventWriter startWriter(ClientContext context, String writerId, List<EventSource.SentEvent> events) {
+EventWriter writer = context.client().createWriter(context.getStreamName(), WriterOptions.DEFAULT.withCallerSequences(writerId));
+for (EventSource.SentEvent event : events) {
+writer.appendWithSequence(event.sequence(), event.getKeyBytes(), event.value()).thenRun(event::recordAcknowledgement); }
+return writer; } }

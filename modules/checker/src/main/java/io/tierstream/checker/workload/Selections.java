@@ -1,5 +1,6 @@
 package io.tierstream.checker.workload;
 
+
 import io.tierstream.checker.history.KeyHistory;
 import io.tierstream.checker.history.Position;
 import io.tierstream.checker.history.RunClock;
