@@ -1,6 +1,5 @@
 package io.tierstream.checker;
 
-
 import io.tierstream.checker.check.HistoryChecker;
 import io.tierstream.checker.check.Violation;
 import io.tierstream.checker.cluster.Endpoints;
@@ -25,9 +24,9 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-import picocli.CommandLine;
 
 /** The entry point of {@code bin/check-promises}. */
 @Command(

@@ -1,6 +1,5 @@
 package io.tierstream.checker;
 
-
 import io.tierstream.checker.check.Violation;
 import io.tierstream.checker.history.History;
 import io.tierstream.checker.history.Promise;

@@ -227,7 +227,7 @@ final class StreamCommand {
 
     @Command(
             name = "sql",
-            description = "Print a DuckDB view of exactly the stream's tiered, unexpired events.",
+            description = "Print a DuckDB view of the stream's tiered, unexpired events, without gaps.",
             footer = {"%nExample:", "  tierstream stream sql fleet --key-prefix us-west/ --from 7d > view.sql"})
     void printSqlView(
             @Parameters(paramLabel = "NAME", description = NAME_HELP) String name,

@@ -109,7 +109,7 @@ final class Leader {
             case GetClusterStatus _ -> answerAfterBarrier(reply, () -> createStatus(state, detector, nodeId, ""));
             case ListStreams list -> answerAfterBarrier(reply, () -> listStreams(list.afterName()));
             case GetLayout get -> answerWithLayout(get.name(), get.initial(), reply);
-            case GetCurrentLayout get -> answerWithLayout(get.name(), false, reply);
+            case GetCurrentLayout get -> answerWithLayout(get.name(), get.initial(), reply);
             case GetExtents get ->
                 answerAfterBarrier(reply, () -> state.getCluster().getExtents(get.containerId(), get.ownerEpoch()));
             case CreateStream create -> streamRequests.createStream(create, reply);

@@ -180,6 +180,6 @@ final class TestCluster {
     }
 
     Layout getLayout(String name) {
-        return (Layout) callController(new GetCurrentLayout(name));
+        return (Layout) callController(new GetCurrentLayout(name, false));
     }
 }

@@ -133,7 +133,9 @@ record OffsetQueries(Backend backend) {
     }
 
     private CompletableFuture<Location> locateSealedOffset(Location end, TopicPartition partition, long offset) {
-        return fetchStart(end, Long.MIN_VALUE)
+        // A stale start leads to the same segment, so a consumer continues without a controller quorum.
+        return backend.getCluster()
+                .fetchLayout(end.layout.stream(), true)
                 .thenCompose(start -> backend.getPartitions()
                         .findLink(start.stream(), start.segments().get(partition.partition()), offset))
                 .thenApply(link -> {

@@ -84,6 +84,7 @@ class AccessMatrixTest {
             "GetSegmentTails",
             "GetTailsAfterTime",
             "GetStreamTotals",
+            "GetUntieredSealedSegments",
             "ListChunks",
             "FindLineageMark",
             "GetDiscardedSegments",

@@ -1,6 +1,5 @@
 package io.tierstream.checker.check;
 
-
 import io.tierstream.checker.history.History;
 import io.tierstream.checker.history.Promise;
 import io.tierstream.checker.history.ReadHistory;

@@ -1,6 +1,5 @@
 package io.tierstream.checker.check;
 
-
 import io.tierstream.checker.history.Delivery;
 import io.tierstream.checker.history.Interval;
 import io.tierstream.checker.history.KeyHistory;

@@ -1,7 +1,5 @@
 package io.tierstream.checker.cluster;
 
-
-
 /** The faults of a local cluster. Each has one victim, which is the controller's leader in half of the cases. */
 public enum Fault {
     KILL,

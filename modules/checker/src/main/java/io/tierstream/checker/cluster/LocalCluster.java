@@ -1,6 +1,5 @@
 package io.tierstream.checker.cluster;
 
-
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tierstream.checker.history.History;
 import java.io.File;

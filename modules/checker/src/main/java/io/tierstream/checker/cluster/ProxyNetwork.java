@@ -1,6 +1,5 @@
 package io.tierstream.checker.cluster;
 
-
 import io.tierstream.checker.history.RunClock;
 import java.io.IOException;
 import java.io.UncheckedIOException;

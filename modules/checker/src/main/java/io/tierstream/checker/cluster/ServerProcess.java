@@ -1,6 +1,5 @@
 package io.tierstream.checker.cluster;
 
-
 import io.tierstream.checker.history.History;
 import io.tierstream.checker.history.Promise;
 import java.io.IOException;

@@ -1,7 +1,5 @@
 package io.tierstream.checker.history;
 
-
-
 /**
  * An event as a reader received it.
  *

@@ -1,6 +1,5 @@
 package io.tierstream.checker.history;
 
-
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

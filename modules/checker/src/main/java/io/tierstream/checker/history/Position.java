@@ -1,7 +1,5 @@
 package io.tierstream.checker.history;
 
-
-
 /** Where the cluster says that an event is stored. */
 public sealed interface Position {
     /** The position that the Java client, HTTP, the CLI and SQL report. */

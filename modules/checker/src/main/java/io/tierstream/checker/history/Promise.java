@@ -1,6 +1,5 @@
 package io.tierstream.checker.history;
 
-
 import java.util.Locale;
 
 /** The promises that a history is checked against. docs/guarantees.md states each, under the same name. */

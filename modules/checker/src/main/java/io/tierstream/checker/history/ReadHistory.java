@@ -1,6 +1,5 @@
 package io.tierstream.checker.history;
 
-
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -1,7 +1,5 @@
 package io.tierstream.checker.history;
 
-
-
 /**
  * The events that a read asks for.
  *

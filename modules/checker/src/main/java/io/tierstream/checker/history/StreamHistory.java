@@ -1,6 +1,5 @@
 package io.tierstream.checker.history;
 
-
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,5 @@
 package io.tierstream.checker.workload;
 
-
 import io.tierstream.checker.history.Interval;
 import io.tierstream.checker.history.Promise;
 import io.tierstream.checker.history.RunClock;
@@ -71,13 +70,15 @@ final class AdminClients {
         var context = parent.withStream(stream);
         Admin admin = context.client().getAdmin();
         changeExistence(context, true, () -> admin.createStream(name));
-        context.tryOperation(() -> context.runWithNewClient(user -> { try (EventWriter writer = user.client().createWriter(name)) {
+        context.tryOperation(() -> context.runWithNewClient(user -> {
+            try (EventWriter writer = user.client().createWriter(name)) {
                 new EventSource(stream, context.random(), 1_000, true)
                         .awaitEvents(50)
                         .forEach(event -> JavaWriters.appendEvent(context, writer, event));
             }
             RunClock.sleepMillis(context.random().nextInt(2_000));
-            JavaReaders.readWholeStream(user); }));
+            JavaReaders.readWholeStream(user);
+        }));
         changeExistence(context, false, () -> admin.deleteStream(name));
     }
 

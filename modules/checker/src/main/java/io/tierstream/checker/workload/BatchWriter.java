@@ -1,6 +1,5 @@
 package io.tierstream.checker.workload;
 
-
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,6 +1,5 @@
 package io.tierstream.checker.workload;
 
-
 import io.tierstream.checker.cluster.Endpoints;
 import io.tierstream.checker.history.History;
 import io.tierstream.checker.history.RunClock;
@@ -47,16 +46,21 @@ record ClientContext(
         return elements.get(random.nextInt(elements.size()));
     }
 
-    ClientContext withStream(StreamHistory newStream) { return new ClientContext(name, history, newStream, endpoints, client, random, stopSignal); }
+    ClientContext withStream(StreamHistory newStream) {
+        return new ClientContext(name, history, newStream, endpoints, client, random, stopSignal);
+    }
 
-/** Runs {@code operation} with a new client, which first asks a random node, possibly one that is cut off. */
-void runWithNewClient(Consumer<ClientContext> operation) {
-List<String> addresses = Arrays.asList(endpoints.nativeEndpoints().split(","));
-Collections.shuffle(addresses, random);
-try (var newClient = TierstreamClient.connect(String.join(",", addresses), ClientOptions.DEFAULT.withThreadCount(1))) {
-operation.accept(new ClientContext(name, history, stream, endpoints, newClient, random, stopSignal)); } }
+    /** Runs {@code operation} with a new client, which first asks a random node, possibly one that is cut off. */
+    void runWithNewClient(Consumer<ClientContext> operation) {
+        List<String> addresses = Arrays.asList(endpoints.nativeEndpoints().split(","));
+        Collections.shuffle(addresses, random);
+        try (var newClient =
+                TierstreamClient.connect(String.join(",", addresses), ClientOptions.DEFAULT.withThreadCount(1))) {
+            operation.accept(new ClientContext(name, history, stream, endpoints, newClient, random, stopSignal));
+        }
+    }
 
-/** Returns a random time within {@code maxDuration} from now. */
+    /** Returns a random time within {@code maxDuration} from now. */
     long chooseDeadlineMicros(Duration maxDuration) {
         return RunClock.getMicrosAfter(Duration.ofMillis(random.nextLong(maxDuration.toMillis())));
     }

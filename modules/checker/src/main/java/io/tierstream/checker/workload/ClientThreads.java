@@ -1,6 +1,5 @@
 package io.tierstream.checker.workload;
 
-
 import io.tierstream.checker.cluster.Endpoints;
 import io.tierstream.checker.history.History;
 import io.tierstream.checker.history.Promise;

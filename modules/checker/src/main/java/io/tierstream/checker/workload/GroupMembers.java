@@ -1,6 +1,5 @@
 package io.tierstream.checker.workload;
 
-
 import io.tierstream.checker.history.Delivery;
 import io.tierstream.checker.history.ReadHistory;
 import io.tierstream.checker.history.RunClock;
@@ -36,10 +35,14 @@ final class GroupMembers {
     static void runFailingMember(ClientContext context, ReadHistory group) {
         group.recordMemberFailure();
         GroupOptions options = GroupOptions.DEFAULT.withSessionTimeout(Duration.ofSeconds(3));
-        context.runWithNewClient(member -> { GroupReader reader = member.client().joinReaderGroup(context.getStreamName(), group.getClientName(), options);
+        context.runWithNewClient(member -> {
+            GroupReader reader =
+                    member.client().joinReaderGroup(context.getStreamName(), group.getClientName(), options);
             consumeEvents(context, group, () -> JavaReaders.pollEvents(context, reader, group), reader::commit);
             if (context.random().nextBoolean()) {
-                reader.abort(); } });
+                reader.abort();
+            }
+        });
     }
 
     /** Polls and commits for a random time. After the stop signal, it continues until the group has every event. */

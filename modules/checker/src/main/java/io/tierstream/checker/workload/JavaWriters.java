@@ -1,6 +1,5 @@
 package io.tierstream.checker.workload;
 
-
 import io.tierstream.checker.history.RunClock;
 import io.tierstream.client.EventWriter;
 import io.tierstream.client.WriterOptions;
@@ -54,14 +53,23 @@ final class JavaWriters {
 
     /** Sends a batch with caller sequences. Before that, other clients send prefixes of it and end without a flush. */
     static void sendBatchWithCrashes(ClientContext context, String writerId, List<EventSource.SentEvent> events) {
-for (int crashCount = context.random().nextInt(3); crashCount > 0; crashCount--) {
-context.runWithNewClient(crashing -> {
-startWriter(crashing, writerId, events.subList(0, context.random().nextInt(events.size() + 1)));
-RunClock.sleepMillis(context.random().nextInt(20)); }); }
-context.runWithNewClient(last -> startWriter(last, writerId, events).close()); }
+        for (int crashCount = context.random().nextInt(3); crashCount > 0; crashCount--) {
+            context.runWithNewClient(crashing -> {
+                startWriter(
+                        crashing, writerId, events.subList(0, context.random().nextInt(events.size() + 1)));
+                RunClock.sleepMillis(context.random().nextInt(20));
+            });
+        }
+        context.runWithNewClient(last -> startWriter(last, writerId, events).close());
+    }
 
-private static EventWriter startWriter(ClientContext context, String writerId, List<EventSource.SentEvent> events) {
-EventWriter writer = context.client().createWriter(context.getStreamName(), WriterOptions.DEFAULT.withCallerSequences(writerId));
-for (EventSource.SentEvent event : events) {
-writer.appendWithSequence(event.sequence(), event.getKeyBytes(), event.value()).thenRun(event::recordAcknowledgement); }
-return writer; } }
+    private static EventWriter startWriter(ClientContext context, String writerId, List<EventSource.SentEvent> events) {
+        EventWriter writer = context.client()
+                .createWriter(context.getStreamName(), WriterOptions.DEFAULT.withCallerSequences(writerId));
+        for (EventSource.SentEvent event : events) {
+            writer.appendWithSequence(event.sequence(), event.getKeyBytes(), event.value())
+                    .thenRun(event::recordAcknowledgement);
+        }
+        return writer;
+    }
+}

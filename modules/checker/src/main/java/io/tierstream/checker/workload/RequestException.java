@@ -1,7 +1,5 @@
 package io.tierstream.checker.workload;
 
-
-
 /** An error of the HTTP API, the command line or a query. */
 final class RequestException extends RuntimeException {
     private final String code;

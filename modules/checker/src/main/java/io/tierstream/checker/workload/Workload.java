@@ -1,6 +1,5 @@
 package io.tierstream.checker.workload;
 
-
 import io.tierstream.checker.cluster.Endpoints;
 import io.tierstream.checker.history.History;
 import io.tierstream.checker.history.Interval;
@@ -158,8 +157,12 @@ public final class Workload {
                     "java-reader", stream, stream.equals(ordered) ? 200 : 1_000, JavaReaders::readRandomSelection);
         }
         for (StreamHistory stream : List.of(ordered, truncated)) {
-            load.startLoop("new-client-reader", stream, 500, context -> context.runWithNewClient(JavaReaders::readRandomSelection));
-load.startLoop("http-reader", stream, 700, HttpClients::readRandomSelection);
+            load.startLoop(
+                    "new-client-reader",
+                    stream,
+                    500,
+                    context -> context.runWithNewClient(JavaReaders::readRandomSelection));
+            load.startLoop("http-reader", stream, 700, HttpClients::readRandomSelection);
         }
         load.startLoop("cli-reader", ordered, 6_000, CommandClients::readRandomSelection);
         load.startLoop("kafka-reader", partitioned, 500, context -> KafkaClients.readToLatestOffsets(context, true));

@@ -14,7 +14,6 @@ import io.tierstream.protocol.message.ControllerMessage.ConfigureStream;
 import io.tierstream.protocol.message.ControllerMessage.CreateStream;
 import io.tierstream.protocol.message.ControllerMessage.DeclareNodeLost;
 import io.tierstream.protocol.message.ControllerMessage.GetClusterStatus;
-import io.tierstream.protocol.message.ControllerMessage.GetCurrentLayout;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.message.ControllerMessage.ListStreams;
 import io.tierstream.protocol.message.ControllerMessage.RemoveNode;
@@ -47,6 +46,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -90,7 +90,7 @@ public final class AdminOperations {
     }
 
     public CompletableFuture<Layout> getLayout(String name) {
-        return cluster.callController(new GetCurrentLayout(name), Layout.class);
+        return cluster.fetchCurrentLayout(name, false);
     }
 
     public CompletableFuture<StreamDescription> describeStream(String name) {
@@ -178,25 +178,28 @@ public final class AdminOperations {
 
     public CompletableFuture<String> createSqlView(
             String name, Bytes keyPrefix, @Nullable Instant fromTime, @Nullable Instant toTime, String urlPrefix) {
-        return getLayout(name)
-                .thenCompose(layout -> listChunkUrls(name, keyPrefix, fromTime, toTime)
-                        .thenCompose(urls -> cluster.callContainer(
-                                        layout.homeContainerId(),
-                                        new GetDiscardedSegments(layout.stream().streamId()),
-                                        SegmentIds.class)
-                                .thenCombine(
-                                        // The start as of the end of the listing, since a truncation may have dropped
-                                        // chunks meanwhile.
-                                        cluster.fetchLayout(name, true),
-                                        (discarded, start) -> new SqlView(
-                                                        StreamStarts.checkSameStream(layout.stream(), start),
-                                                        urls.stream()
-                                                                .map(url -> urlPrefix + url.substring("s3://".length()))
-                                                                .toList(),
-                                                        discarded.segmentIds(),
-                                                        KeyRange.ofPrefix(keyPrefix),
-                                                        TimeBounds.of(fromTime, toTime))
-                                                .formatStatement())));
+        return getLayout(name).thenCompose(layout -> {
+            CompletableFuture<SortedMap<Long, Long>> endOffsets = TieredCut.resolveEndOffsets(cluster, layout);
+            CompletableFuture<List<String>> urls =
+                    endOffsets.thenCompose(ignored -> listChunkUrls(name, keyPrefix, fromTime, toTime));
+            CompletableFuture<SegmentIds> discarded = urls.thenCompose(ignored -> cluster.callContainer(
+                    layout.homeContainerId(),
+                    new GetDiscardedSegments(layout.stream().streamId()),
+                    SegmentIds.class));
+            // The start as of the end of the listing, since a truncation may have dropped chunks meanwhile.
+            return discarded
+                    .thenCompose(ignored -> cluster.fetchCurrentLayout(name, true))
+                    .thenApply(start -> new SqlView(
+                            StreamStarts.checkSameStream(layout.stream(), start),
+                            urls.join().stream()
+                                    .map(url -> urlPrefix + url.substring("s3://".length()))
+                                    .toList(),
+                            discarded.join().segmentIds(),
+                            endOffsets.join(),
+                            KeyRange.ofPrefix(keyPrefix),
+                            TimeBounds.of(fromTime, toTime)))
+                    .thenApply(SqlView::formatStatement);
+        });
     }
 
     public CompletableFuture<RestoreResult> restoreCluster() {

@@ -10,6 +10,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.stream.Collectors;
 
 /**
@@ -17,8 +18,15 @@ import java.util.stream.Collectors;
  * streams, of an earlier stream of the same name, of expired times, and of segments that a restore has left out.
  *
  * @param start the layout at the stream's start
+ * @param endOffsets the positions of a {@link TieredCut}
  */
-record SqlView(Layout start, List<String> files, List<Long> discardedSegmentIds, KeyRange keys, TimeBounds times) {
+record SqlView(
+        Layout start,
+        List<String> files,
+        List<Long> discardedSegmentIds,
+        SortedMap<Long, Long> endOffsets,
+        KeyRange keys,
+        TimeBounds times) {
     private static final String COLUMNS = "key, value, headers, append_time, event_time, segment_id, event_offset";
 
     /** The same columns for a stream without chunks, since {@code read_parquet} needs a file. */
@@ -51,6 +59,13 @@ record SqlView(Layout start, List<String> files, List<Long> discardedSegmentIds,
                     .map(String::valueOf)
                     .collect(Collectors.joining(", ", "segment_id NOT IN (", ")")));
         }
+        conditions.add("segment_id <= " + endOffsets.lastKey());
+        conditions.add(endOffsets.entrySet().stream()
+                .map(end -> "(" + end.getKey() + ", " + end.getValue() + ")")
+                .collect(Collectors.joining(
+                        ", ",
+                        "NOT EXISTS (FROM (VALUES ",
+                        ")\n    AS ends(id, end_offset) WHERE segment_id = id AND event_offset >= end_offset)")));
         long fromMicros = Math.max(times.fromMicros(), start.startTimeMicros());
         if (fromMicros > 0) {
             conditions.add("append_time >= " + formatTime(fromMicros));

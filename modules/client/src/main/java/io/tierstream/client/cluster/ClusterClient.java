@@ -1,5 +1,6 @@
 package io.tierstream.client.cluster;
 
+import io.tierstream.protocol.message.ControllerMessage.GetCurrentLayout;
 import io.tierstream.protocol.message.ControllerMessage.GetLayout;
 import io.tierstream.protocol.message.ControllerMessage.GetView;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
@@ -7,6 +8,7 @@ import io.tierstream.protocol.message.ControllerMessage.View;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.ClusterView;
+import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.rpc.ContainerClient;
 import io.tierstream.protocol.rpc.ControllerClient;
 import io.tierstream.protocol.runtime.EventLoop;
@@ -79,7 +81,21 @@ public final class ClusterClient {
                         : CompletableFuture.failedFuture(error));
     }
 
-    /** Returns the latest segments of a stream, or with {@code initial} those with which it was created. */
+    /** Returns the latest segments of a stream, or with {@code initial} those at its start. It needs a quorum. */
+    public CompletableFuture<Layout> fetchCurrentLayout(String streamName, boolean initial) {
+        return callController(new GetCurrentLayout(streamName, initial), Layout.class);
+    }
+
+    /** Returns a possibly stale layout of {@code stream}. It fails with {@code STREAM_NOT_FOUND} only if a quorum agrees. */
+    public CompletableFuture<Layout> fetchLayout(StreamInfo stream, boolean initial) {
+        return fetchLayout(stream.name(), initial)
+                .thenCompose(layout -> layout.stream().streamId() == stream.streamId()
+                        ? CompletableFuture.completedFuture(layout)
+                        : fetchCurrentLayout(stream.name(), initial))
+                .thenApply(layout -> StreamStarts.checkSameStream(stream, layout));
+    }
+
+    /** Needs no quorum, so the result can have an earlier start, or belong to a deleted stream of that name. */
     public CompletableFuture<Layout> fetchLayout(String streamName, boolean initial) {
         return callController(new GetLayout(streamName, initial), Layout.class);
     }

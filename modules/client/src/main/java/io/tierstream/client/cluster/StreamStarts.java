@@ -21,7 +21,7 @@ public final class StreamStarts {
      * also skip the events before the result's {@code startTimeMicros}.
      */
     public static CompletableFuture<Layout> resolve(ClusterClient cluster, String streamName, long fromMicros) {
-        return cluster.fetchLayout(streamName, true).thenCompose(start -> seekTime(cluster, start, fromMicros));
+        return cluster.fetchCurrentLayout(streamName, true).thenCompose(start -> seekTime(cluster, start, fromMicros));
     }
 
     /** Like {@link #resolve}, given the layout at the stream's start. */
@@ -58,11 +58,8 @@ public final class StreamStarts {
         TierstreamException deleted = stream.createDeletedException();
         Futures.handleOutcome(
                 cluster.getLoop(),
-                cluster.fetchLayout(stream.name(), true),
-                layout -> callback.accept(
-                        layout.stream().streamId() == stream.streamId()
-                                ? createExpiredException(layout, error)
-                                : deleted),
+                cluster.fetchLayout(stream, true),
+                layout -> callback.accept(createExpiredException(layout, error)),
                 lookupError -> callback.accept(lookupError.getCode() == ErrorCode.STREAM_NOT_FOUND ? deleted : error));
     }
 

@@ -3,6 +3,7 @@ package io.tierstream.client.group;
 import io.tierstream.client.GroupDescription;
 import io.tierstream.client.GroupStart;
 import io.tierstream.client.cluster.ClusterClient;
+import io.tierstream.client.cluster.Failures;
 import io.tierstream.protocol.message.GroupMessage.CreateGroup;
 import io.tierstream.protocol.message.GroupMessage.DeleteGroup;
 import io.tierstream.protocol.message.GroupMessage.DescribeGroup;
@@ -11,6 +12,7 @@ import io.tierstream.protocol.message.GroupMessage.GroupSnapshot;
 import io.tierstream.protocol.message.GroupMessage.GroupSummary;
 import io.tierstream.protocol.message.GroupMessage.Groups;
 import io.tierstream.protocol.message.GroupMessage.ResetGroup;
+import io.tierstream.protocol.model.ErrorCode;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -63,8 +65,23 @@ public final class GroupOperations {
                 }));
     }
 
-    /** Creates the group at {@code start} unless it exists. */
+    /** Creates the group at {@code start} unless it exists. Finding an existing group needs no controller quorum. */
     CompletableFuture<StreamGroups> ensureGroup(String streamName, String groupName, GroupStart start) {
+        return cluster.fetchLayout(streamName, true).thenCompose(layout -> {
+            var stream = new StreamGroups(cluster, layout);
+            return stream.listGroups()
+                    .thenApply(groups -> StreamGroups.containsGroup(groups, groupName))
+                    .exceptionallyCompose(error -> Failures.unwrapError(error).getCode() == ErrorCode.STREAM_NOT_FOUND
+                            ? CompletableFuture.completedFuture(false)
+                            : CompletableFuture.failedFuture(error))
+                    .thenCompose(exists -> exists
+                            ? CompletableFuture.completedFuture(stream)
+                            : ensureGroupOfCurrentStream(streamName, groupName, start));
+        });
+    }
+
+    private CompletableFuture<StreamGroups> ensureGroupOfCurrentStream(
+            String streamName, String groupName, GroupStart start) {
         return StreamGroups.locate(cluster, streamName)
                 .thenCompose(stream -> stream.listGroups()
                         .thenCompose(groups -> StreamGroups.containsGroup(groups, groupName)

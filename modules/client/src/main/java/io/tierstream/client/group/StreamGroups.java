@@ -13,10 +13,10 @@ import io.tierstream.protocol.message.Message.Success;
 import io.tierstream.protocol.model.StreamInfo;
 import java.util.concurrent.CompletableFuture;
 
-/** Sends requests to the container that coordinates the groups of one stream. Finding it needs no controller quorum. */
+/** Sends requests to the container that coordinates the groups of one stream. */
 record StreamGroups(ClusterClient cluster, Layout initialLayout) {
     static CompletableFuture<StreamGroups> locate(ClusterClient cluster, String streamName) {
-        return cluster.fetchLayout(streamName, true).thenApply(layout -> new StreamGroups(cluster, layout));
+        return cluster.fetchCurrentLayout(streamName, true).thenApply(layout -> new StreamGroups(cluster, layout));
     }
 
     static boolean containsGroup(Groups groups, String groupName) {

@@ -3,7 +3,6 @@ package io.tierstream.client.reader;
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.cluster.Futures;
 import io.tierstream.client.cluster.SegmentMap;
-import io.tierstream.client.cluster.StreamStarts;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.SegmentMessage.GetSegmentTails;
 import io.tierstream.protocol.message.SegmentMessage.GetTailsAfterTime;
@@ -47,12 +46,8 @@ public record StreamCut(SegmentMap segments, KeyRange range, Map<Long, SegmentTa
 
     /** Resolves the tail of all keys of a stream. */
     public static CompletableFuture<StreamCut> resolveTail(ClusterClient cluster, StreamInfo stream) {
-        return cluster.fetchLayout(stream.name(), false)
-                .thenCompose(latest -> resolveTail(
-                        cluster,
-                        SegmentMap.of(
-                                StreamStarts.checkSameStream(stream, latest).segments()),
-                        KeyRange.ALL));
+        return cluster.fetchLayout(stream, false)
+                .thenCompose(latest -> resolveTail(cluster, SegmentMap.of(latest.segments()), KeyRange.ALL));
     }
 
     /** Returns the tails of {@code segments}, in any order, with one request to each of their containers. */

@@ -88,7 +88,7 @@ public final class StreamReader {
                         cluster,
                         streamName,
                         TimeBounds.of(options.fromTime(), null).fromMicros())
-                : cluster.fetchLayout(streamName, false);
+                : cluster.fetchCurrentLayout(streamName, false);
         return startLayout.thenCompose(layout -> {
             var filter = new EventFilter(
                     options, layout.stream().config().routing(), fromStart ? layout.startTimeMicros() : Long.MIN_VALUE);
@@ -112,12 +112,9 @@ public final class StreamReader {
             if (options.follow()) {
                 return verifiedStart.thenApply(start -> startReader.apply(start, null));
             }
-            return verifiedStart.thenCompose(start -> cluster.fetchLayout(streamName, false)
-                    .thenCompose(latest -> StreamCut.resolveTail(
-                            cluster,
-                            SegmentMap.of(StreamStarts.checkSameStream(layout.stream(), latest)
-                                    .segments()),
-                            filter.getRoutingRange()))
+            return verifiedStart.thenCompose(start -> cluster.fetchLayout(layout.stream(), false)
+                    .thenCompose(latest ->
+                            StreamCut.resolveTail(cluster, SegmentMap.of(latest.segments()), filter.getRoutingRange()))
                     .thenApply(tail -> startReader.apply(start, tail)));
         });
     }

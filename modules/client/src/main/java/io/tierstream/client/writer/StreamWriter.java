@@ -7,7 +7,6 @@ import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.cluster.Failures;
 import io.tierstream.client.cluster.Futures;
 import io.tierstream.client.cluster.SegmentMap;
-import io.tierstream.client.cluster.StreamStarts;
 import io.tierstream.protocol.event.EventRecord;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.message.Message.Failure;
@@ -274,7 +273,7 @@ public final class StreamWriter {
         }
         if (!queue.isSuperseded()) {
             queue.onRefused(new Failure(ErrorCode.SEGMENT_SEALED, "the container did not name the successors"));
-            startLookup(() -> cluster.fetchLayout(stream.name(), false).thenApply(this::getOwnSegments));
+            startLookup(this::fetchLatestSegments);
         }
     }
 
@@ -289,7 +288,7 @@ public final class StreamWriter {
         layoutRequested = true;
         Futures.handleOutcome(
                 loop,
-                cluster.fetchLayout(stream.name(), false).thenApply(this::getOwnSegments),
+                fetchLatestSegments(),
                 latestSegments -> {
                     learnSegments(latestSegments);
                     loop.schedule(LOOKUP_RETRY_DELAY_NANOS, () -> layoutRequested = false);
@@ -380,12 +379,12 @@ public final class StreamWriter {
         return cluster.callContainer(segment.containerId(), request, SegmentTails.class)
                 .thenApply(result -> result.tails().get(0).successors())
                 .exceptionallyCompose(error -> Failures.unwrapError(error).getCode() == ErrorCode.DATA_EXPIRED
-                        ? cluster.fetchLayout(stream.name(), false).thenApply(this::getOwnSegments)
+                        ? fetchLatestSegments()
                         : CompletableFuture.failedFuture(error));
     }
 
-    private List<SegmentInfo> getOwnSegments(Layout layout) {
-        return StreamStarts.checkSameStream(stream, layout).segments();
+    private CompletableFuture<List<SegmentInfo>> fetchLatestSegments() {
+        return cluster.fetchLayout(stream, false).thenApply(Layout::segments);
     }
 
     /** Runs at most one lookup at a time, and leaves a delay after one that taught nothing. */

@@ -33,7 +33,7 @@ public final class WriterFactory {
 
     /** Opens a session. The buffer settings of {@code options} apply only to the blocking API. */
     public CompletableFuture<StreamWriter> openWriter(String streamName, WriterOptions options) {
-        return cluster.fetchLayout(streamName, false)
+        return cluster.fetchCurrentLayout(streamName, false)
                 .thenCompose(layout -> createSession(options).thenApply(session -> {
                     ChannelPool channels = options.dedicatedConnections()
                             ? new ChannelPool(cluster, maxBatchDelayNanos)

@@ -12,12 +12,15 @@ import io.tierstream.protocol.message.ControllerMessage.ScaleStream;
 import io.tierstream.protocol.message.ControllerMessage.Streams;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Success;
+import io.tierstream.protocol.message.RestoreMessage.SegmentIds;
 import io.tierstream.protocol.message.SegmentMessage.AwaitTiered;
 import io.tierstream.protocol.message.SegmentMessage.ChunkCursor;
 import io.tierstream.protocol.message.SegmentMessage.ChunkUrls;
 import io.tierstream.protocol.message.SegmentMessage.FlushStarted;
 import io.tierstream.protocol.message.SegmentMessage.FlushStream;
+import io.tierstream.protocol.message.SegmentMessage.GetUntieredSealedSegments;
 import io.tierstream.protocol.message.SegmentMessage.ListChunks;
+import io.tierstream.protocol.message.SegmentMessage.SegmentList;
 import io.tierstream.protocol.message.SegmentMessage.StreamTotals;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.KeyRange;
@@ -95,6 +98,33 @@ class AdminOperationsTest {
         fixture.awaitResult(admin.flushStream(FakeCluster.STREAM_NAME));
 
         assertThat(awaited).containsExactlyInAnyOrder(new AwaitTiered(10), new AwaitTiered(11));
+    }
+
+    @Test
+    void sqlViewExcludesOnlyTheDescendantsOfAPartlyTieredSegment() {
+        List<FakeSegment> parents = cluster.createStream("m");
+        cluster.storeEvent("a", "tiered");
+        cluster.tierSegment(parents.get(0), 10);
+        cluster.storeEvent("a", "untiered");
+        List<FakeSegment> children = cluster.scaleSegments(parents, "m");
+        FakeSegment grandchild = cluster.scaleSegments(children.subList(0, 1)).get(0);
+        cluster.storeEvent("a", "after the gap");
+        cluster.storeEvent("z", "without a gap");
+        cluster.tierSegment(grandchild, 10);
+        cluster.tierSegment(children.get(1), 10);
+        cluster.containerScript = (containerId, request) -> {
+            if (request instanceof GetUntieredSealedSegments) {
+                return new SegmentList(containerId == 0 ? List.of(parents.get(0).info) : List.of());
+            }
+            return request instanceof ListChunks
+                    ? new ChunkUrls(List.of("s3://b/chunk"), null, 0)
+                    : new SegmentIds(List.of());
+        };
+
+        String statement =
+                fixture.awaitResult(admin.createSqlView(FakeCluster.STREAM_NAME, Bytes.EMPTY, null, null, "s3://"));
+
+        assertThat(statement).contains("segment_id <= 4", "VALUES (0, 1), (2, 0), (3, 1), (4, 0))");
     }
 
     @Test

@@ -80,6 +80,10 @@ public final class FakeCluster {
     public boolean refusalsNameSuccessors = true;
     public boolean repeatsPreviousBlock;
     public Routing routing = Routing.ORDERED;
+    public long startTimeMicros = Long.MIN_VALUE;
+
+    /** If set, the answer to every layout request that needs no quorum. */
+    public Layout staleLayout;
 
     private final List<Member> members = new ArrayList<>();
     private final List<Ownership> ownerships = new ArrayList<>();
@@ -282,8 +286,8 @@ public final class FakeCluster {
                 .distinct()
                 .toList();
         return getLayout.initial()
-                ? new Layout(stream, 0, initialSegments, containerIds, 0, Long.MIN_VALUE)
-                : new Layout(stream, segments.size(), getInfos(latestSegments), containerIds, 0, Long.MIN_VALUE);
+                ? new Layout(stream, 0, initialSegments, containerIds, 0, startTimeMicros)
+                : new Layout(stream, segments.size(), getInfos(latestSegments), containerIds, 0, startTimeMicros);
     }
 
     private Message answerController(Message request) {
@@ -294,9 +298,9 @@ public final class FakeCluster {
         } else if (!hasQuorum) {
             return new Failure(ErrorCode.UNAVAILABLE, "no quorum");
         } else if (request instanceof GetCurrentLayout current) {
-            return answerLayout(new GetLayout(current.name(), false));
+            return answerLayout(new GetLayout(current.name(), current.initial()));
         } else if (request instanceof GetLayout getLayout) {
-            return answerLayout(getLayout);
+            return staleLayout == null ? answerLayout(getLayout) : staleLayout;
         } else if (request instanceof AllocateSessionEpoch) {
             return new SessionEpoch(++sessionEpoch);
         }

@@ -126,7 +126,8 @@ public sealed interface ControllerMessage extends Message {
 
     /**
      * Asks for the segments of a stream. The result is {@link Layout}. A voter without a quorum answers from its own
-     * state if it has the stream: a stale layout is safe, since sealed segments name their successors.
+     * state if it has the stream. Stale segments are safe, since sealed ones name their successors, but the stream may have
+     * been truncated, or replaced by another of its name.
      *
      * @param initial true for the segments at the start of the retained events, false for the latest ones
      */
@@ -134,11 +135,11 @@ public sealed interface ControllerMessage extends Message {
     record GetLayout(String name, boolean initial) implements ControllerMessage {}
 
     /**
-     * Asks for the latest segments as of a time after the request arrived, which needs a quorum. The result is
-     * {@link Layout}. A stale {@code containerIds} would make a flush or a total omit acknowledged events.
+     * Like {@link GetLayout}, but as of a time after the request arrived, which needs a quorum. It is the source of a
+     * stream's id, start time and {@code containerIds}.
      */
     @TypeId(119)
-    record GetCurrentLayout(String name) implements ControllerMessage {}
+    record GetCurrentLayout(String name, boolean initial) implements ControllerMessage {}
 
     /**
      * Segments that cover the key space, in key order. Some of the latest ones may still be pending.

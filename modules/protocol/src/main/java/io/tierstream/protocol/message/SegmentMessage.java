@@ -158,6 +158,13 @@ public sealed interface SegmentMessage extends Message {
     record StreamTotals(long eventCount, long appendedBytes, long untieredBytes, long storedBytes)
             implements SegmentMessage {}
 
+    /** Asks for the stream's sealed segments that have untiered events. The result is {@link SegmentList}. */
+    @TypeId(96)
+    record GetUntieredSealedSegments(long streamId) implements SegmentMessage {}
+
+    @TypeId(97)
+    record SegmentList(List<SegmentInfo> segments) implements SegmentMessage {}
+
     /** Starts to tier every event of the stream that this container has accepted. The result is {@link FlushStarted}. */
     @TypeId(82)
     record FlushStream(long streamId) implements SegmentMessage {}

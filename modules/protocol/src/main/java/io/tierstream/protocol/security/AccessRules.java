@@ -61,6 +61,7 @@ public final class AccessRules {
             SegmentMessage.LoadReport.class,
             SegmentMessage.SegmentTails.class,
             SegmentMessage.StreamTotals.class,
+            SegmentMessage.SegmentList.class,
             SegmentMessage.FlushStarted.class,
             SegmentMessage.WriteCheckpoint.class,
             SegmentMessage.ChunkUrls.class,
@@ -149,6 +150,9 @@ public final class AccessRules {
                 (message, access) -> new ReadMessage.FetchSlice(access.verifySlice(message.slice())));
         allow(SegmentMessage.GetSegmentTails.class, (message, access) -> checkReads(access, message.segmentIds()));
         allow(SegmentMessage.GetTailsAfterTime.class, (message, access) -> checkReads(access, message.segmentIds()));
+        allow(
+                SegmentMessage.GetUntieredSealedSegments.class,
+                (message, access) -> access.checkStreamId(READ, message.streamId()));
         allow(
                 SegmentMessage.GetStreamTotals.class,
                 (message, access) -> access.checkStreamId(READ, message.streamId()));

@@ -22,6 +22,7 @@ import io.tierstream.protocol.message.SegmentMessage.GetLoad;
 import io.tierstream.protocol.message.SegmentMessage.GetSegmentTails;
 import io.tierstream.protocol.message.SegmentMessage.GetStreamTotals;
 import io.tierstream.protocol.message.SegmentMessage.GetTailsAfterTime;
+import io.tierstream.protocol.message.SegmentMessage.GetUntieredSealedSegments;
 import io.tierstream.protocol.message.SegmentMessage.InheritWriterEntries;
 import io.tierstream.protocol.message.SegmentMessage.ListChunks;
 import io.tierstream.protocol.message.SegmentMessage.QuotaShare;
@@ -247,7 +248,7 @@ final class ContainerServices {
     /** Returns whether a request adds nothing to the log, and is therefore served even when the journal is full. */
     private boolean isReadOnly(Message body) {
         return switch (body) {
-            case GetSegmentTails _, GetStreamTotals _ -> true;
+            case GetSegmentTails _, GetStreamTotals _, GetUntieredSealedSegments _ -> true;
             case GetTailsAfterTime request ->
                 request.timeMicros() <= context.state().getMinAppendTimeMicros();
             default -> false;
@@ -274,6 +275,7 @@ final class ContainerServices {
                 appendService.advanceAppendTime(request.timeMicros());
                 yield queries.getTails(request.segmentIds());
             }
+            case GetUntieredSealedSegments request -> queries.getUntieredSealedSegments(request.streamId());
             case GetStreamTotals request -> queries.getTotals(request.streamId());
             case TableMessage request -> new TableService(context).executeRequest(request);
             case GetRetentionReport request -> retention.createReport(request);

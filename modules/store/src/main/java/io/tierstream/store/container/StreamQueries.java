@@ -1,5 +1,6 @@
 package io.tierstream.store.container;
 
+import io.tierstream.protocol.message.SegmentMessage.SegmentList;
 import io.tierstream.protocol.message.SegmentMessage.SegmentTail;
 import io.tierstream.protocol.message.SegmentMessage.SegmentTails;
 import io.tierstream.protocol.message.SegmentMessage.StreamTotals;
@@ -38,6 +39,15 @@ final class StreamQueries {
     StreamTotals getTotals(long streamId) {
         StoredStream stream = state.findStream(streamId);
         return stream == null ? new StreamTotals(0, 0, 0, 0) : stream.getTotals();
+    }
+
+    SegmentList getUntieredSealedSegments(long streamId) {
+        return new SegmentList(Stream.ofNullable(state.findStream(streamId))
+                .flatMap(stream -> stream.getUnfinishedSegments().stream())
+                .filter(segment -> segment.getStatus() == Segment.Status.SEALED
+                        && !segment.getRuns().isEmpty())
+                .map(Segment::getInfo)
+                .toList());
     }
 
     /** Returns the index that follows the last window with an event of the stream, or 0. */

@@ -79,6 +79,10 @@ public final class Segment {
         return info.segmentId();
     }
 
+    public SegmentInfo getInfo() {
+        return info;
+    }
+
     public KeyRange getRange() {
         return info.range();
     }
