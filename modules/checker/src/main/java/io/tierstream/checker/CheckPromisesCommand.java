@@ -124,6 +124,8 @@ public final class CheckPromisesCommand implements Callable<Integer> {
                 || !workload.finishClients()) {
             return;
         }
+        cluster.blockUploadsOfOneNode();
+        workload.appendUnflushedEvents();
         cluster.replaceCluster();
         if (injector.waitUntilHealthy()) {
             workload.restoreStreams();

@@ -115,7 +115,7 @@ public final class FaultInjector {
             case KILL -> cluster.killNodes(List.of(victimId));
             case TERMINATE -> cluster.getNode(victimId).stopProcess(false).join();
             case PAUSE -> pauseNode(victimId);
-            case ISOLATE -> isolateNode(victimId, 8_000);
+            case ISOLATE -> isolateNode(victimId, 16_000);
             case ONE_WAY_PARTITION -> {
                 boolean isOutbound = random.nextBoolean();
                 otherIds.forEach(id -> network.blockDirection(isOutbound ? victimId : id, isOutbound ? id : victimId));

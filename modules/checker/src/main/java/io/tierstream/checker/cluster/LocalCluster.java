@@ -126,9 +126,16 @@ public final class LocalCluster implements AutoCloseable {
                 .forEach(CompletableFuture::join);
     }
 
+    /** Cuts one node off from the object store, so that the manifests of its containers lag behind the others. */
+    public void blockUploadsOfOneNode() {
+        network.blockPair(nodeIds.getLast(), ProxyNetwork.OBJECT_STORE_ID);
+    }
+
     /** Destroys all nodes with their disks, and starts an empty cluster that may restore from the bucket. */
     public void replaceCluster() throws IOException {
         killNodes(nodeIds);
+        network.closeConnections();
+        network.healPartitions();
         var owner = new Properties();
         try (InputStream content = Files.newInputStream(getBucketDirectory().resolve("owner/0"))) {
             owner.load(content);

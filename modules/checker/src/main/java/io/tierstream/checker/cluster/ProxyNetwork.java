@@ -94,7 +94,9 @@ final class ProxyNetwork {
                     length >= 0;
                     length = source.getInputStream().read(buffer)) {
                 waitUntilOpen(direction);
-                target.getOutputStream().write(buffer, 0, length);
+                if (!source.isClosed()) {
+                    target.getOutputStream().write(buffer, 0, length);
+                }
             }
         } catch (IOException exception) {
             LOGGER.debug("A connection for {} failed", direction, exception);

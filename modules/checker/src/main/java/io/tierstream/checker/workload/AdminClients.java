@@ -5,7 +5,6 @@ import io.tierstream.checker.history.Promise;
 import io.tierstream.checker.history.RunClock;
 import io.tierstream.checker.history.StreamHistory;
 import io.tierstream.client.Admin;
-import io.tierstream.client.EventWriter;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.SegmentInfo;
@@ -13,6 +12,7 @@ import io.tierstream.protocol.model.TierstreamException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Scales, moves, truncates, creates and deletes streams. */
 final class AdminClients {
@@ -63,22 +63,14 @@ final class AdminClients {
         context.stream().recordTruncation(beforeMicros, RunClock.getIntervalSince(requestMicros));
     }
 
-    /** Creates a stream under the name of a deleted one, appends to it, reads it and deletes it. */
-    static void recreateStream(ClientContext parent) {
+    /** Creates a stream under the name of a deleted one, runs {@code operation} on it, and deletes it. */
+    static void recreateStream(ClientContext parent, Consumer<ClientContext> operation) {
         String name = parent.getStreamName();
         StreamHistory stream = parent.history().addStream(name, Duration.ZERO);
         var context = parent.withStream(stream);
         Admin admin = context.client().getAdmin();
         changeExistence(context, true, () -> admin.createStream(name));
-        context.tryOperation(() -> context.runWithNewClient(user -> {
-            try (EventWriter writer = user.client().createWriter(name)) {
-                new EventSource(stream, context.random(), 1_000, true)
-                        .awaitEvents(50)
-                        .forEach(event -> JavaWriters.appendEvent(context, writer, event));
-            }
-            RunClock.sleepMillis(context.random().nextInt(2_000));
-            JavaReaders.readWholeStream(user);
-        }));
+        context.tryOperation(() -> operation.accept(context));
         changeExistence(context, false, () -> admin.deleteStream(name));
     }
 

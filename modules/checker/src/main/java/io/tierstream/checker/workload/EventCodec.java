@@ -40,15 +40,16 @@ final class EventCodec {
     private static final Pattern PREFIX = Pattern.compile("\\{\"n\":(\\d{1,18}),\"i\":(\\d{1,9}),\"m\":(true|false),");
     private static final int MAX_PREFIX_LENGTH = 56;
     private static final int MAX_PADDING_LENGTH = 1 << 20;
-    private static final byte[] PADDING = createPadding();
+    private static final byte[] RANDOM_PADDING = createPadding(2 * MAX_PADDING_LENGTH);
+    private static final byte[] COMPRESSIBLE_PADDING = createPadding(97);
 
     private EventCodec() {}
 
-    private static byte[] createPadding() {
+    private static byte[] createPadding(int periodLength) {
         var random = new Random(0);
         byte[] padding = new byte[2 * MAX_PADDING_LENGTH];
         for (int index = 0; index < padding.length; index++) {
-            padding[index] = (byte) ('a' + random.nextInt(26));
+            padding[index] = index < periodLength ? (byte) ('a' + random.nextInt(26)) : padding[index - periodLength];
         }
         return padding;
     }
@@ -62,7 +63,9 @@ final class EventCodec {
         int paddingLength = random.nextInt(8, sizeClass == 0 ? MAX_PADDING_LENGTH : sizeClass <= 100 ? 16_384 : 512);
         byte[] prefixBytes = prefix.getBytes(UTF_8);
         byte[] value = Arrays.copyOf(prefixBytes, prefixBytes.length + paddingLength + 2);
-        System.arraycopy(PADDING, random.nextInt(MAX_PADDING_LENGTH), value, prefixBytes.length, paddingLength);
+        // A key ends with its writer id, so whole requests are compressible or not.
+        byte[] padding = key.isEmpty() || key.charAt(key.length() - 1) % 2 == 0 ? COMPRESSIBLE_PADDING : RANDOM_PADDING;
+        System.arraycopy(padding, random.nextInt(MAX_PADDING_LENGTH), value, prefixBytes.length, paddingLength);
         value[value.length - 2] = '"';
         value[value.length - 1] = '}';
         return value;

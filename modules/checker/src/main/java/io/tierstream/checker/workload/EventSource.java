@@ -84,7 +84,7 @@ final class EventSource {
         return events;
     }
 
-    private SentEvent createEvent(long nowMicros) {
+    SentEvent createEvent(long nowMicros) {
         String regionPrefix = random.nextBoolean()
                 ? getRegionPrefix(nowMicros / HOT_REGION_PERIOD_MICROS * 3 % REGION_COUNT)
                 : chooseRegionPrefix(random);

@@ -33,7 +33,7 @@ final class HttpClients {
     private HttpClients() {}
 
     static void sendBatch(ClientContext context, String writerId, List<EventSource.SentEvent> events) {
-        HttpURLConnection connection = createConnection(
+        postEvents(
                 context,
                 Map.of(
                         "key_field",
@@ -41,7 +41,21 @@ final class HttpClients {
                         "sequence_field",
                         EventCodec.SEQUENCE_FIELD,
                         "writer_id",
-                        writerId));
+                        writerId),
+                events);
+    }
+
+    /** Sends one event without a writer id, and returns its key, which is new. */
+    static String sendAnonymousEvent(ClientContext context) {
+        var event = new EventSource(context.stream(), context.random(), 1, false).createEvent(RunClock.getMicros());
+        postEvents(context, Map.of("key_field", EventCodec.KEY_FIELD), List.of(event));
+        event.recordAcknowledgement();
+        return event.key().getKey();
+    }
+
+    private static void postEvents(
+            ClientContext context, Map<String, String> parameters, List<EventSource.SentEvent> events) {
+        HttpURLConnection connection = createConnection(context, parameters);
         try {
             connection.setDoOutput(true);
             connection.getOutputStream().write(JsonLines.encodeEvents(events));

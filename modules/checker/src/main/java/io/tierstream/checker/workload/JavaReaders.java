@@ -16,6 +16,8 @@ import java.util.List;
 
 /** Reads through the Java client. Readers are closed at random times, and continued from the text of their cut. */
 final class JavaReaders {
+    static final Duration NEVER_RESUMED = Duration.ofDays(365);
+
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
 
     private JavaReaders() {}
@@ -30,8 +32,46 @@ final class JavaReaders {
                 maxResumeInterval);
     }
 
-    static void readWholeStream(ClientContext context) {
-        runRead(context, ReadHistory.Kind.FINAL, Selection.ALL, ReaderOptions.DEFAULT, Duration.ofDays(365));
+    static ReadHistory readWholeStream(ClientContext context) {
+        return runRead(context, ReadHistory.Kind.FINAL, Selection.ALL, ReaderOptions.DEFAULT, NEVER_RESUMED);
+    }
+
+    /** Reads a stream that must have every event before its last flush, and before {@code completeMicros}. */
+    static void readRestoredStream(ClientContext context, Interval flush, long completeMicros) {
+        readWholeStream(context).recordEnd(flush);
+        runRead(
+                context,
+                ReadHistory.Kind.FINAL,
+                Selection.ALL.withTimes(Long.MIN_VALUE, completeMicros),
+                ReaderOptions.DEFAULT,
+                NEVER_RESUMED);
+    }
+
+    static void readKey(ClientContext context, String key) {
+        runRead(
+                context,
+                ReadHistory.Kind.FINAL,
+                Selection.ALL.withKeys(key, true),
+                ReaderOptions.DEFAULT,
+                NEVER_RESUMED);
+    }
+
+    /** Follows the stream for {@code duration}, without waiting for an outage to end. */
+    static void followBriefly(ClientContext context, Selection selection, Duration duration) {
+        long requestMicros = RunClock.getMicros();
+        try (var reader = context.client()
+                .createReader(context.getStreamName(), addStart(ReaderOptions.DEFAULT.withFollow(true), selection))) {
+            ReadHistory read = context.stream()
+                    .addRead(
+                            context.name(),
+                            ReadHistory.Kind.READER,
+                            selection,
+                            RunClock.getIntervalSince(requestMicros));
+            long endMicros = RunClock.getMicrosAfter(duration);
+            while (RunClock.getMicros() < endMicros && context.isRunning()) {
+                pollEvents(context, reader, read);
+            }
+        }
     }
 
     static void readRandomSelection(ClientContext context) {
@@ -54,7 +94,7 @@ final class JavaReaders {
         runRead(context, kind, selection, options, Duration.ofSeconds(1));
     }
 
-    private static void runRead(
+    private static ReadHistory runRead(
             ClientContext context,
             ReadHistory.Kind kind,
             Selection selection,
@@ -74,7 +114,7 @@ final class JavaReaders {
                         && !context.isRunning()
                         && !hasEvents
                         && (context.stream().canExpire() || read.hasReachedTail())) {
-                    return;
+                    return read;
                 }
                 if (hasEvents && RunClock.getMicros() > resumeMicros) {
                     GroupStart.Cut cut =
@@ -88,6 +128,7 @@ final class JavaReaders {
             }
             // No selected event may appear after a follower has ended.
             read.recordEnd(options.follow() ? new Interval(Interval.NEVER, Interval.NEVER) : opening);
+            return read;
         } finally {
             reader.close();
         }

@@ -112,7 +112,7 @@ final class KafkaClients {
     }
 
     /** Reads up to the latest offsets, from the earliest ones or from the latest ones of a second before. */
-    static void readToLatestOffsets(ClientContext context, boolean isFromTail) {
+    static ReadHistory readToLatestOffsets(ClientContext context, boolean isFromTail) {
         try (var consumer = createConsumer(context, Map.of("auto.offset.reset", "none"))) {
             List<TopicPartition> partitions = IntStream.range(0, Workload.PARTITION_COUNT)
                     .mapToObj(partition -> new TopicPartition(context.getStreamName(), partition))
@@ -134,6 +134,7 @@ final class KafkaClients {
                 pollRecords(context, consumer, read, endOffsets);
             }
             read.recordEnd(RunClock.getIntervalSince(requestMicros));
+            return read;
         }
     }
 

@@ -3,11 +3,13 @@ package io.tierstream.checker.workload;
 import io.tierstream.checker.cluster.Endpoints;
 import io.tierstream.checker.history.History;
 import io.tierstream.checker.history.Interval;
+import io.tierstream.checker.history.Promise;
 import io.tierstream.checker.history.ReadHistory;
 import io.tierstream.checker.history.RunClock;
 import io.tierstream.checker.history.Selection;
 import io.tierstream.checker.history.StreamHistory;
 import io.tierstream.client.ClientOptions;
+import io.tierstream.client.EventWriter;
 import io.tierstream.client.TierstreamClient;
 import io.tierstream.client.WriterOptions;
 import io.tierstream.protocol.model.Priority;
@@ -15,8 +17,11 @@ import io.tierstream.protocol.model.Routing;
 import io.tierstream.protocol.model.StreamConfig;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.BiConsumer;
 import org.slf4j.Logger;
@@ -37,7 +42,8 @@ public final class Workload {
     private final int eventsPerSecond;
     private final Duration progressTimeout;
     private final TierstreamClient client;
-    private final String namePrefix = "check-" + Long.toString(RunClock.getMicros(), Character.MAX_RADIX) + "-";
+    private final long startMicros = RunClock.getMicros();
+    private final String namePrefix = "check-" + Long.toString(startMicros, Character.MAX_RADIX) + "-";
     /** Writers, bounded reads and administration. */
     private final ClientThreads load;
     /** Readers that must reach the final tail. */
@@ -49,6 +55,7 @@ public final class Workload {
     private final StreamHistory partitioned;
     private final StreamHistory truncated;
     private final StreamHistory retained;
+    private Interval flush = new Interval(startMicros, Interval.NEVER);
 
     /** Creates the streams. Their segment targets are low, so that the load splits and merges them. */
     public Workload(History history, Endpoints endpoints, long seed, int eventsPerSecond, Duration progressTimeout) {
@@ -92,7 +99,24 @@ public final class Workload {
                 "recreate",
                 history.addStream(namePrefix + "recreated", Duration.ZERO),
                 200,
-                AdminClients::recreateStream);
+                context -> AdminClients.recreateStream(
+                        context, created -> created.runWithNewClient(Workload::appendAndRead)));
+        load.startLoop(
+                "recreate-http",
+                history.addStream(namePrefix + "recreated-http", Duration.ZERO),
+                200,
+                context -> AdminClients.recreateStream(
+                        context, created -> JavaReaders.readKey(created, HttpClients.sendAnonymousEvent(created))));
+    }
+
+    private static void appendAndRead(ClientContext context) {
+        try (EventWriter writer = context.client().createWriter(context.getStreamName())) {
+            new EventSource(context.stream(), context.random(), 1_000, true)
+                    .awaitEvents(50)
+                    .forEach(event -> JavaWriters.appendEvent(context, writer, event));
+        }
+        RunClock.sleepMillis(context.random().nextInt(2_000));
+        JavaReaders.readWholeStream(context);
     }
 
     /** Starts the queries, which need the files of the bucket in {@code objectDirectory}. */
@@ -146,7 +170,8 @@ public final class Workload {
     }
 
     private void startReaders() {
-        followers.startLoop("follower", ordered, 0, context -> JavaReaders.followStream(context, Duration.ofDays(365)));
+        followers.startLoop(
+                "follower", ordered, 0, context -> JavaReaders.followStream(context, JavaReaders.NEVER_RESUMED));
         for (StreamHistory stream : getStreams()) {
             followers.startLoop(
                     "resuming-follower",
@@ -164,6 +189,12 @@ public final class Workload {
                     context -> context.runWithNewClient(JavaReaders::readRandomSelection));
             load.startLoop("http-reader", stream, 700, HttpClients::readRandomSelection);
         }
+        load.startLoop(
+                "start-reader",
+                truncated,
+                200,
+                context -> context.runWithNewClient(
+                        reader -> JavaReaders.followBriefly(reader, Selection.ALL, Duration.ofMillis(500))));
         load.startLoop("cli-reader", ordered, 6_000, CommandClients::readRandomSelection);
         load.startLoop("kafka-reader", partitioned, 500, context -> KafkaClients.readToLatestOffsets(context, true));
     }
@@ -213,24 +244,66 @@ public final class Workload {
         }
         readers.startOperation(
                 "final-kafka-reader", partitioned, context -> KafkaClients.readToLatestOffsets(context, false));
-        if (!readers.stopThreads(progressTimeout) || !haveFollowersFinished) {
-            return false;
-        }
-        client.close();
-        return true;
+        return readers.stopThreads(getReadTimeout()) && haveFollowersFinished;
     }
 
-    /** Restores the flushed streams into a new cluster at the same endpoints, and reads them. */
+    /** The time for reading a whole stream grows with the run. */
+    private Duration getReadTimeout() {
+        return progressTimeout.plus(RunClock.getMicros() - startMicros, ChronoUnit.MICROS);
+    }
+
+    /** Appends and scales for a few more seconds, after the flush of {@link #finishClients}. */
+    public void appendUnflushedEvents() {
+        flush = new Interval(RunClock.getMicros(), Interval.NEVER);
+        var threads = new ClientThreads(history, endpoints, client, random);
+        for (StreamHistory stream : getStreams()) {
+            threads.startLoop(
+                    "java-writer",
+                    stream,
+                    0,
+                    context -> JavaWriters.runWriter(context, WriterOptions.DEFAULT, eventsPerSecond / 20.0));
+            threads.startLoop(
+                    "java-reader",
+                    stream,
+                    0,
+                    context -> JavaReaders.followBriefly(context, Selection.ALL.withFromTail(), progressTimeout));
+        }
+        threads.startLoop("scale", ordered, 100, AdminClients::scaleStream);
+        threads.startLoop("move", partitioned, 500, AdminClients::movePartition);
+        RunClock.sleepMillis(8_000);
+        if (threads.stopThreads(progressTimeout)) {
+            client.close();
+        }
+    }
+
+    /** Restores the streams into a new cluster at the same endpoints, reads them and deletes them. */
     public void restoreStreams() {
         LOGGER.info("Restoring from the bucket");
         try (var newClient = TierstreamClient.connect(endpoints.nativeEndpoints(), CLIENT_OPTIONS)) {
-            newClient.getAdmin().restoreCluster();
+            Map<String, Long> completeMicrosByName = new HashMap<>();
+            newClient
+                    .getAdmin()
+                    .restoreCluster()
+                    .streams()
+                    .forEach(stream ->
+                            completeMicrosByName.put(stream.name(), RunClock.toMicros(stream.completeBefore())));
             var readers = new ClientThreads(history, endpoints, newClient, random);
-            getStreams()
-                    .forEach(stream -> readers.startOperation("restored-reader", stream, JavaReaders::readWholeStream));
+            for (StreamHistory stream : getStreams()) {
+                Long completeMicros = completeMicrosByName.get(stream.getName());
+                history.recordObservation(
+                        Promise.DURABILITY, "restore of stream=" + stream.getName(), true, completeMicros != null);
+                if (completeMicros != null) {
+                    readers.startOperation(
+                            "restored-reader",
+                            stream,
+                            context -> JavaReaders.readRestoredStream(context, flush, completeMicros));
+                }
+            }
             readers.startOperation(
-                    "restored-kafka-reader", partitioned, context -> KafkaClients.readToLatestOffsets(context, false));
-            if (readers.stopThreads(progressTimeout)) {
+                    "restored-kafka-reader",
+                    partitioned,
+                    context -> KafkaClients.readToLatestOffsets(context, false).recordEnd(flush));
+            if (readers.stopThreads(getReadTimeout())) {
                 newClient
                         .getAdmin()
                         .listStreams()

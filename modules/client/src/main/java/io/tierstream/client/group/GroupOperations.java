@@ -3,7 +3,6 @@ package io.tierstream.client.group;
 import io.tierstream.client.GroupDescription;
 import io.tierstream.client.GroupStart;
 import io.tierstream.client.cluster.ClusterClient;
-import io.tierstream.client.cluster.Failures;
 import io.tierstream.protocol.message.GroupMessage.CreateGroup;
 import io.tierstream.protocol.message.GroupMessage.DeleteGroup;
 import io.tierstream.protocol.message.GroupMessage.DescribeGroup;
@@ -12,7 +11,6 @@ import io.tierstream.protocol.message.GroupMessage.GroupSnapshot;
 import io.tierstream.protocol.message.GroupMessage.GroupSummary;
 import io.tierstream.protocol.message.GroupMessage.Groups;
 import io.tierstream.protocol.message.GroupMessage.ResetGroup;
-import io.tierstream.protocol.model.ErrorCode;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -35,7 +33,7 @@ public final class GroupOperations {
     }
 
     public CompletableFuture<GroupDescription> describeGroup(String streamName, String groupName) {
-        return StreamGroups.locate(cluster, streamName)
+        return StreamGroups.locateGroup(cluster, streamName, groupName)
                 .thenCompose(stream -> stream.fetchSnapshot(groupName))
                 .thenCompose(snapshot -> LagCounter.describeGroup(cluster, snapshot));
     }
@@ -65,24 +63,9 @@ public final class GroupOperations {
                 }));
     }
 
-    /** Creates the group at {@code start} unless it exists. Finding an existing group needs no controller quorum. */
+    /** Creates the group at {@code start} unless it exists. */
     CompletableFuture<StreamGroups> ensureGroup(String streamName, String groupName, GroupStart start) {
-        return cluster.fetchLayout(streamName, true).thenCompose(layout -> {
-            var stream = new StreamGroups(cluster, layout);
-            return stream.listGroups()
-                    .thenApply(groups -> StreamGroups.containsGroup(groups, groupName))
-                    .exceptionallyCompose(error -> Failures.unwrapError(error).getCode() == ErrorCode.STREAM_NOT_FOUND
-                            ? CompletableFuture.completedFuture(false)
-                            : CompletableFuture.failedFuture(error))
-                    .thenCompose(exists -> exists
-                            ? CompletableFuture.completedFuture(stream)
-                            : ensureGroupOfCurrentStream(streamName, groupName, start));
-        });
-    }
-
-    private CompletableFuture<StreamGroups> ensureGroupOfCurrentStream(
-            String streamName, String groupName, GroupStart start) {
-        return StreamGroups.locate(cluster, streamName)
+        return StreamGroups.locateGroup(cluster, streamName, groupName)
                 .thenCompose(stream -> stream.listGroups()
                         .thenCompose(groups -> StreamGroups.containsGroup(groups, groupName)
                                 ? CompletableFuture.completedFuture(stream)

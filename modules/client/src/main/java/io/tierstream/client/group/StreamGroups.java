@@ -1,6 +1,7 @@
 package io.tierstream.client.group;
 
 import io.tierstream.client.cluster.ClusterClient;
+import io.tierstream.client.cluster.Failures;
 import io.tierstream.client.reader.StreamCut;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.message.GroupMessage.DescribeGroup;
@@ -10,6 +11,7 @@ import io.tierstream.protocol.message.GroupMessage.GroupSnapshot;
 import io.tierstream.protocol.message.GroupMessage.Groups;
 import io.tierstream.protocol.message.GroupMessage.ListGroups;
 import io.tierstream.protocol.message.Message.Success;
+import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.StreamInfo;
 import java.util.concurrent.CompletableFuture;
 
@@ -17,6 +19,23 @@ import java.util.concurrent.CompletableFuture;
 record StreamGroups(ClusterClient cluster, Layout initialLayout) {
     static CompletableFuture<StreamGroups> locate(ClusterClient cluster, String streamName) {
         return cluster.fetchCurrentLayout(streamName, true).thenApply(layout -> new StreamGroups(cluster, layout));
+    }
+
+    /** Needs no controller quorum if the group exists, which proves that the stream has not been deleted. */
+    static CompletableFuture<StreamGroups> locateGroup(ClusterClient cluster, String streamName, String groupName) {
+        return cluster.fetchLayout(streamName, true)
+                .thenApply(layout -> new StreamGroups(cluster, layout))
+                .thenCompose(stream -> stream.hasGroup(groupName)
+                        .thenCompose(exists ->
+                                exists ? CompletableFuture.completedFuture(stream) : locate(cluster, streamName)));
+    }
+
+    private CompletableFuture<Boolean> hasGroup(String groupName) {
+        return listGroups()
+                .thenApply(groups -> containsGroup(groups, groupName))
+                .exceptionallyCompose(error -> Failures.unwrapError(error).getCode() == ErrorCode.STREAM_NOT_FOUND
+                        ? CompletableFuture.completedFuture(false)
+                        : CompletableFuture.failedFuture(error));
     }
 
     static boolean containsGroup(Groups groups, String groupName) {
