@@ -95,6 +95,10 @@ thread; now the waiting thread ends by itself.
 voters. With the sufficiency test removed, all three elect a leader and fail. On node processes with 100,000 streams, a
 wiped voter, a voter with an old log, a kill of all three, and `declare-lost` all recovered.
 
+After the corrections above, at `18e96c6`, three nodes on a shared machine served 107,193 stream updates and 5,359 creations in 240 s. The leader
+was in turn paused, killed, killed with its log deleted, and killed with its log corrupted, 14 times in all. No update failed, no version went
+back, every stream remained, and the voters' last two snapshots were identical. Two of the starts found a log that ended before its snapshot.
+
 ## Limits
 
 - A majority of **old** disks cannot be detected, and neither can the loss of a single voter's disk.

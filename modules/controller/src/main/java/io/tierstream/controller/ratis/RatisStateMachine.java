@@ -23,6 +23,7 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotRetentionPolicy;
 import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
@@ -38,7 +39,15 @@ import org.jspecify.annotations.Nullable;
  * files. Ratis applies entries and takes snapshots on one thread of its own.
  */
 final class RatisStateMachine extends BaseStateMachine {
-    private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
+    private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage() {
+        // Follows every takeSnapshot, and would report a snapshot in progress as lacking its checksum.
+        @Override
+        public void cleanupOldSnapshots(SnapshotRetentionPolicy policy) throws IOException {
+            if (snapshotWrite == null) {
+                super.cleanupOldSnapshots(policy);
+            }
+        }
+    };
     private final LoopBridge bridge;
     private final Executor executor;
     private final Consumer<Throwable> fatalErrorHandler;
