@@ -86,3 +86,9 @@ Defects that were injected on purpose, with 600 seeds each:
 | A restarted segment reuses its connection | 0 |
 
 The simulator is weak on the last two, which need narrow races. `MemberAssignmentTest` fails for each of them.
+
+## What `close` commits
+
+At first `close` counted the last poll as processed, as Kafka's consumer does, and `abort` did not. A `try` with resources therefore
+lost the rest of a poll whose processing threw, unless the application added a `catch`. The documentation showed that `catch`, which was
+no fix. Now `close` is the safe one, and `commitAndClose` is explicit. Omitting it repeats one poll instead of losing one.

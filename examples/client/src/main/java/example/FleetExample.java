@@ -77,14 +77,10 @@ public final class FleetExample {
     private void readInGroup(int expectedCount) {
         processedCount = 0;
         try (GroupReader reader = client.joinReaderGroup(streamName, "dispatch")) {
-            try {
-                while (processedCount < expectedCount) {
-                    reader.poll(Duration.ofSeconds(1)).forEach(this::processEvent);
-                }
-            } catch (RuntimeException exception) {
-                reader.abort(); // close() would count the last poll as processed.
-                throw exception;
+            while (processedCount < expectedCount) {
+                reader.poll(Duration.ofSeconds(1)).forEach(this::processEvent);
             }
+            reader.commitAndClose(); // After an exception, close() leaves the last poll to the next member.
         }
     }
 

@@ -2,6 +2,7 @@ package io.tierstream.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tierstream.cli.cluster.LocalCluster;
@@ -112,6 +113,7 @@ class ReaderGroupIT {
                 }
             }
             Thread.currentThread().interrupt();
+            reader.commitAndClose();
         } finally {
             assertThat(Thread.interrupted()).isTrue();
         }
@@ -119,6 +121,25 @@ class ReaderGroupIT {
         assertThat(received).isEqualTo(createLines(0, 20));
         assertThat(client.getAdmin().describeGroup("interrupts", "g").lagEventCount())
                 .isZero();
+    }
+
+    @Test
+    void keepsTheLastPollUncommittedWhenItsProcessingThrows() throws IOException {
+        client.getAdmin().createStream("failures");
+        appendLines("failures", 0, 3);
+
+        assertThatThrownBy(() -> {
+                    try (GroupReader reader = client.joinReaderGroup("failures", "g")) {
+                        while (true) {
+                            reader.poll(Duration.ofSeconds(1)).forEach(_ -> {
+                                throw new IllegalStateException("processing failed");
+                            });
+                        }
+                    }
+                })
+                .hasMessage("processing failed");
+
+        assertThat(getLag("group describe failures g")).isEqualTo(3);
     }
 
     private void pollValues(GroupReader reader, List<String> values) {

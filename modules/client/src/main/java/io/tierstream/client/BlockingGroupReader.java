@@ -34,7 +34,7 @@ final class BlockingGroupReader implements GroupReader {
                             loop.registerResource(joined::terminate, joined.getTermination());
                             return joined;
                         }),
-                GroupMember::abort);
+                GroupMember::close);
         return new BlockingGroupReader(loop, member);
     }
 
@@ -64,13 +64,13 @@ final class BlockingGroupReader implements GroupReader {
     }
 
     @Override
-    public void close() {
-        leaveGroup(member::close);
+    public void commitAndClose() {
+        leaveGroup(member::commitAndClose);
     }
 
     @Override
-    public void abort() {
-        leaveGroup(member::abort);
+    public void close() {
+        leaveGroup(member::close);
     }
 
     private List<Event> recordEnd(List<Event> events) {

@@ -8,19 +8,15 @@ import java.util.List;
  * least once. An event is delivered again only if its member fails, or is cut off, before the event is committed.
  *
  * <p>By default, the events of one {@link #poll} count as processed at the next {@code poll}, {@link #commit} or
- * {@link #close}, and processed events are committed in the background. A segment moves to another member, and its successors
+ * {@link #commitAndClose}, and processed events are committed in the background. A segment moves to another member, and its successors
  * start, only when its polled events are processed.
  *
  * <pre>{@code
  * try (GroupReader reader = client.joinReaderGroup("fleet", "dispatch")) {
- *     try {
- *         while (running) {
- *             reader.poll(Duration.ofSeconds(1)).forEach(this::process);
- *         }
- *     } catch (RuntimeException exception) {
- *         reader.abort(); // The last events may not have been processed.
- *         throw exception;
+ *     while (running) {
+ *         reader.poll(Duration.ofSeconds(1)).forEach(this::process);
  *     }
+ *     reader.commitAndClose();
  * }
  * }</pre>
  *
@@ -50,9 +46,12 @@ public interface GroupReader extends EventReader {
      * Commits the processed events and leaves the group. Unless {@link GroupOptions#manualCommit} is set, they include those
      * of the last poll. It fails like {@link #commit}, but the reader is closed in any case. Idempotent.
      */
+    void commitAndClose();
+
+    /**
+     * Like {@link #commitAndClose}, but never counts further events as processed, because an exception may have interrupted
+     * their processing. The events of the last poll are delivered again.
+     */
     @Override
     void close();
-
-    /** Like {@link #close}, but never counts further events as processed: those of the last poll are delivered again. */
-    void abort();
 }

@@ -57,7 +57,7 @@ final class GroupMember implements Activity.Step {
             }
             log.addCount("operation_counts", "group_session_expiry", 1);
         } finally {
-            reader.abort();
+            reader.close();
         }
     }
 

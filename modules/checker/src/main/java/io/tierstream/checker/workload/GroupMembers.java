@@ -25,13 +25,14 @@ final class GroupMembers {
         try (GroupReader reader =
                 context.client().joinReaderGroup(context.getStreamName(), group.getClientName(), options)) {
             consumeEvents(context, group, () -> JavaReaders.pollEvents(context, reader, group), reader::commit);
+            reader.commitAndClose();
         } catch (TierstreamException exception) {
             group.recordMemberFailure();
             throw exception;
         }
     }
 
-    /** Runs a member with a short session, which ends with an abort or with the loss of its client. */
+    /** Runs a member with a short session, which ends without a commit or with the loss of its client. */
     static void runFailingMember(ClientContext context, ReadHistory group) {
         group.recordMemberFailure();
         GroupOptions options = GroupOptions.DEFAULT.withSessionTimeout(Duration.ofSeconds(3));
@@ -40,7 +41,7 @@ final class GroupMembers {
                     member.client().joinReaderGroup(context.getStreamName(), group.getClientName(), options);
             consumeEvents(context, group, () -> JavaReaders.pollEvents(context, reader, group), reader::commit);
             if (context.random().nextBoolean()) {
-                reader.abort();
+                reader.close();
             }
         });
     }

@@ -29,20 +29,16 @@ public final class GroupPrinter {
     /** Prints until the end of the stream or a signal, and leaves the group. */
     public void printEvents(EventPrinter printer) throws IOException {
         Runtime.getRuntime().addShutdownHook(new Thread(this::stopPrinting));
-        try {
+        try (reader) {
             while (!stopRequested && !reader.isEndOfStream()) {
                 for (Event event : reader.poll(POLL_TIMEOUT)) {
                     printer.printEvent(event);
                 }
                 printer.flush();
             }
-            reader.close();
+            reader.commitAndClose();
         } finally {
-            try {
-                reader.abort(); // Has an effect only after a failure, when the last events may not have been written.
-            } finally {
-                finished.countDown();
-            }
+            finished.countDown();
         }
     }
 

@@ -130,14 +130,14 @@ public final class GroupMember {
         return saveProgress();
     }
 
-    public CompletableFuture<Void> close() {
+    public CompletableFuture<Void> commitAndClose() {
         if (departure == null && !options.manualCommit()) {
             assignment.markProcessed();
         }
-        return abort();
+        return close();
     }
 
-    public CompletableFuture<Void> abort() {
+    public CompletableFuture<Void> close() {
         if (departure == null) {
             departure = termination.isDone() ? termination : leaveGroup();
         }

@@ -125,9 +125,9 @@ final class RecordingMember {
                 if (!options.manualCommit()) {
                     markProcessed();
                 }
-                awaitCommit(joined, joined.close(), () -> closed = true);
+                awaitCommit(joined, joined.commitAndClose(), () -> closed = true);
             }
-            case ABORT -> awaitCommit(joined, joined.abort(), () -> closed = true);
+            case ABORT -> awaitCommit(joined, joined.close(), () -> closed = true);
             case TERMINATE -> {
                 joined.terminate(new TierstreamException(ErrorCode.CLOSED, "the member was terminated"));
                 closed = true;

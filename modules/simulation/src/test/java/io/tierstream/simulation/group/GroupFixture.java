@@ -151,7 +151,7 @@ abstract class GroupFixture {
         int firstIndex = delivered.size();
         Member reader = new Member(GroupOptions.DEFAULT.withFollow(false)).pollContinuously();
         world.runUntil(reader.member::isEndOfStream, TIMEOUT);
-        awaitResult(reader.member.close());
+        awaitResult(reader.member.commitAndClose());
         return List.copyOf(delivered.subList(firstIndex, delivered.size()));
     }
 

@@ -33,7 +33,7 @@ class GroupScenarioTest extends GroupFixture {
         Member third = startMember();
         appendFor(SECOND, KEYS);
         scaleStream(List.of(), List.of("b", "c", "e"));
-        first.member.close();
+        first.member.commitAndClose();
         appendFor(SECOND, KEYS);
 
         assertDeliveredOnceInOrder();
@@ -133,10 +133,10 @@ class GroupScenarioTest extends GroupFixture {
         storeKeys(List.of("a"));
         var aborted = new Member(GroupOptions.DEFAULT);
         aborted.pollOnce();
-        awaitResult(aborted.member.abort());
+        awaitResult(aborted.member.close());
         var closed = new Member(GroupOptions.DEFAULT);
         closed.pollOnce();
-        awaitResult(closed.member.close());
+        awaitResult(closed.member.commitAndClose());
 
         assertThat(readToEnd()).isEmpty();
         assertThat(delivered).containsExactly("a=1", "a=1");
@@ -241,7 +241,7 @@ class GroupScenarioTest extends GroupFixture {
 
         startMember();
         appendFor(SECOND, KEYS);
-        awaitResult(first.member.close());
+        awaitResult(first.member.commitAndClose());
         appendFor(SECOND, KEYS);
 
         assertDeliveredOnceInOrder();
