@@ -2,6 +2,7 @@ package io.tierstream.bench.scenario;
 
 import io.tierstream.bench.BenchCluster;
 import io.tierstream.bench.BenchOptions;
+import io.tierstream.bench.FaultControl;
 import io.tierstream.bench.Report;
 import io.tierstream.bench.load.Flow;
 import io.tierstream.bench.load.KeySpace;
@@ -55,13 +56,20 @@ public final class ManyStreamsScenario {
             report.put("stream_count", options.keyCount());
             report.putDecimal("setup_s", setupClock.getMicros() / 1e6);
 
+            long setupWriteCount = countObjectWrites(cluster);
             measurement.start();
             int createdCount = (int) (options.warmup().plus(options.duration()).toSeconds() * creationsPerSecond);
             Latencies creation = streams.createOnSchedule(createdCount, creationsPerSecond, measurement.getClock())
                     .getLatencies(options.warmup().toSeconds(), Long.MAX_VALUE);
             report.putDecimal("create_to_acknowledgement_p50_ms", creation.p50Millis());
             report.putDecimal("create_to_acknowledgement_p99_ms", creation.p99Millis());
+            long loadWriteCount = countObjectWrites(cluster) - setupWriteCount;
             measurement.finish();
+            if (cluster.findFaultControl().isPresent()) {
+                report.putDecimal(
+                        "load_object_writes_per_gb",
+                        loadWriteCount * 1e9 / measurement.getGenerator().getSentValueBytes());
+            }
             List.of("tail_p50_ms", "tail_p99_ms", "split_count").forEach(name -> report.put(name, null));
             if (retention.isZero()) {
                 streams.verifyStreams(options.keyCount() + createdCount, measurement.getGenerator(), report);
@@ -71,5 +79,10 @@ public final class ManyStreamsScenario {
             measurement.addObjectWriteFigures();
             return report;
         }
+    }
+
+    private static long countObjectWrites(BenchCluster cluster) throws IOException {
+        FaultControl faults = cluster.findFaultControl().orElse(null);
+        return faults == null ? 0 : faults.getObjectStoreCounters().putCount();
     }
 }
