@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.tierstream.cli.cluster.ClusterSpec;
 import io.tierstream.cli.cluster.LocalCluster;
 import io.tierstream.cli.cluster.ManagedProcess;
+import io.tierstream.cli.cluster.Polling;
 import io.tierstream.client.Event;
 import io.tierstream.client.GroupStart;
 import io.tierstream.client.ReaderOptions;
@@ -15,14 +16,19 @@ import io.tierstream.protocol.model.StreamConfig;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.sql.SQLException;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -32,6 +38,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(300)
 class RestoreIT {
     private static final String STREAM_NAME = "fleet";
+    private static final TopicPartition PARTITION = new TopicPartition("topic", 0);
 
     @TempDir
     Path directory;
@@ -46,7 +53,7 @@ class RestoreIT {
     }
 
     @Test
-    void restoresAGapFreePrefixAndKeepsOtherClustersFromChangingTheBucket() throws IOException, SQLException {
+    void restoresAGapFreePrefixAndKeepsOtherClustersFromChangingTheBucket() throws Exception {
         LocalCluster lost = createCluster("lost", Map.of("tiering.window-age", "300ms"));
         lost.start();
         String clusterId;
@@ -55,6 +62,7 @@ class RestoreIT {
         try (TierstreamClient client = TierstreamClient.connect(lost.getEndpoints())) {
             var history = new HistoryFixture(client, lost);
             clusterId = client.getAdmin().getClusterStatus().view().clusterId();
+            commitOffsetsOfLostRecords(history, lost);
             client.getAdmin().createStream("deleted");
             history.appendValues("deleted", "deleted", 10);
             client.getAdmin().flushStream("deleted");
@@ -80,7 +88,7 @@ class RestoreIT {
         var commands = new CommandRunner(directory, restored.getEndpoints());
         JsonNode result = commands.runCommand("restore --json").parseJson();
 
-        assertThat(result.get("streams").findValuesAsText("name")).containsExactly(STREAM_NAME);
+        assertThat(result.get("streams").findValuesAsText("name")).containsExactly(STREAM_NAME, PARTITION.topic());
         Instant completeBefore = Instant.parse(
                 result.get("streams").get(0).get("complete_before").asText());
         try (TierstreamClient client = TierstreamClient.connect(restored.getEndpoints())) {
@@ -92,6 +100,12 @@ class RestoreIT {
                             .config()
                             .retentionMillis())
                     .isEqualTo(86_400_000);
+            history.appendValues(PARTITION.topic(), "new", 30);
+            try (var kafka = createKafkaAdmin(restored)) {
+                assertThat(fetchCommittedOffset(kafka, "behind")).isEqualTo(4);
+                assertThat(fetchCommittedOffset(kafka, "ahead")).isEqualTo(10);
+            }
+
             Instant restoreTime = Instant.now();
             List<String> newValues = history.appendValues(STREAM_NAME, "new", 30);
             values.addAll(newValues);
@@ -111,6 +125,45 @@ class RestoreIT {
                     .hasSameSizeAs(newValues);
             assertThat(commands.runFailingCommand(2, "restore")).contains("no other cluster's history");
         }
+    }
+
+    /** Tiers 10 records. The offset 25 is that of a consumer that had read 15 more. */
+    private static void commitOffsetsOfLostRecords(HistoryFixture history, LocalCluster cluster) throws Exception {
+        try (var kafka = createKafkaAdmin(cluster)) {
+            kafka.createTopics(List.of(new NewTopic(PARTITION.topic(), 1, (short) 1)))
+                    .all()
+                    .get();
+            history.appendValues(PARTITION.topic(), "old", 10);
+            kafka.alterConsumerGroupOffsets("behind", Map.of(PARTITION, new OffsetAndMetadata(4)))
+                    .all()
+                    .get();
+            kafka.alterConsumerGroupOffsets("ahead", Map.of(PARTITION, new OffsetAndMetadata(25)))
+                    .all()
+                    .get();
+        }
+        history.client().getAdmin().flushStream(PARTITION.topic());
+        // The groups can be in any container, whose next manifest can have been encoded already.
+        for (int round = 0; round < 2; round++) {
+            List<String> manifests = HistoryFixture.listObjects(cluster).stream()
+                    .filter(key -> key.startsWith("manifest/"))
+                    .toList();
+            assertThat(Polling.waitUntil(
+                            () -> Collections.disjoint(manifests, HistoryFixture.listObjects(cluster)),
+                            Duration.ofMinutes(1)))
+                    .isTrue();
+        }
+    }
+
+    private static long fetchCommittedOffset(Admin kafka, String groupId) throws Exception {
+        return kafka.listConsumerGroupOffsets(groupId)
+                .partitionsToOffsetAndMetadata()
+                .get()
+                .get(PARTITION)
+                .offset();
+    }
+
+    private static Admin createKafkaAdmin(LocalCluster cluster) {
+        return new KafkaClients(cluster.getSpec().getKafkaEndpoints(), Map.of()).createAdmin();
     }
 
     private static void assertPrefixes(List<String> values, List<Event> originalEvents, Instant completeBefore) {

@@ -8,6 +8,7 @@ import io.tierstream.client.cluster.Futures;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.message.TableMessage.TableEntry;
 import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.Generations;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.runtime.Completions;
 import java.util.ArrayList;
@@ -37,8 +38,12 @@ import org.apache.kafka.common.requests.OffsetFetchResponse;
 record CommittedOffsets(Backend backend, GroupCoordinator coordinator) {
     private static final int MAX_METADATA_LENGTH = 4096;
 
-    /** {@code streamId} keeps the offset from applying to a later topic of the same name. */
-    record CommittedOffset(String topic, int partition, long streamId, long offset, String metadata) {}
+    /** {@code streamId} keeps the offset from applying to a later topic of the same name, and {@code generation} to a restored one. */
+    record CommittedOffset(String topic, int partition, long streamId, long generation, long offset, String metadata) {
+        CommittedOffset withOffset(long newOffset) {
+            return new CommittedOffset(topic, partition, streamId, generation, newOffset, metadata);
+        }
+    }
 
     CompletableFuture<OffsetCommitResponseData> commitOffsets(OffsetCommitRequestData request) {
         Map<String, CompletableFuture<Layout>> layouts =
@@ -57,7 +62,9 @@ record CommittedOffsets(Backend backend, GroupCoordinator coordinator) {
                             topicResponse.partitions().add(result);
                             try {
                                 entries.add(encodeOffset(
-                                        requireNonNull(layouts.get(topic.name())).join().stream(), partition));
+                                        requireNonNull(layouts.get(topic.name()))
+                                                .join(),
+                                        partition));
                             } catch (RuntimeException exception) {
                                 result.setErrorCode(KafkaErrors.convertTopicError(exception)
                                         .error()
@@ -80,28 +87,47 @@ record CommittedOffsets(Backend backend, GroupCoordinator coordinator) {
                     .toList();
             Map<String, CompletableFuture<Layout>> layouts =
                     fetchLayouts(offsets.stream().map(CommittedOffset::topic));
-            return waitForLayouts(layouts).thenApply(_ -> {
-                Map<String, Map<Integer, CommittedOffset>> offsetsByTopic = new TreeMap<>();
-                offsets.stream()
-                        .filter(offset -> isCurrent(offset, requireNonNull(layouts.get(offset.topic))))
-                        .forEach(offset -> offsetsByTopic
+            return waitForLayouts(layouts)
+                    .thenCompose(_ -> Futures.collectResults(offsets.stream()
+                            .filter(offset -> isCurrent(offset, requireNonNull(layouts.get(offset.topic))))
+                            .map(offset -> limitToRestoredEnd(offset, requireNonNull(layouts.get(offset.topic))))
+                            .toList()))
+                    .thenApply(current -> {
+                        Map<String, Map<Integer, CommittedOffset>> offsetsByTopic = new TreeMap<>();
+                        current.forEach(offset -> offsetsByTopic
                                 .computeIfAbsent(offset.topic, _ -> new TreeMap<>())
                                 .put(offset.partition, offset));
-                var response = new OffsetFetchResponseData();
-                if (request.topics() == null) {
-                    offsetsByTopic.forEach((topic, committed) ->
-                            response.topics().add(describeTopic(topic, committed.keySet(), committed)));
-                } else {
-                    request.topics()
-                            .forEach(topic -> response.topics()
-                                    .add(describeTopic(
-                                            topic.name(),
-                                            topic.partitionIndexes(),
-                                            offsetsByTopic.getOrDefault(topic.name(), Map.of()))));
-                }
-                return response;
-            });
+                        var response = new OffsetFetchResponseData();
+                        if (request.topics() == null) {
+                            offsetsByTopic.forEach((topic, committed) ->
+                                    response.topics().add(describeTopic(topic, committed.keySet(), committed)));
+                        } else {
+                            request.topics()
+                                    .forEach(topic -> response.topics()
+                                            .add(describeTopic(
+                                                    topic.name(),
+                                                    topic.partitionIndexes(),
+                                                    offsetsByTopic.getOrDefault(topic.name(), Map.of()))));
+                        }
+                        return response;
+                    });
         });
+    }
+
+    /** After a restore, new records reuse the offsets of lost ones, which an earlier commit must not skip. */
+    private CompletableFuture<CommittedOffset> limitToRestoredEnd(
+            CommittedOffset offset, CompletableFuture<Layout> layout) {
+        return layout.isCompletedExceptionally()
+                        || !layout.join().stream().config().isPartitioned()
+                        || getGeneration(layout.join()) <= offset.generation
+                ? completedFuture(offset)
+                : backend.getPartitions()
+                        .limitToGeneration(offset.topic, offset.partition, offset.offset, offset.generation)
+                        .thenApply(offset::withOffset);
+    }
+
+    private static long getGeneration(Layout layout) {
+        return Generations.getGeneration(layout.segments().getFirst().segmentId());
     }
 
     private static boolean isCurrent(CommittedOffset offset, CompletableFuture<Layout> layout) {
@@ -124,7 +150,8 @@ record CommittedOffsets(Backend backend, GroupCoordinator coordinator) {
         return topic;
     }
 
-    private TableEntry encodeOffset(StreamInfo stream, OffsetCommitRequestPartition partition) {
+    private TableEntry encodeOffset(Layout layout, OffsetCommitRequestPartition partition) {
+        StreamInfo stream = layout.stream();
         backend.getConfig().checkPartition(stream, partition.partitionIndex());
         String metadata = Objects.requireNonNullElse(partition.committedMetadata(), "");
         if (metadata.length() > MAX_METADATA_LENGTH) {
@@ -137,6 +164,7 @@ record CommittedOffsets(Backend backend, GroupCoordinator coordinator) {
                         stream.name(),
                         partition.partitionIndex(),
                         stream.streamId(),
+                        getGeneration(layout),
                         partition.committedOffset(),
                         metadata));
     }

@@ -3,12 +3,14 @@ package io.tierstream.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.client.Event;
+import io.tierstream.client.GroupStart;
 import io.tierstream.client.ReaderOptions;
 import io.tierstream.client.RestoreResult;
 import io.tierstream.client.RestoreResult.RestoredStream;
 import io.tierstream.client.WriterOptions;
 import io.tierstream.client.admin.AdminOperations;
 import io.tierstream.client.cluster.ClusterClient;
+import io.tierstream.client.group.GroupOperations;
 import io.tierstream.client.reader.EventBatch;
 import io.tierstream.client.reader.StreamReader;
 import io.tierstream.client.writer.StreamWriter;
@@ -34,6 +36,7 @@ import io.tierstream.simulation.swarm.Coverage;
 import io.tierstream.simulation.swarm.ProgressWaiter;
 import io.tierstream.store.StoreConfig;
 import io.tierstream.store.catalog.CatalogConfig;
+import io.tierstream.testkit.SimulatedObjectStore;
 import io.tierstream.testkit.SimulatedProcess;
 import io.tierstream.testkit.SimulatedWorld;
 import java.nio.charset.StandardCharsets;
@@ -54,6 +57,7 @@ import java.util.stream.Stream;
 
 /** Successive simulated clusters on one bucket, and a model of the events that a restore must and may return. */
 final class RestoreScenario {
+    private static final String GROUP_NAME = "group";
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
     private static final List<Bytes> KEYS = Stream.of("a", "b", "c", "d", "e", "f")
             .map(key -> Bytes.wrap(key.getBytes(StandardCharsets.UTF_8)))
@@ -69,17 +73,18 @@ final class RestoreScenario {
     /** Old manifests may still have these. */
     private final Set<String> deletedNames = new TreeSet<>();
 
+    private final Map<String, Instant> creationTimes = new TreeMap<>();
     private SimulatedCluster cluster;
     private Client client;
     private long eventCount;
 
     private record Client(SimulatedProcess process, ClusterClient cluster, AdminOperations admin) {}
 
-    RestoreScenario(long seed, Duration manifestInterval) {
+    RestoreScenario(long seed, Duration manifestInterval, int nodeCount) {
         this.world = new SimulatedWorld(seed);
         this.choices = new Choices(world.createRandom());
         this.manifestInterval = manifestInterval;
-        this.cluster = new SimulatedCluster(world, chooseConfig(choices, manifestInterval));
+        this.cluster = new SimulatedCluster(world, createConfig(nodeCount, manifestInterval));
         this.client = startClient(world, cluster);
         waitUntilReady();
     }
@@ -91,6 +96,7 @@ final class RestoreScenario {
     /** Creates a stream with one segment for each of the first {@code segmentCount} keys. */
     void createStream(String name, int segmentCount) {
         awaitResult(getAdmin().createStream(name, StreamConfig.DEFAULT, KEYS.subList(1, segmentCount)));
+        creationTimes.put(name, getWallTime());
     }
 
     List<String> listStreams() {
@@ -130,9 +136,17 @@ final class RestoreScenario {
     }
 
     void truncateStream(String name) {
-        awaitResult(getAdmin()
-                .truncateStream(
-                        name, Instant.EPOCH.plus(client.cluster.getLoop().getWallTimeMicros(), ChronoUnit.MICROS)));
+        awaitResult(getAdmin().truncateStream(name, getWallTime()));
+    }
+
+    void moveGroupToTail(String name) {
+        awaitResult(createGroupOperations().resetGroup(name, GROUP_NAME, GroupStart.Boundary.TAIL));
+    }
+
+    /** Returns the number of events that the group has yet to read. */
+    long fetchGroupLag(String name) {
+        return awaitResult(createGroupOperations().describeGroup(name, GROUP_NAME))
+                .lagEventCount();
     }
 
     void deleteStream(String name) {
@@ -147,8 +161,8 @@ final class RestoreScenario {
         awaitResult(client.cluster.callContainer(containerId, new AwaitTiered(flush.endIndex()), Success.class));
     }
 
-    /** Loses every machine, and starts a cluster of random size on the bucket. */
-    void replaceCluster() {
+    /** Loses every machine, and starts a new cluster on the bucket. */
+    void replaceCluster(int nodeCount) {
         eventsByStream.clear();
         listStreams().forEach(name -> eventsByStream.put(name, readEvents(name)));
         String clusterId = awaitResult(getAdmin().getClusterStatus()).view().clusterId();
@@ -156,9 +170,18 @@ final class RestoreScenario {
         client.process.kill();
         world.runFor(Duration.ofSeconds(5));
         cluster = new SimulatedCluster(
-                world, chooseConfig(choices, manifestInterval), cluster.getObjectStore(), clusterId);
+                world, createConfig(nodeCount, manifestInterval), cluster.getObjectStore(), clusterId);
         client = startClient(world, cluster);
         waitUntilReady();
+    }
+
+    /** Leaves the bucket as if only {@code containerId} had ever reached it. */
+    void deleteObjectsOfOtherContainers(int containerId) {
+        SimulatedObjectStore bucket = cluster.getObjectStore();
+        List<String> keys = bucket.getKeys().stream()
+                .filter(key -> key.contains("/container-") && !key.contains("/container-" + containerId + "/"))
+                .toList();
+        awaitResult(bucket.createClient(client.process).deleteObjects(keys));
     }
 
     /** Kills the client and cuts a node's power at a random step of each run, until a run has fewer steps. */
@@ -196,6 +219,10 @@ final class RestoreScenario {
         assertThat(listStreams())
                 .containsExactlyInAnyOrderElementsOf(timesByStream.keySet())
                 .allMatch(name -> eventsByStream.containsKey(name) || deletedNames.contains(name));
+        assertThat(eventsByStream.keySet())
+                .filteredOn(name -> !timesByStream.containsKey(name))
+                .as("omitted streams")
+                .allMatch(name -> creationTimes.get(name).isAfter(result.completeBefore()));
         eventsByStream.forEach((name, original) -> checkPrefixes(
                 original,
                 timesByStream.containsKey(name) ? readEvents(name) : List.of(),
@@ -277,6 +304,14 @@ final class RestoreScenario {
                                 Collectors.toList())));
     }
 
+    private GroupOperations createGroupOperations() {
+        return new GroupOperations(client.cluster, client.process.getWorkers());
+    }
+
+    private Instant getWallTime() {
+        return Instant.EPOCH.plus(client.cluster.getLoop().getWallTimeMicros(), ChronoUnit.MICROS);
+    }
+
     private void waitUntilReady() {
         ProgressWaiter.waitForProgress(
                 world,
@@ -290,11 +325,11 @@ final class RestoreScenario {
         return new Client(process, clusterClient, new AdminOperations(clusterClient));
     }
 
-    private static ClusterConfig chooseConfig(Choices choices, Duration manifestInterval) {
+    private static ClusterConfig createConfig(int nodeCount, Duration manifestInterval) {
         StoreConfig store = StoreConfig.createDefault(64 << 20)
                 .withWindow(1 << 20, Duration.ofMillis(300).toNanos())
                 .withCatalog(CatalogConfig.create(
                         manifestInterval.toNanos(), 0, Duration.ofSeconds(2).toNanos(), 1 << 20));
-        return ScriptedCluster.createConfig(choices.chooseInt(3, 5), store);
+        return ScriptedCluster.createConfig(nodeCount, store);
     }
 }

@@ -8,12 +8,14 @@ import io.tierstream.protocol.model.LineageMark;
 import io.tierstream.simulation.swarm.Choices;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Clusters of three to five nodes are restored from manifests that were written at different times. */
 class RestoreTest {
@@ -24,7 +26,7 @@ class RestoreTest {
 
     @Test
     void keepsAStreamThatWasTruncatedToASegmentNewerThanItsManifest() {
-        var scenario = new RestoreScenario(1, LONG_INTERVAL);
+        var scenario = new RestoreScenario(1, LONG_INTERVAL, 4);
         scenario.createStream(STREAM_NAME, 6);
         scenario.appendEvents(STREAM_NAME);
         scenario.awaitResult(scenario.getAdmin().flushStream(STREAM_NAME));
@@ -39,15 +41,59 @@ class RestoreTest {
 
     @Test
     void keepsAStreamWhoseCreationOnlyOneManifestHas() {
-        var scenario = new RestoreScenario(2, LONG_INTERVAL);
+        var scenario = new RestoreScenario(2, LONG_INTERVAL, 4);
         scenario.createStream(STREAM_NAME, 6);
 
         assertFirstKeySurvivesWithOneCurrentManifest(scenario);
     }
 
     @Test
+    void addsTheContainersOfSegmentsThatNeverHadAManifest() {
+        var scenario = new RestoreScenario(4, LONG_INTERVAL, 5);
+        scenario.createStream("other", 6);
+        scenario.createStream(STREAM_NAME, 6);
+        Layout layout = scenario.awaitResult(scenario.getAdmin().getLayout(STREAM_NAME));
+        int keptId = Collections.min(layout.containerIds());
+        scenario.flushContainer(layout.stream().streamId(), keptId);
+        scenario.replaceCluster(3);
+        scenario.deleteObjectsOfOtherContainers(keptId);
+        assertThat(scenario.awaitResult(scenario.getAdmin().getClusterStatus())
+                        .view()
+                        .containers())
+                .hasSizeLessThanOrEqualTo(Collections.max(layout.containerIds()));
+
+        scenario.checkResult(scenario.restoreCluster());
+
+        assertThat(scenario.listStreams()).contains(STREAM_NAME);
+        scenario.checkOperation();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 6})
+    void continuesAGroupThatHadReadLostEventsAtTheRestoredEnd(int epochCount) {
+        var scenario = new RestoreScenario(5, LONG_INTERVAL, 4);
+        scenario.createStream(STREAM_NAME, 6);
+        scenario.appendEvents(STREAM_NAME);
+        scenario.awaitResult(scenario.getAdmin().flushStream(STREAM_NAME));
+        for (int epoch = 0; epoch < epochCount; epoch++) {
+            scenario.scaleStream(STREAM_NAME);
+        }
+        scenario.appendEvents(STREAM_NAME);
+        scenario.moveGroupToTail(STREAM_NAME);
+        Layout layout = scenario.awaitResult(scenario.getAdmin().getLayout(STREAM_NAME));
+        scenario.flushContainer(layout.stream().streamId(), layout.homeContainerId());
+
+        scenario.replaceCluster(3);
+        scenario.checkResult(scenario.restoreCluster());
+
+        assertThat(scenario.readEvents(STREAM_NAME)).hasSizeLessThan(12);
+        scenario.appendEvents(STREAM_NAME);
+        assertThat(scenario.fetchGroupLag(STREAM_NAME)).isEqualTo(6);
+    }
+
+    @Test
     void dropsAStreamWhoseDeletionOnlyOneManifestHas() {
-        var scenario = new RestoreScenario(3, LONG_INTERVAL);
+        var scenario = new RestoreScenario(3, LONG_INTERVAL, 4);
         scenario.createStream(STREAM_NAME, 6);
         scenario.appendEvents(STREAM_NAME);
         scenario.awaitResult(scenario.getAdmin().flushStream(STREAM_NAME));
@@ -55,7 +101,7 @@ class RestoreTest {
         scenario.deleteStream(STREAM_NAME);
         scenario.flushContainer(layout.stream().streamId(), layout.homeContainerId());
 
-        scenario.replaceCluster();
+        scenario.replaceCluster(3);
         scenario.checkResult(scenario.restoreCluster());
 
         assertThat(scenario.listStreams()).isEmpty();
@@ -64,12 +110,12 @@ class RestoreTest {
     @ParameterizedTest
     @MethodSource("listSeeds")
     void keepsAGapFreePrefixThroughRepeatedLossesAndInterruptedRestores(long seed) {
-        var scenario = new RestoreScenario(seed, Duration.ofSeconds(1 + seed % 4));
+        var scenario = new RestoreScenario(seed, Duration.ofSeconds(1 + seed % 4), (int) (3 + seed % 3));
         for (int generation = 0; generation < 3; generation++) {
             for (int stepCount = scenario.choices.chooseInt(0, 40); stepCount > 0; stepCount--) {
                 runRandomStep(scenario, "stream-%d-%d".formatted(generation, stepCount));
             }
-            scenario.replaceCluster();
+            scenario.replaceCluster(scenario.choices.chooseInt(3, 5));
             scenario.checkResult(scenario.restoreWithInterruptions());
         }
         scenario.checkOperation();
@@ -106,7 +152,7 @@ class RestoreTest {
         scenario.flushContainer(
                 layout.stream().streamId(), layout.segments().getFirst().containerId());
 
-        scenario.replaceCluster();
+        scenario.replaceCluster(3);
         scenario.checkResult(scenario.restoreCluster());
 
         assertThat(scenario.readEvents(STREAM_NAME)).map(Event::value).contains(expected.value());

@@ -10,6 +10,7 @@ import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.LineageMark;
 import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.model.SegmentPosition;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -65,6 +66,15 @@ final class FrontierSearch {
 
     List<SegmentInfo> getFrontier() {
         return List.copyOf(frontier.values());
+    }
+
+    List<SegmentPosition> getEndPositions() {
+        return frontier.values().stream()
+                .map(segment -> {
+                    SegmentTail tail = tails.get(segment.segmentId());
+                    return new SegmentPosition(segment, tail == null ? 0 : tail.endOffset());
+                })
+                .toList();
     }
 
     /** Returns whether a segment is in the frontier or precedes it. */

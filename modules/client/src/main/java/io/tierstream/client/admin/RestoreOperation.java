@@ -20,6 +20,7 @@ import io.tierstream.protocol.message.RestoreMessage.LowerRestoreTime;
 import io.tierstream.protocol.message.RestoreMessage.ManifestStream;
 import io.tierstream.protocol.message.RestoreMessage.ManifestStreams;
 import io.tierstream.protocol.message.RestoreMessage.RecreateSegments;
+import io.tierstream.protocol.message.RestoreMessage.RewindGroups;
 import io.tierstream.protocol.message.RestoreMessage.SegmentIds;
 import io.tierstream.protocol.model.LineageMark;
 import io.tierstream.protocol.model.SegmentInfo;
@@ -160,6 +161,8 @@ final class RestoreOperation {
                 search.getFrontier(),
                 List.copyOf(containerIds));
         return recreateSegments(stream, search.getMissingSegments(), start.timeMicros())
+                .thenCompose(ignored -> cluster.callContainer(
+                        homeContainerId, new RewindGroups(stream.streamId(), search.getEndPositions()), Success.class))
                 .thenCompose(ignored -> saveCompleteTime(completeBeforeMicros))
                 .thenCompose(ignored -> discardSegments(stream.streamId(), containerIds, search))
                 .thenCompose(ignored -> discardMarks(stream, search.getFrontier()))

@@ -11,10 +11,12 @@ import io.tierstream.protocol.message.PartitionMessage.PartitionBatch;
 import io.tierstream.protocol.message.PartitionMessage.PartitionResult;
 import io.tierstream.protocol.message.PartitionMessage.PartitionResults;
 import io.tierstream.protocol.message.SegmentMessage.SegmentTail;
+import io.tierstream.protocol.model.Generations;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.WriterSession;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /** One event loop's access to the partitions of partitioned streams, by partition offset. Confined to that loop. */
@@ -65,12 +67,26 @@ public final class PartitionClient {
 
     /** Follows the chain from {@code start} to the first segment that ends after {@code offset}, or else the active one. */
     public CompletableFuture<Link> findLink(StreamInfo stream, SegmentInfo start, long offset) {
+        return followChain(stream, start, link -> offset < link.getEndOffset());
+    }
+
+    /** Returns {@code offset}, or the first offset that a restore after {@code generation} has reused, if that is less. */
+    public CompletableFuture<Long> limitToGeneration(String streamName, int partition, long offset, long generation) {
+        Predicate<Link> isLater =
+                link -> Generations.getGeneration(link.segment().segmentId()) > generation;
+        return cluster.fetchLayout(streamName, true)
+                .thenCompose(
+                        start -> followChain(start.stream(), start.segments().get(partition), isLater))
+                .thenApply(link -> isLater.test(link) ? Math.min(offset, link.getBaseOffset()) : offset);
+    }
+
+    private CompletableFuture<Link> followChain(StreamInfo stream, SegmentInfo start, Predicate<Link> isLast) {
         return tails.addItem(stream.streamId(), start.containerId(), start, SEGMENT_ID_BYTES)
                 .thenCompose(tail -> {
                     var link = new Link(start, tail);
-                    return offset < link.getEndOffset() || tail.successors().isEmpty()
+                    return isLast.test(link) || tail.successors().isEmpty()
                             ? completedFuture(link)
-                            : findLink(stream, tail.successors().get(0), offset);
+                            : followChain(stream, tail.successors().get(0), isLast);
                 });
     }
 

@@ -3,6 +3,7 @@ package io.tierstream.protocol.message;
 import io.tierstream.protocol.codec.TypeId;
 import io.tierstream.protocol.model.LineageMark;
 import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.model.SegmentPosition;
 import io.tierstream.protocol.model.StreamInfo;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -67,6 +68,13 @@ public sealed interface RestoreMessage extends Message {
      */
     @TypeId(227)
     record LowerRestoreTime(long completeBeforeMicros) implements RestoreMessage {}
+
+    /**
+     * Moves the reader groups of a stream back to {@code ends}, the ends of its restored frontier, wherever they had read
+     * further. The result is {@code Success}.
+     */
+    @TypeId(228)
+    record RewindGroups(long streamId, List<SegmentPosition> ends) implements RestoreMessage {}
 
     /**
      * Makes a container drop the segments of a stream that follow the restored cut. The

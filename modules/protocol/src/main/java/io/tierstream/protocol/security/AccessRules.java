@@ -216,6 +216,7 @@ public final class AccessRules {
                 RestoreMessage.FindSegmentTails.class,
                 RestoreMessage.RecreateSegments.class,
                 RestoreMessage.LowerRestoreTime.class,
+                RestoreMessage.RewindGroups.class,
                 RestoreMessage.DiscardSegments.class,
                 RestoreMessage.AddRestoredStream.class,
                 RestoreMessage.FinishRestore.class,

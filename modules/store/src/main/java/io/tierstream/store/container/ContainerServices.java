@@ -96,7 +96,7 @@ final class ContainerServices {
         this.queries = new StreamQueries(context.state());
         this.groupService = new GroupService(context);
         this.retention = new RetentionService(context, appendService, groupService, readService, target.objectStore());
-        this.restore = new RestoreService(context, catalog, lifecycle, retention, target, clusterId);
+        this.restore = new RestoreService(context, catalog, lifecycle, groupService, retention, target, clusterId);
     }
 
     @Nullable

@@ -14,11 +14,16 @@ import io.tierstream.protocol.message.GroupMessage.MemberHeartbeat;
 import io.tierstream.protocol.message.GroupMessage.MemberMessage;
 import io.tierstream.protocol.message.GroupMessage.ReportProgress;
 import io.tierstream.protocol.message.GroupMessage.ResetGroup;
+import io.tierstream.protocol.message.GroupMessage.SegmentState;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.Message.Success;
 import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.Limits;
+import io.tierstream.protocol.model.SegmentFrontier;
+import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.model.SegmentPosition;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.runtime.Connection;
 import io.tierstream.protocol.runtime.Timer;
@@ -29,7 +34,10 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,6 +108,21 @@ public final class GroupService {
     public void deleteGroups(long streamId) {
         for (GroupState group : List.copyOf(catalog.getGroups(streamId))) {
             removeGroup(group.getKey(), createDeletedException(streamId));
+        }
+    }
+
+    /** Moves the groups of a restored stream back to {@code ends} wherever they had read events that are lost. */
+    public void rewindGroups(long streamId, List<SegmentPosition> ends) {
+        for (GroupState group : List.copyOf(catalog.getGroups(streamId))) {
+            Map<SegmentInfo, Long> offsets = Stream.concat(
+                            ends.stream(), group.getSegments().stream().map(SegmentState::position))
+                    .collect(Collectors.toMap(
+                            SegmentPosition::segment, SegmentPosition::offset, Math::min, LinkedHashMap::new));
+            List<SegmentPosition> positions = new SegmentFrontier(KeyRange.ALL, List.copyOf(offsets.keySet()))
+                    .getSegments().stream()
+                            .map(segment -> new SegmentPosition(segment, Objects.requireNonNull(offsets.get(segment))))
+                            .toList();
+            log.appendRecord(group.getKey(), new GroupStarted(true, positions));
         }
     }
 

@@ -16,16 +16,19 @@ import io.tierstream.protocol.message.RestoreMessage.LowerRestoreTime;
 import io.tierstream.protocol.message.RestoreMessage.ManifestStream;
 import io.tierstream.protocol.message.RestoreMessage.ManifestStreams;
 import io.tierstream.protocol.message.RestoreMessage.RecreateSegments;
+import io.tierstream.protocol.message.RestoreMessage.RewindGroups;
 import io.tierstream.protocol.message.RestoreMessage.SegmentIds;
 import io.tierstream.protocol.message.SegmentMessage.SegmentTails;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Generations;
 import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.model.SegmentPosition;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.runtime.ObjectStore;
 import io.tierstream.store.catalog.Catalog;
 import io.tierstream.store.catalog.CatalogManifest;
 import io.tierstream.store.container.SegmentLifecycle;
+import io.tierstream.store.group.GroupService;
 import io.tierstream.store.index.BucketClient;
 import io.tierstream.store.index.Tasks;
 import io.tierstream.store.log.ContainerContext;
@@ -54,6 +57,7 @@ public final class RestoreService {
     private final ContainerState state;
     private final Catalog catalog;
     private final SegmentLifecycle lifecycle;
+    private final GroupService groups;
     private final RetentionService retention;
     private final ObjectStore objectStore;
     private final BucketClient bucket;
@@ -63,6 +67,7 @@ public final class RestoreService {
             ContainerContext context,
             Catalog catalog,
             SegmentLifecycle lifecycle,
+            GroupService groups,
             RetentionService retention,
             TieringTarget target,
             String clusterId) {
@@ -70,6 +75,7 @@ public final class RestoreService {
         this.state = context.state();
         this.catalog = catalog;
         this.lifecycle = lifecycle;
+        this.groups = groups;
         this.retention = retention;
         this.objectStore = target.objectStore();
         this.bucket = new BucketClient(context.loop(), objectStore, target.workers());
@@ -87,6 +93,10 @@ public final class RestoreService {
             case FindSegmentTails(long streamId, List<Long> segmentIds) -> findTails(streamId, segmentIds);
             case RecreateSegments recreate -> {
                 lifecycle.recreateSegments(recreate);
+                yield CompletableFuture.completedFuture(new Success());
+            }
+            case RewindGroups(long streamId, List<SegmentPosition> ends) -> {
+                groups.rewindGroups(streamId, ends);
                 yield CompletableFuture.completedFuture(new Success());
             }
             case LowerRestoreTime(long timeMicros) -> CompletableFuture.completedFuture(lowerRestoreTime(timeMicros));
