@@ -9,6 +9,14 @@ The simulator failed in about 1% of its seeds, in three ways. Two had one cause.
 
 The first guess was that the checks were wrong, since a paced reader must wait through a gap in append time. They are unchanged.
 
-The price is that a store which starts with a wrong clock needs a restart to take the correction quickly. The simulator does not
-start stores with wrong clocks, so its stores now differ by seconds instead of days. `AppendTimeBoundTest` and `AppendTest` restart
-a store with a clock that is far behind.
+The price is that a store which starts with a wrong clock needs a restart to take the correction quickly. `AppendTimeBoundTest` and
+`AppendTest` restart a store with a clock that is far behind.
+
+## Stores that start days apart
+
+That change left the simulator's stores seconds apart. In 15% of the seeds a minority now starts up to 20 days ahead or behind,
+until the faults heal. Those seeds keep every safety check. They have no paced readers, which rightly wait through a gap of days,
+and their last truncation is at most at the present. The first 300 seeds with it always on passed.
+
+Starting a store's clock from the voters' median would avoid future stamps, and was not built: with one of three voters down
+and one wrong, a store must either guess or refuse appends.

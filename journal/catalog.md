@@ -39,3 +39,24 @@ late, because the writer asks the controller and tries again. Scaling steps for 
 
 A checkpoint still contains every stream of its container. Only its encoding is incremental (see [many-streams.md](many-streams.md)). Its share of the log is bounded by
 writing one after eight times its size; a journal that must be truncated needs the idle streams written again in any case.
+
+## Slow drops and reads in the simulator
+
+About one seed in 15,000 made no progress for 40 s, always with two elements in a page. Serial page reads were the first guess,
+and more read-ahead would have hidden the causes. A trace of page reads and updates showed:
+
+| Seed and commit | Finding | Change |
+| --- | --- | --- |
+| 64305 at 3f0d52d | The tree had 21 levels. Three elements were cut into one and two, so the right edge stayed full and each update added a level | A cut leaves at least two elements in each page. Capacities from 3 on already did |
+| 10762 and 27079 at 7ea3980, 22837 at 3f0d52d | 160 to 340 page reads for each update. Copying a sparse pack walked from the root once for each of its pages, and rewrote every path through any live one | One descent with all keys, which rewrites only live pages. No copies while drops are behind |
+
+An update also searched its streams one after another, and now searches 16 at a time. With the worst settings forced (two elements
+in a page, two slices in an update, three containers, intervals of 1.2 to 1.5 s), the longest drop of 300 seeds fell from 13.0 to
+6.7 s with these changes together; they were not timed separately. The pause between two updates of a backlog was then cut from 1/30
+to 1/300 of the interval.
+
+## Repair of index pages
+
+Rebuilding the index from chunk footers is not possible: sealed segments and their successors exist only in it, and a footer does not
+say whether its chunk was committed or has been compacted. A second object for each pack would double its writes. A pack instead holds
+its frames twice, which repairs damaged bytes but not a lost object.

@@ -4,7 +4,7 @@
 
 One stored copy must serve replay and SQL. Writing it shares a budget of about 6 µs per 1 KB event with all other server work, and the client
 decodes it without Hadoop. Size targets: at most 1.03x the values when they are incompressible, and on JSON telemetry at most 0.6x of zstd in append
-order. **The first is met for 1 KB events. The second needs about 13 events per key in a slice; see the row match finder below.**
+order. **The first is met, for small events by keeping append order. The second needs about 13 events per key in a slice; see the row match finder below.**
 
 ## Decisions
 
@@ -124,3 +124,19 @@ between chunks. The encoder itself copies each value once.
 
 - Sampling reads 16 ranges of 256 bytes, so it can miss redundancy that consists only of long repeats of random data. Such a page is stored uncompressed.
 - Events that do not resemble the previous one of their key, such as log lines, gain nothing from clustering.
+
+## Small incompressible values
+
+In key order, 100 random bytes were stored at 1.048x. A row's offset and its append time carry the same information, about 17 and
+21 bits, but Parquet needs both columns. By calculation, a dictionary of the times would still leave 1.038x. In append order both are
+nearly free, and a key costs its dictionary index. Slices of 60,000 events, with a new append time about every ten:
+
+| Values | Keys | Order | Stored / values |
+| --- | --- | --- | --- |
+| 100 bytes | 80 | Append | 1.013 |
+| 100 bytes | 4,000 | Append | 1.020 |
+| 193 bytes | 4,000 | Key | 1.029 |
+
+The price is that a reader of one key fetches the whole slice, instead of the leading columns and one page. Storage is paid every month
+and such reads are rare, so size won. The sample is taken in key order: values that resemble only those of their own key look random
+in append order.

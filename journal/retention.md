@@ -49,3 +49,22 @@ Found while writing it:
 - With manifests every 30 s, a restore right after `stream flush` lost flushed events. A flush now writes them.
 - `cluster start` on a foreign bucket succeeded, because the first owner check failed while the emulator was starting, and the
   next came 5 s later. Containers now report ready only after that check, or after 10 s of outage.
+
+## A restore deleted streams that it could not place
+
+The walk began at the latest start in any manifest, and took a missing start segment for a deletion. It is also what a manifest
+looks like that is older than the segment. The stream was then dropped with all its objects. The rule now is that only proof drops
+a stream: a deletion record, or a segment id below the container's "created below" bound. The same assumption, that manifests agree,
+had four more cases:
+
+| Case | Change |
+| --- | --- |
+| A start segment is newer than its manifest | It is recreated empty, in a new container if need be |
+| Only some manifests have the stream's creation | Every container gets all first segments, so this is the same case |
+| A failover between a truncation's three records left removed segments without the new start | One record |
+| A new container had a chunk but no manifest yet, and the restore refused the bucket | The first upload waits for a manifest |
+| A repeated restore reported the manifests' time for streams that were complete only to an earlier one | That time is logged before the stream is added |
+
+Delaying each truncation until all manifests have the new segments would have made `truncate` depend on the object store, and would
+not have covered creation. `RestoreTest` replaces simulated clusters of three to five nodes three times in a row, and interrupts the
+restores; `-Dtierstream.restoreSeeds=N` runs more seeds. Its two regression cases fail when the old rule is put back.
