@@ -109,6 +109,7 @@ final class StreamSet {
     void awaitExpiry(int streamCount, Report result) {
         var clock = new RunClock();
         forEachStream("expired", streamCount, index -> awaitStreamExpiry(index, clock));
+        result.put("verified_event_count", null);
         result.putDecimal("expiry_s", clock.getMicros() / 1e6);
         result.addViolations(report.getViolationCount(), report.getViolations());
     }
