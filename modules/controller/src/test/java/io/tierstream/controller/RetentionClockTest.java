@@ -3,6 +3,7 @@ package io.tierstream.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.protocol.message.ControllerMessage.ConfigureStream;
+import io.tierstream.protocol.message.ControllerMessage.SetNodeDraining;
 import io.tierstream.protocol.model.ClusterView.Ownership;
 import java.time.Duration;
 import java.util.List;
@@ -34,6 +35,23 @@ class RetentionClockTest {
         cluster.world.runFor(Duration.ofSeconds(10));
 
         assertThat(cluster.containers.maxClusterTimeMicros).isEqualTo(CORRECT_MICROS);
+    }
+
+    @Test
+    void advancesWhileDrainedStoresAreSwitchedOff() {
+        List<TestNode> addedNodes = List.of(cluster.startNode(4), cluster.startNode(5), cluster.startNode(6));
+        cluster.awaitBalancedOwnership();
+        for (int nodeId = 4; nodeId <= 6; nodeId++) {
+            cluster.callController(new SetNodeDraining(nodeId, true));
+        }
+        cluster.world.runFor(Duration.ofSeconds(5));
+        addedNodes.forEach(node -> node.process.kill());
+        cluster.world.runFor(Duration.ofSeconds(5));
+
+        cluster.containers.clockMicrosByContainer = _ -> 2 * CORRECT_MICROS;
+        cluster.world.runFor(Duration.ofSeconds(5));
+
+        assertThat(cluster.containers.maxClusterTimeMicros).isEqualTo(2 * CORRECT_MICROS);
     }
 
     /** A container's clock starts at the wall time, so only the older containers of a store limit a forward jump. */

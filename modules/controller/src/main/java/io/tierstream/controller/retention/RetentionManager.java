@@ -163,8 +163,8 @@ public final class RetentionManager {
     }
 
     /**
-     * Takes the latest time that the clocks of a majority of the stores have reached. A store without a report counts as 0.
-     * Its earliest container clock counts.
+     * Takes the latest time that the clocks of a majority of the stores have reached. A store without a report counts as 0,
+     * unless it has been drained. Its earliest container clock counts.
      */
     private void updateClusterTime(List<Ownership> owners, Map<Integer, Message> results) {
         Map<Integer, Long> clocksByNode = new HashMap<>();
@@ -176,6 +176,7 @@ public final class RetentionManager {
         owners.forEach(owner -> clocksByNode.putIfAbsent(owner.nodeId(), 0L));
         for (Member member : state.getView().members()) {
             if (member.node().roles().contains(Role.STORE)
+                    && !state.getCluster().isDraining(member.node().nodeId())
                     && (member.state() == NodeState.UP || member.state() == NodeState.DOWN)) {
                 clocksByNode.putIfAbsent(member.node().nodeId(), 0L);
             }
