@@ -2,9 +2,9 @@ package io.tierstream.bench.chaos;
 
 import io.tierstream.bench.BenchCluster;
 import io.tierstream.bench.FaultControl;
+import io.tierstream.bench.LiveHeap;
 import io.tierstream.bench.Report;
 import io.tierstream.bench.load.RunClock;
-import io.tierstream.bench.scenario.LiveHeap;
 import io.tierstream.protocol.model.ContainerStatus;
 import java.io.File;
 import java.io.IOException;

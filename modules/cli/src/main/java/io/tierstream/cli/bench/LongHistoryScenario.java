@@ -1,7 +1,7 @@
 package io.tierstream.cli.bench;
 
+import io.tierstream.bench.LiveHeap;
 import io.tierstream.bench.Report;
-import io.tierstream.bench.scenario.LiveHeap;
 import io.tierstream.cli.cluster.Directories;
 import io.tierstream.cli.cluster.LocalCluster;
 import io.tierstream.client.Event;

@@ -16,7 +16,7 @@ import io.tierstream.protocol.model.WriterEntry;
 import io.tierstream.store.append.AppendService;
 import io.tierstream.store.log.ContainerContext;
 import io.tierstream.store.read.ReadService;
-import io.tierstream.store.retention.RetentionRecord;
+import io.tierstream.store.state.RetentionRecord;
 import io.tierstream.store.state.Segment;
 import io.tierstream.store.state.StoreRecord;
 import io.tierstream.store.state.StoreRecord.HandoffReleased;

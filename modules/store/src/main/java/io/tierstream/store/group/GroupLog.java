@@ -7,6 +7,8 @@ import io.tierstream.protocol.model.Priority;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.runtime.Connection;
 import io.tierstream.store.log.ContainerContext;
+import io.tierstream.store.state.GroupCatalog;
+import io.tierstream.store.state.GroupRecord;
 import io.tierstream.store.state.StoreRecord.GroupChanged;
 
 /** The groups' access to their container's log and state. */

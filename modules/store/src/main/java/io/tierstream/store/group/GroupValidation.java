@@ -11,6 +11,7 @@ import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.SegmentPosition;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.security.TokenInfo;
+import io.tierstream.store.state.GroupState;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;

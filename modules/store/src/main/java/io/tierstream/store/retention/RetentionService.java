@@ -21,6 +21,8 @@ import io.tierstream.store.append.AppendService;
 import io.tierstream.store.group.GroupService;
 import io.tierstream.store.log.ContainerContext;
 import io.tierstream.store.read.ReadService;
+import io.tierstream.store.state.RetentionRecord;
+import io.tierstream.store.state.RetentionState;
 import io.tierstream.store.state.StoreRecord;
 import io.tierstream.store.state.StoreRecord.AppendTimeAdvanced;
 import io.tierstream.store.state.StoredStream;

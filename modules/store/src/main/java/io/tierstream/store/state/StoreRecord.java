@@ -11,14 +11,9 @@ import io.tierstream.protocol.model.Slice;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.WriterEntry;
 import io.tierstream.protocol.model.WriterSession;
-import io.tierstream.store.group.GroupCatalog;
-import io.tierstream.store.group.GroupRecord;
 import io.tierstream.store.index.IndexEntry;
 import io.tierstream.store.index.IndexEntry.ObjectEntry;
 import io.tierstream.store.index.PageReference;
-import io.tierstream.store.retention.RetentionRecord;
-import io.tierstream.store.retention.RetentionState;
-import io.tierstream.store.table.TableCatalog;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

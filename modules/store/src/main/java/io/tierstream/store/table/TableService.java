@@ -13,6 +13,7 @@ import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.store.group.GroupLog;
 import io.tierstream.store.log.ContainerContext;
 import io.tierstream.store.state.StoreRecord;
+import io.tierstream.store.state.TableCatalog;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the tables of a recovered container. Confined to the container's event loop. */

@@ -1,4 +1,4 @@
-package io.tierstream.store.group;
+package io.tierstream.store.state;
 
 import io.tierstream.protocol.message.GroupMessage.GroupKey;
 import io.tierstream.protocol.message.GroupMessage.GroupSnapshot;
@@ -6,12 +6,12 @@ import io.tierstream.protocol.message.GroupMessage.MemberInfo;
 import io.tierstream.protocol.message.GroupMessage.Progress;
 import io.tierstream.protocol.message.GroupMessage.SegmentState;
 import io.tierstream.protocol.model.SegmentPosition;
-import io.tierstream.store.group.GroupRecord.GroupDeleted;
-import io.tierstream.store.group.GroupRecord.GroupStarted;
-import io.tierstream.store.group.GroupRecord.MemberJoined;
-import io.tierstream.store.group.GroupRecord.MemberRemoved;
-import io.tierstream.store.group.GroupRecord.ProgressSaved;
-import io.tierstream.store.group.GroupRecord.SegmentsAssigned;
+import io.tierstream.store.state.GroupRecord.GroupDeleted;
+import io.tierstream.store.state.GroupRecord.GroupStarted;
+import io.tierstream.store.state.GroupRecord.MemberJoined;
+import io.tierstream.store.state.GroupRecord.MemberRemoved;
+import io.tierstream.store.state.GroupRecord.ProgressSaved;
+import io.tierstream.store.state.GroupRecord.SegmentsAssigned;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -73,26 +73,26 @@ public final class GroupCatalog {
         return streamGroups().map(GroupState::getKey);
     }
 
-    long getGeneration() {
+    public long getGeneration() {
         return generation;
     }
 
-    Stream<GroupState> streamGroups() {
+    public Stream<GroupState> streamGroups() {
         return groupsByStream.values().stream().flatMap(groups -> groups.values().stream());
     }
 
     /** Returns the groups of a stream in name order. */
-    Collection<GroupState> getGroups(long streamId) {
+    public Collection<GroupState> getGroups(long streamId) {
         return groupsByStream.getOrDefault(streamId, Map.of()).values();
     }
 
     @Nullable
-    GroupState findGroup(GroupKey key) {
+    public GroupState findGroup(GroupKey key) {
         return groupsByStream.getOrDefault(key.streamId(), Map.of()).get(key.name());
     }
 
     /** Returns a group, or throws {@code GROUP_NOT_FOUND}. */
-    GroupState getGroup(GroupKey key) {
+    public GroupState getGroup(GroupKey key) {
         GroupState group = findGroup(key);
         if (group == null) {
             throw key.createNotFoundException();

@@ -1,4 +1,4 @@
-package io.tierstream.store.retention;
+package io.tierstream.store.state;
 
 import io.tierstream.protocol.message.RetentionMessage.StoredInterval;
 import io.tierstream.protocol.model.ErrorCode;
@@ -6,7 +6,7 @@ import io.tierstream.protocol.model.LineageMark;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.Slice;
 import io.tierstream.protocol.model.TierstreamException;
-import io.tierstream.store.retention.RetentionRecord.SuccessorsReplaced;
+import io.tierstream.store.state.RetentionRecord.SuccessorsReplaced;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -155,7 +155,7 @@ public final class RetentionState {
         snapshot.streams.forEach(this::putStream);
     }
 
-    List<StoredInterval> getIntervals(long streamId) {
+    public List<StoredInterval> getIntervals(long streamId) {
         return getStream(streamId).sizes.intervals();
     }
 

@@ -1,4 +1,4 @@
-package io.tierstream.bench.scenario;
+package io.tierstream.bench;
 
 import java.io.IOException;
 import java.io.InputStream;

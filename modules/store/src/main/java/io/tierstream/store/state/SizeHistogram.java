@@ -1,4 +1,4 @@
-package io.tierstream.store.retention;
+package io.tierstream.store.state;
 
 import io.tierstream.protocol.message.RetentionMessage.StoredInterval;
 import java.util.ArrayList;

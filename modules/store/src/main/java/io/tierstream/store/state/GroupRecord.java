@@ -1,4 +1,4 @@
-package io.tierstream.store.group;
+package io.tierstream.store.state;
 
 import io.tierstream.protocol.codec.TypeId;
 import io.tierstream.protocol.message.GroupMessage.MemberInfo;

@@ -1,4 +1,4 @@
-package io.tierstream.store.table;
+package io.tierstream.store.state;
 
 import static java.util.Objects.requireNonNull;
 
@@ -66,36 +66,36 @@ public final class TableCatalog {
         snapshot.tables().forEach(table -> putEntries(table, table.expectedVersion(), nowNanos));
     }
 
-    long getByteCount() {
+    public long getByteCount() {
         return byteCount;
     }
 
-    long getTableBytes(String name) {
+    public long getTableBytes(String name) {
         StoredTable table = tables.get(name);
         return table == null ? 0 : table.byteCount;
     }
 
     /** Returns the bytes of all tables that have the owner of the table {@code name}. */
-    long getOwnerBytes(String name) {
+    public long getOwnerBytes(String name) {
         return bytesByOwner.getOrDefault(getOwner(name), 0L);
     }
 
     /** Returns the first component of a table's name: its principal, or without security, the kind of table. */
-    static String getOwner(String name) {
+    public static String getOwner(String name) {
         return name.substring(0, Math.max(name.indexOf('/'), 0));
     }
 
-    long getVersion(String name) {
+    public long getVersion(String name) {
         StoredTable table = tables.get(name);
         return table == null ? TableMessage.ABSENT_VERSION : table.version;
     }
 
-    Table getTable(String name) {
+    public Table getTable(String name) {
         StoredTable table = tables.get(name);
         return new Table(getVersion(name), table == null ? List.of() : List.copyOf(table.entries.values()));
     }
 
-    List<TableEntry> scanTables(String namePrefix, String key) {
+    public List<TableEntry> scanTables(String namePrefix, String key) {
         return tables.tailMap(namePrefix).keySet().stream()
                 .takeWhile(name -> name.startsWith(namePrefix))
                 .map(name -> {
@@ -106,7 +106,7 @@ public final class TableCatalog {
     }
 
     /** Returns the bytes that the entries of {@code update} would add, which can be negative. */
-    long computeGrowth(UpdateTable update) {
+    public long computeGrowth(UpdateTable update) {
         return update.entries().stream()
                 .mapToLong(entry -> countBytes(entry) - countBytes(findEntry(update.name(), entry.key())))
                 .sum();

@@ -1,4 +1,4 @@
-package io.tierstream.store.group;
+package io.tierstream.store.state;
 
 import io.tierstream.protocol.message.GroupMessage.GroupKey;
 import io.tierstream.protocol.message.GroupMessage.GroupSnapshot;
@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A segment goes from waiting to unassigned when its predecessors are finished, alternates between unassigned and
  * assigned, and is forgotten when it is finished.
  */
-final class GroupState {
+public final class GroupState {
     private final GroupKey key;
     private final long startGeneration;
     private final boolean reset;
@@ -48,48 +48,48 @@ final class GroupState {
         snapshot.segments().forEach(this::putSegment);
     }
 
-    GroupKey getKey() {
+    public GroupKey getKey() {
         return key;
     }
 
-    long getStartGeneration() {
+    public long getStartGeneration() {
         return startGeneration;
     }
 
-    boolean isResetAfter(long generation) {
+    public boolean isResetAfter(long generation) {
         return reset && startGeneration > generation;
     }
 
-    Collection<MemberInfo> getMembers() {
+    public Collection<MemberInfo> getMembers() {
         return members.values();
     }
 
     /** Returns the known unfinished segments in id order. */
-    Collection<SegmentState> getSegments() {
+    public Collection<SegmentState> getSegments() {
         return segments.values();
     }
 
-    List<SegmentState> getAssignedSegments(long memberId) {
+    public List<SegmentState> getAssignedSegments(long memberId) {
         return segments.values().stream()
                 .filter(segment -> segment.isAssignedTo(memberId))
                 .toList();
     }
 
     @Nullable
-    SegmentState findSegment(long segmentId) {
+    public SegmentState findSegment(long segmentId) {
         return segments.get(segmentId);
     }
 
-    SegmentState getSegment(long segmentId) {
+    public SegmentState getSegment(long segmentId) {
         return Objects.requireNonNull(segments.get(segmentId));
     }
 
     /** Returns the readable segments that have no member. The caller must not modify the set. */
-    Set<Long> getUnassignedSegmentIds() {
+    public Set<Long> getUnassignedSegmentIds() {
         return unassignedSegmentIds;
     }
 
-    GroupSnapshot createSnapshot() {
+    public GroupSnapshot createSnapshot() {
         return new GroupSnapshot(
                 key, startGeneration, reset, List.copyOf(members.values()), List.copyOf(segments.values()));
     }

@@ -1,4 +1,4 @@
-package io.tierstream.store.retention;
+package io.tierstream.store.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

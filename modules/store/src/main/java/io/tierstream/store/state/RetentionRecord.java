@@ -1,4 +1,4 @@
-package io.tierstream.store.retention;
+package io.tierstream.store.state;
 
 import io.tierstream.protocol.codec.TypeId;
 import io.tierstream.protocol.model.LineageMark;
