@@ -40,9 +40,6 @@ final class AppendChannel implements OwnerConnection.Listener {
     private static final int MAX_REQUEST_BYTES = 1 << 20;
     private static final int MAX_REQUESTS_IN_FLIGHT = 4;
 
-    /** On a busier loop, compression would delay the appends of all its writers (see {@code journal/compression.md}). */
-    private static final int MAX_COMPRESSING_CPU_PERCENT = 40;
-
     /** The request size from which more batching saves too little to justify a delay. */
     private static final int EFFICIENT_REQUEST_BYTES = 256 << 10;
 
@@ -274,10 +271,7 @@ final class AppendChannel implements OwnerConnection.Listener {
         selectedQueues.clear();
         requestEndNumbers.add(sentBatches.getEndNumber());
         pacer.recordRequest(requestEventCount);
-        ByteBuf compressed = requestBytes >= AdaptiveCompressor.MIN_ORIGINAL_BYTES
-                        && loop.getCpuPercent() < MAX_COMPRESSING_CPU_PERCENT
-                ? compressor.tryCompress(batches)
-                : null;
+        ByteBuf compressed = compressor.tryCompressIfIdle(loop, batches);
         if (compressed == null) {
             connection.send(new Append(batches));
         } else {

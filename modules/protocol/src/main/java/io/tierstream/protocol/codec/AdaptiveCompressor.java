@@ -1,6 +1,7 @@
 package io.tierstream.protocol.codec;
 
 import io.netty.buffer.ByteBuf;
+import io.tierstream.protocol.runtime.EventLoop;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,15 +10,25 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AdaptiveCompressor {
     /** A shorter payload has too few repetitions to repay the set-up of zstd (see {@code journal/compression.md}). */
-    public static final int MIN_ORIGINAL_BYTES = 2000;
+    static final int MIN_ORIGINAL_BYTES = 3000;
 
     static final int MAX_SKIP_COUNT = 255;
 
-    /** A result is used if it is shorter by at least the original length divided by this. */
-    private static final int MIN_SAVING_DIVISOR = 4;
+    /** Headers and keys alone shrink small random events by a quarter, which does not repay the CPU time. */
+    private static final int MIN_RATIO = 2;
+
+    /** On a busier loop, compression would delay all its other work. */
+    private static final int MAX_IDLE_CPU_PERCENT = 40;
 
     private int skipCount;
     private int remainingSkipCount;
+
+    /** Does what {@link #tryCompress} does, unless {@code loop}, on which it is called, is busy. */
+    public @Nullable ByteBuf tryCompressIfIdle(EventLoop loop, ByteBuf original) {
+        return original.readableBytes() >= MIN_ORIGINAL_BYTES && loop.getCpuPercent() < MAX_IDLE_CPU_PERCENT
+                ? tryCompress(original)
+                : null;
+    }
 
     /** Returns the compressed form of the borrowed {@code original}, or null if it should be sent as it is. */
     public @Nullable ByteBuf tryCompress(ByteBuf original) {
@@ -30,7 +41,7 @@ public final class AdaptiveCompressor {
             return null;
         }
         ByteBuf payload = CompressedPayload.compressBytes(original);
-        if (payload.readableBytes() <= length - length / MIN_SAVING_DIVISOR) {
+        if (payload.readableBytes() <= length / MIN_RATIO) {
             skipCount = 0;
             return payload;
         }

@@ -9,8 +9,10 @@ import io.netty.buffer.ByteBufAllocator;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
 import java.util.Deque;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.stream.Stream;
 
 /**
  * The compressed form of the batches of an append request, or of the blocks of a log entry or a tail push. Methods borrow
@@ -34,8 +36,13 @@ public final class CompressedPayload {
     private static final int LEVEL = 1;
 
     // Contexts hold native memory, which a thread-local variable would leak when its thread ends.
-    private static final Deque<ZstdCompressCtx> IDLE_COMPRESSORS = new ConcurrentLinkedDeque<>();
     private static final Deque<ZstdDecompressCtx> IDLE_DECOMPRESSORS = new ConcurrentLinkedDeque<>();
+
+    /** By the power of two of the input's length, because zstd allocates a context's memory again when that changes. */
+    private static final List<ConcurrentLinkedDeque<ZstdCompressCtx>> IDLE_COMPRESSORS = Stream.generate(
+                    ConcurrentLinkedDeque<ZstdCompressCtx>::new)
+            .limit(Integer.SIZE + 1)
+            .toList();
 
     private CompressedPayload() {}
 
@@ -46,8 +53,9 @@ public final class CompressedPayload {
         int capacity = (int) Zstd.compressBound(length);
         ByteBuf frame = allocator.directBuffer(capacity, capacity);
         ByteBuf input = retainCompatible(original, frame);
+        Deque<ZstdCompressCtx> idleContexts = IDLE_COMPRESSORS.get(Integer.numberOfLeadingZeros(length));
         ZstdCompressCtx context =
-                Objects.requireNonNullElseGet(IDLE_COMPRESSORS.poll(), () -> new ZstdCompressCtx().setLevel(LEVEL));
+                Objects.requireNonNullElseGet(idleContexts.poll(), () -> new ZstdCompressCtx().setLevel(LEVEL));
         try {
             int frameLength = frame.isDirect()
                     ? context.compress(frame.nioBuffer(0, capacity), input.nioBuffer())
@@ -58,7 +66,7 @@ public final class CompressedPayload {
             payload.writeInt(length).writeInt(frameLength).writeBytes(frame, 0, frameLength);
             return payload.writeZero(payload.writableBytes());
         } finally {
-            IDLE_COMPRESSORS.push(context);
+            idleContexts.push(context);
             frame.release();
             input.release();
         }

@@ -2,6 +2,7 @@ package io.tierstream.store.log;
 
 import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.codec.AdaptiveCompressor;
+import io.tierstream.protocol.runtime.EventLoop;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +35,7 @@ public final class EntryCompressor {
      *
      * @param blocks some or all of the blocks of the entry {@code entryIndex}, in order
      */
-    public @Nullable ByteBuf tryCompressBlocks(long entryIndex, ByteBuf blocks) {
+    public @Nullable ByteBuf tryCompressBlocks(EventLoop loop, long entryIndex, ByteBuf blocks) {
         CompressedBlocks compressed = blocksByEntryIndex.get(entryIndex);
         if (compressed == null) {
             return null;
@@ -44,7 +45,7 @@ public final class EntryCompressor {
         }
         compressed.partBytes += blocks.readableBytes();
         return compressed.partBytes <= (long) PARTIAL_COMPRESSION_FACTOR * compressed.originalBytes
-                ? partCompressor.tryCompress(blocks)
+                ? partCompressor.tryCompressIfIdle(loop, blocks)
                 : null;
     }
 

@@ -313,7 +313,7 @@ public final class ReadCursor {
 
     /** Takes ownership of {@code blocks}, which are from the present entry. */
     private ReadMessage createPush(ByteBuf blocks) {
-        ByteBuf compressed = context.writer().getCompressor().tryCompressBlocks(nextIndex, blocks);
+        ByteBuf compressed = context.writer().getCompressor().tryCompressBlocks(context.loop(), nextIndex, blocks);
         if (compressed == null) {
             return new Events(blocks);
         }
