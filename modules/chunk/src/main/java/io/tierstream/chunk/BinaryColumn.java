@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class BinaryColumn {
     private final Column column;
+    private final Prefetcher prefetcher = new Prefetcher();
     private byte[] repetitionLevels;
     private byte[] definitionLevels;
 
@@ -77,6 +78,16 @@ final class BinaryColumn {
         byte[] bytes = new byte[lengths[entryIndex]];
         buffers[entryIndex].getBytes(byteIndexes[entryIndex], bytes);
         return bytes;
+    }
+
+    /** Loads the group of entries that starts at {@code firstIndex} into the CPU cache. */
+    void prefetchEntries(int firstIndex) {
+        int endIndex = Math.min(firstIndex + Prefetcher.GROUP_SIZE, lengths.length);
+        for (int entryIndex = firstIndex; entryIndex < endIndex; entryIndex++) {
+            if (lengths[entryIndex] > 0) {
+                prefetcher.loadRange(buffers[entryIndex], byteIndexes[entryIndex], lengths[entryIndex]);
+            }
+        }
     }
 
     /** Appends {@code length} bytes of an entry, after skipping {@code skippedLength}. {@code output} must have room. */

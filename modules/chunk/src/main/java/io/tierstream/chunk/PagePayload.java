@@ -11,6 +11,9 @@ record PagePayload(BinaryColumn entries, int startIndex, int endIndex, int lengt
     void writeTo(ByteBuf output) {
         output.ensureWritable(length);
         for (int entryIndex = startIndex; entryIndex < endIndex; entryIndex++) {
+            if (entryIndex % Prefetcher.GROUP_SIZE == 0) {
+                entries.prefetchEntries(entryIndex);
+            }
             int entryLength = entries.getLength(entryIndex);
             if (entryLength > 0) {
                 entries.writeBytes(entryIndex, 0, entryLength, output);

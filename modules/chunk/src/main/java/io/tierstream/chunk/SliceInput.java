@@ -27,6 +27,8 @@ public final class SliceInput {
     private final long segmentId;
     private final List<ByteBuf> buffers = new ArrayList<>();
     private final IntArrayList blockIndexes = new IntArrayList();
+    private final IntArrayList blockLengths = new IntArrayList();
+    private final Prefetcher prefetcher = new Prefetcher();
     private long firstOffset;
     private int eventCount;
     private int recordBytes;
@@ -64,6 +66,7 @@ public final class SliceInput {
         }
         buffers.add(buffer);
         blockIndexes.add(blockIndex);
+        blockLengths.add(EventBlock.getLength(buffer, blockIndex));
         firstOffset = blockOffset - eventCount;
         eventCount += blockEventCount;
         recordBytes = (int) newRecordBytes;
@@ -139,6 +142,14 @@ public final class SliceInput {
 
     int getBlockCount() {
         return buffers.size();
+    }
+
+    /** Loads the group of blocks that starts at {@code firstNumber} into the CPU cache. */
+    void prefetchBlocks(int firstNumber) {
+        int endNumber = Math.min(firstNumber + Prefetcher.GROUP_SIZE, getBlockCount());
+        for (int number = firstNumber; number < endNumber; number++) {
+            prefetcher.loadRange(getBuffer(number), getBlockIndex(number), blockLengths.getInt(number));
+        }
     }
 
     ByteBuf getBuffer(int blockNumber) {

@@ -126,6 +126,9 @@ final class SortedRows {
     private void scanBlocks() {
         int eventIndex = 0;
         for (int blockNumber = 0; blockNumber < input.getBlockCount(); blockNumber++) {
+            if (blockNumber % Prefetcher.GROUP_SIZE == 0) {
+                input.prefetchBlocks(blockNumber);
+            }
             ByteBuf buffer = input.getBuffer(blockNumber);
             int blockIndex = input.getBlockIndex(blockNumber);
             long appendTimeMicros = input.getAppendTimeMicros(blockNumber);
