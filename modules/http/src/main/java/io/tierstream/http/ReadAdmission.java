@@ -78,6 +78,10 @@ final class ReadAdmission {
             return share;
         }
 
+        boolean hasLargeBuffer() {
+            return large;
+        }
+
         long getBufferBytes() {
             return large ? LARGE_BUFFER_BYTES : SMALL_BUFFER_BYTES;
         }

@@ -2,8 +2,6 @@ package io.tierstream.http;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufOutputStream;
 import io.tierstream.client.GroupStart;
 import io.tierstream.client.ReaderOptions;
 import io.tierstream.client.reader.EventBatch;
@@ -16,11 +14,7 @@ import io.tierstream.protocol.runtime.Timer;
 import io.tierstream.protocol.security.Right;
 import io.tierstream.text.EventPrinter;
 import io.tierstream.text.JsonReports;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Instant;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -33,7 +27,6 @@ import org.jspecify.annotations.Nullable;
 final class ReadHandler implements RequestHandler, StreamReader.Listener {
     static final String JSON_LINES_TYPE = "application/x-ndjson";
 
-    private static final int PART_BYTES = 128 << 10;
     private static final long MAX_LIMIT_WITH_SMALL_BUFFER = 1000;
     private static final long CUT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -45,14 +38,13 @@ final class ReadHandler implements RequestHandler, StreamReader.Listener {
     private final ReaderOptions options;
     private final EventPrinter.Format format;
     private final boolean sendsCuts;
-    private final Deque<EventBatch> batches = new ArrayDeque<>();
+    private final PartEncoder encoder;
     private @Nullable StreamReader reader;
     private @Nullable Timer cutTimer;
     private GroupStart.@Nullable Cut sentCut;
-    private long remainingEventCount;
 
-    /** The index of the next event in the first batch. */
-    private int eventIndex;
+    /** Whether the last line that was sent ends a batch. A cut is exact only there. */
+    private boolean atBatchEnd = true;
 
     private boolean cutDue = true;
     private boolean writeScheduled;
@@ -74,11 +66,12 @@ final class ReadHandler implements RequestHandler, StreamReader.Listener {
         if (sendsCuts && (limit != null || format != EventPrinter.Format.JSON)) {
             throw HttpErrors.createInvalid("cuts=true needs format=json and no limit");
         }
-        this.remainingEventCount = requireNonNullElse(limit, Long.MAX_VALUE);
+        long maxEventCount = requireNonNullElse(limit, Long.MAX_VALUE);
         ReaderOptions selection = parseOptions(parameters);
         exchange.checkRight(Right.READ, streamName);
-        boolean bulk = !selection.follow() && remainingEventCount > MAX_LIMIT_WITH_SMALL_BUFFER;
+        boolean bulk = !selection.follow() && maxEventCount > MAX_LIMIT_WITH_SMALL_BUFFER;
         this.permit = exchange.getLoop().getReadAdmission().admitRead(bulk, selection.speed() != null);
+        this.encoder = new PartEncoder(exchange, format, maxEventCount, permit.hasLargeBuffer(), this::scheduleWrite);
         this.memory = permit.getShare();
         this.options = selection.withBufferBytes(permit.getBufferBytes());
     }
@@ -99,7 +92,7 @@ final class ReadHandler implements RequestHandler, StreamReader.Listener {
 
     @Override
     public void onEvents(EventBatch batch) {
-        batches.add(batch);
+        encoder.addBatch(batch);
         memory.addQueuedBytes(batch.byteCount());
         scheduleWrite();
     }
@@ -134,7 +127,7 @@ final class ReadHandler implements RequestHandler, StreamReader.Listener {
         if (cutTimer != null) {
             cutTimer.cancel();
         }
-        batches.clear();
+        encoder.close();
         permit.close();
     }
 
@@ -179,23 +172,36 @@ final class ReadHandler implements RequestHandler, StreamReader.Listener {
             permit.checkTailLimit();
             return;
         }
-        if (failure != null && batches.isEmpty()) {
+        if (failure != null && encoder.isEmpty()) {
             throw failure;
         }
         // A bounded read keeps its status back until it has a result, so that an early error gets its own.
-        if (!exchange.isStreaming() && (options.follow() || ended || !batches.isEmpty())) {
+        if (!exchange.isStreaming() && (options.follow() || ended || !encoder.isEmpty())) {
             exchange.startStreaming(format == EventPrinter.Format.JSON ? JSON_LINES_TYPE : "text/plain; charset=utf-8");
         }
-        if (exchange.isStreaming() && sendsCuts && eventIndex == 0 && (cutDue || (ended && batches.isEmpty()))) {
+        if (exchange.isStreaming() && sendsCuts && atBatchEnd && (cutDue || (ended && encoder.isEmpty()))) {
             sendCut(reader.getCut());
         }
-        if (remainingEventCount == 0 || (ended && batches.isEmpty())) {
+        if (encoder.hasReachedLimit() || (ended && encoder.isEmpty())) {
             exchange.endResponse();
-        } else if (!batches.isEmpty()) {
-            exchange.sendPart(encodePart());
-            permit.recordProgress();
-            scheduleWrite();
+        } else {
+            sendNextPart();
         }
+    }
+
+    private void sendNextPart() {
+        PartEncoder.Part part = encoder.pollPart(sendsCuts && cutDue);
+        if (part == null) {
+            return;
+        }
+        atBatchEnd = part.endsBatch();
+        for (EventBatch batch : part.completedBatches()) {
+            memory.addQueuedBytes(-batch.byteCount());
+            batch.releaseAction().run();
+        }
+        exchange.sendPart(part.lines());
+        permit.recordProgress();
+        scheduleWrite();
     }
 
     private void sendCut(GroupStart.Cut cut) {
@@ -209,31 +215,6 @@ final class ReadHandler implements RequestHandler, StreamReader.Listener {
                 cutDue = true;
                 scheduleWrite();
             });
-        }
-    }
-
-    private ByteBuf encodePart() {
-        ByteBuf part = loop.getAllocator().buffer(Math.clamp(2 * memory.getQueuedBytes(), 1, 2 * PART_BYTES));
-        try {
-            var printer = new EventPrinter(new ByteBufOutputStream(part), format);
-            while (!batches.isEmpty() && remainingEventCount > 0 && part.readableBytes() < PART_BYTES) {
-                EventBatch batch = batches.element();
-                printer.printEvent(batch.events().get(eventIndex++));
-                remainingEventCount--;
-                if (eventIndex == batch.events().size()) {
-                    eventIndex = 0;
-                    memory.addQueuedBytes(-batches.remove().byteCount());
-                    batch.releaseAction().run();
-                    if (sendsCuts && cutDue) {
-                        break; // A cut is exact only between batches.
-                    }
-                }
-            }
-            printer.flush();
-            return part;
-        } catch (IOException exception) {
-            part.release();
-            throw new UncheckedIOException(exception);
         }
     }
 }

@@ -17,7 +17,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -221,6 +223,36 @@ class HttpProtocolTest {
             response = exchangeText(formatRequest("POST /v1/streams/s/events?key=k", "x", "close"));
         } while (response.startsWith("HTTP/1.1 429"));
         assertThat(response).startsWith("HTTP/1.1 200");
+    }
+
+    /** The pause lets a cut become due while workers are formatting later events. */
+    @Test
+    void sendsExactCutsInsideABulkRead() throws Exception {
+        int eventCount = 20_000;
+        admin.createStream("bulk", StreamConfig.DEFAULT.withPartitions(1), List.of());
+        exchangeText(formatRequest(
+                "POST /v1/streams/bulk/events?key=k", ("x".repeat(999) + "\n").repeat(eventCount), "close"));
+        Map<Integer, String> cutsByOffset = new TreeMap<>();
+        int nextOffset = 0;
+        try (Socket socket = connectSocket("GET /v1/streams/bulk/events?cuts HTTP/1.0\r\n\r\n")) {
+            socket.getInputStream().skipNBytes(1);
+            Thread.sleep(1500);
+            for (String line : new String(socket.getInputStream().readAllBytes(), UTF_8)
+                    .lines()
+                    .toList()) {
+                if (line.startsWith("{\"cut\"")) {
+                    cutsByOffset.put(nextOffset, line.split("\"", -1)[3]);
+                } else if (line.startsWith("{")) {
+                    assertThat(line).endsWith("\"offset\":" + nextOffset++ + "}");
+                }
+            }
+        }
+        assertThat(cutsByOffset.remove(eventCount)).isNotNull();
+        for (var cut : cutsByOffset.entrySet()) {
+            assertThat(exchangeText("GET /v1/streams/bulk/events?limit=1&from=" + cut.getValue() + " HTTP/1.0\r\n\r\n"))
+                    .endsWith("\"offset\":" + cut.getKey() + "}\n");
+        }
+        assertThat(cutsByOffset).hasSizeGreaterThan(1);
     }
 
     @Test
