@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.tierstream.client.Admin;
+import io.tierstream.client.ClientOptions;
+import io.tierstream.client.Credentials;
 import io.tierstream.client.EventReader;
 import io.tierstream.client.EventWriter;
 import io.tierstream.client.GroupOptions;
@@ -24,6 +26,7 @@ import io.tierstream.protocol.security.TokenTable;
 import io.tierstream.server.config.NodeConfig;
 import io.tierstream.server.config.Settings;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -103,6 +106,18 @@ class SecuredClusterTest {
         });
         assertThat(admin.listTokens()).extracting(TokenInfo::tokenId).doesNotContain(token.tokenId());
         assertFailure(ErrorCode.INVALID_ARGUMENT, () -> admin.revokeToken(TokenTable.INITIAL_TOKEN_ID));
+    }
+
+    @Test
+    void acceptsACaFileWithTrailingSpaces(@TempDir Path directory) throws IOException {
+        Path caFile = Files.writeString(
+                directory.resolve("ca.pem"),
+                Files.readString(secured.authority.getCaFile()).replace("\n", "  \r\n"));
+        try (var client = TierstreamClient.connect(
+                SecuredCluster.HOST + ":" + secured.cluster.getPort(1),
+                ClientOptions.DEFAULT.withCredentials(new Credentials(caFile, secured.adminToken)))) {
+            assertThat(client.getAdmin().listTokens()).isNotEmpty();
+        }
     }
 
     @Test

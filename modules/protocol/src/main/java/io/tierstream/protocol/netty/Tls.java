@@ -1,10 +1,16 @@
 package io.tierstream.protocol.netty;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
@@ -42,12 +48,22 @@ public record Tls(SslContext clientContext, @Nullable SslContext serverContext) 
         return buildContext(
                 certificateFile,
                 () -> SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile())
-                        .trustManager(caFile.toFile())
+                        .trustManager(readPem(caFile))
                         .clientAuth(clientAuth));
     }
 
     private static SslContextBuilder createClientBuilder(Path caFile) {
-        return SslContextBuilder.forClient().trustManager(caFile.toFile()).endpointIdentificationAlgorithm("HTTPS");
+        return SslContextBuilder.forClient().trustManager(readPem(caFile)).endpointIdentificationAlgorithm("HTTPS");
+    }
+
+    /** Netty refuses white space at the end of a line, which RFC 7468 allows and a copy from a terminal adds. */
+    private static InputStream readPem(Path file) {
+        try {
+            return new ByteArrayInputStream(
+                    Files.readString(file, ISO_8859_1).stripIndent().getBytes(ISO_8859_1));
+        } catch (IOException exception) {
+            throw new IllegalArgumentException(exception);
+        }
     }
 
     private static SslContext buildContext(Path file, Supplier<SslContextBuilder> builder) {
