@@ -64,6 +64,21 @@ whatever was in flight. Unread responses and incomplete frames, up to 16 MiB eac
   counts by topic, since otherwise one stream over its quota would take the memory of all.
 - Kafka sockets joined the native port's `StallMonitor`.
 
+One node with a 2 GiB heap on 16 busy cores; one run each. The time is that of a `kcat` which reads 62 MB of tiered records meanwhile.
+
+| Stalled clients | Before | With the three changes | And bounded tail windows |
+| --- | --- | --- | --- |
+| 1,000 fetches of tiered records, never read | No end in 40 s | 7.2 s | |
+| 1,000 fetches of untiered records | | **Out of heap** | 4.1 s |
+| 500 requests that stop after 15 MiB | Out of direct memory | 2.5 s | |
+| 3,000 batches of 1 MB for a stream with a quota of 1 MB/s | Out of heap | 1.5 s | |
+| 1,000 HTTP reads of tiered events | | 13.7 s | |
+| 1,000 HTTP reads of untiered events | 1.6 s, with 1.9 GB of heap in use | No end in 40 s | 19.6 s |
+
+The guess that dropping read-ahead at the limit would bound tail events was wrong: the workers decoded every consumer's 8 MiB of
+credit faster than the loop counted it. Windows now shrink with the number of readers, and at most 32 decoded results wait for
+the loops. The last row is the price of one budget: stalled HTTP readers can delay a Kafka consumer's tiered reads.
+
 ## What went wrong
 
 - **A search by time found nothing in all but the last partition.** Its end cut was a `SegmentMap` of one segment, which
@@ -125,5 +140,11 @@ is `send`, and decoding produced batches and encoding responses are 7% each. The
 dominates was wrong; collector threads are under 1% of the samples.
 
 In the first 10 s of the first run, p99 was 125-140 ms, because the listener's code was cold. A node with `kafka.port` now ends its
-warm-up with a Java producer against a private listener. It sends only 2,000 to 3,000 records on a busy machine, so it mainly loads classes. At 10,000
-records/s on such a machine, p99 of the first 6 s was 62 and 63 ms with it, and 92 and 55 ms without: no gain is shown yet.
+warm-up with a Java producer against a private listener. It sends only 2,000 to 3,000 records on a busy machine, so it mainly loads classes. A first comparison at 10,000
+records/s showed no gain (p99 of the first 6 s: 62 and 63 ms with it, 92 and 55 ms without). The second used a warm producer, 100,000
+records/s of 1 KiB, new three-node clusters on tmpfs and 16 cores, and alternating runs. The warm-up stays.
+
+| p99 in ms | First second | Second second |
+| --- | --- | --- |
+| Without | 401, 405, 363 | 13, 23, 10 |
+| With | 22, 19, 60 | 10, 10, 9 |

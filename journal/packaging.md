@@ -6,8 +6,9 @@ One launcher serves a checkout and a release; it tells them apart by `lib/tierst
 class archives are in the user's cache, under a key of the build, the location and the JDK.
 
 `bin/build-release` lays out the client's Maven repository itself, as copies with SHA-1 files. `mvn deploy` would also write metadata
-into the builder's local repository. Javadoc runs without doclint: one unresolved `@throws` broke the first release build, and the
-tests do not build a release, so such a comment would be found only on the day of one.
+into the builder's local repository. Javadoc runs without doclint: one unresolved `@throws` broke the first release build. `ReleaseIT`
+packs the archive from the jars of the test build, and runs the example on the published jars. It does not run the example's Maven build,
+which would download its plugins or write the client into the builder's local repository.
 
 Settings in the environment have the prefix `TIERSTREAM_SET_`. With plain `TIERSTREAM_`, an unknown name could not be refused, because
 the CLI's variables share it. A local cluster removes these variables from its nodes: an exported bucket or data directory of a real
@@ -40,7 +41,20 @@ JFR events or OpenSSL gained nothing either. Of about 235 profile samples outsid
 BoringSSL, 23 computed the JDK's P-256 table and 11 read its root certificates, all in sequence. `ClientPreloader` runs the
 initialization of Netty, BoringSSL and the curve beside picocli. Its gain has not been timed.
 
+A wall-clock profile then showed what the CPU profile had hidden. Of about 820 ms, 190 built the models of all eleven `stream` subcommands,
+170 woke twelve compiler threads for each method, 75 opened about 100 jars, and 55 parsed the JDK's root certificates; the first two overlap.
+Seven alternating runs of `stream list`, on 16 reserved cores of a machine at a load average of 70:
+
+| Variant | Median and range, ms |
+| --- | --- |
+| Before | 734 (611-794) |
+| One subcommand's model, only the client's jars, root certificates in parallel, no JFR events | 553 (471-608) |
+| And two compiler threads | 446 (397-574) |
+
+The four changes of the middle row were not timed apart. The first list of client jars lacked `jspecify` and `fastutil`; `jdeps` misses the former.
+
 ## Input variants
 
 `append --key-field` on 49 generated variants of a JSON lines file misread none. Five were refused with their line and cause: CR as
-the line end, a JSON array, a Markdown fence, a comment and a trailing comma. Keys are bytes, so the NFC and NFD spellings of a key differ.
+the line end, a JSON array, a Markdown fence, a comment and a trailing comma. In 58 variants of a cut, a token, a CA
+certificate and a node's settings, only the certificate with trailing spaces was wrongly refused, which is fixed. Keys are bytes, so the NFC and NFD spellings of a key differ.
