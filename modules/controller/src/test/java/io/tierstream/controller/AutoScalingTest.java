@@ -175,14 +175,36 @@ class AutoScalingTest {
         assertLayoutStaysFor(20);
     }
 
-    private void assertStoresAreBalanced() {
-        Map<Integer, Double> loadsByNode = containers.getSegments(Status.ACTIVE).stream()
+    @Test
+    void loadLeavesAStoreWithSlowCommitsAndReturnsAfterItRecovers() {
+        cluster.createStream("fleet");
+        setUniformLoad("region", 500, 120e6);
+        runForSeconds(10);
+        containers.commitLatencyNanos = _ -> 500_000_000;
+        assertLayoutStaysFor(10);
+
+        containers.commitLatencyNanos =
+                containerId -> cluster.getView().containers().get(containerId).nodeId() == 1 ? 500_000_000 : 5_000_000;
+        runForSeconds(15);
+        assertThat(getLoadsByNode().get(1)).isLessThan(17e6);
+
+        containers.commitLatencyNanos = _ -> 5_000_000;
+        runForSeconds(200);
+        assertThat(getLoadsByNode().get(1)).isGreaterThan(18e6);
+    }
+
+    private Map<Integer, Double> getLoadsByNode() {
+        return containers.getSegments(Status.ACTIVE).stream()
                 .collect(Collectors.groupingBy(
                         segment -> cluster.getView()
                                 .containers()
                                 .get(segment.info.containerId())
                                 .nodeId(),
                         Collectors.summingDouble(segment -> containers.getLoad(segment.info))));
+    }
+
+    private void assertStoresAreBalanced() {
+        Map<Integer, Double> loadsByNode = getLoadsByNode();
         assertThat(loadsByNode).hasSameSizeAs(cluster.nodes);
         assertThat(Collections.max(loadsByNode.values()) / Collections.min(loadsByNode.values()))
                 .isLessThan(1.25);

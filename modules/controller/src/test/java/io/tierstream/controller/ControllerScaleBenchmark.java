@@ -49,7 +49,8 @@ public final class ControllerScaleBenchmark {
         cluster.containers.loadReporter = containerId -> new LoadReport(
                 cluster.config.scaling().pollInterval().toNanos(),
                 loadsByContainer.getOrDefault(containerId, List.of()),
-                true);
+                true,
+                0);
         TestCluster.VOTER_IDS.forEach(cluster::startNode);
         cluster.awaitBalancedOwnership();
         timeProcess(cluster.getLeader());

@@ -49,6 +49,7 @@ final class FakeContainers {
     /** The cost bytes per second of each key, in every stream. */
     final NavigableMap<Bytes, Double> keyLoads = new TreeMap<>();
 
+    IntToLongFunction commitLatencyNanos = _ -> 0;
     boolean acceptsSplits = true;
 
     /** Requests for which containers answer with a retryable failure. */
@@ -223,7 +224,10 @@ final class FakeContainers {
         }
         Long restartNanos = meterRestartNanos.remove(containerId);
         return new LoadReport(
-                restartNanos == null ? intervalNanos : world.getNanos() - restartNanos, loads, acceptsSplits);
+                restartNanos == null ? intervalNanos : world.getNanos() - restartNanos,
+                loads,
+                acceptsSplits,
+                commitLatencyNanos.applyAsLong(containerId));
     }
 
     /** Draws independent keys in proportion to their load. */

@@ -29,13 +29,16 @@ public final class Placement {
     /** The load that each segment counts for even when idle, so that idle segments are spread as well. */
     private static final double SEGMENT_BASE_LOAD = 1000;
 
+    private static final long NO_VERSION = -1;
+
     private final MetadataState state;
     private final Map<Integer, Double> loadsByContainer = new HashMap<>();
+    private final CongestionTracker congestion = new CongestionTracker();
     private List<Store> stores = List.of();
     private long storesViewVersion;
 
     /** A store that is up, and owns at least one container. */
-    record Store(int capacity, List<Integer> containerIds) {}
+    record Store(double capacity, List<Integer> containerIds) {}
 
     private record Candidate(int storeIndex, double utilization) {}
 
@@ -83,8 +86,19 @@ public final class Placement {
         return containerId;
     }
 
-    void setLoad(int containerId, double load) {
+    void recordReport(int containerId, double load, long commitLatencyNanos) {
         loadsByContainer.put(containerId, load);
+        congestion.recordLatency(containerId, commitLatencyNanos);
+    }
+
+    /** Adapts the capacities of the stores to their congestion. Called once per poll interval. */
+    void updateCapacities() {
+        congestion.updateFactors(state.getView());
+        storesViewVersion = NO_VERSION;
+    }
+
+    boolean hasCongestedStore() {
+        return congestion.hasCongestedStore();
     }
 
     void addLoad(int containerId, double load) {
@@ -103,7 +117,8 @@ public final class Placement {
                 if (containerIds != null
                         && member.state() == NodeState.UP
                         && member.node().roles().contains(Role.STORE)) {
-                    stores.add(new Store(member.node().containerCapacity(), containerIds));
+                    double factor = congestion.getCapacityFactor(member.node().nodeId());
+                    stores.add(new Store(member.node().containerCapacity() * factor, containerIds));
                 }
             }
             storesViewVersion = view.version();

@@ -127,7 +127,7 @@ public final class ScalingPolicy {
             containerLoad += getLoad(segmentLoad, report);
             measured.add(new StoreBalancer.MeasuredSegment(segmentLoad.segmentId(), getLoad(segmentLoad, report)));
         }
-        placement.setLoad(containerId, containerLoad);
+        placement.recordReport(containerId, containerLoad, report.commitLatencyNanos());
         balancer.recordLoads(containerId, measured);
 
         List<StartEpoch> splits = new ArrayList<>();
@@ -156,15 +156,18 @@ public final class ScalingPolicy {
                         : null;
                 if (split != null) {
                     splits.add(split);
-                    balancer.resetObservation();
                 }
             }
+        }
+        if (!splits.isEmpty() && !placement.hasCongestedStore()) {
+            balancer.resetObservation();
         }
         return splits;
     }
 
     /** Returns the merges and moves that are due. Called once per poll interval. */
     public List<StartEpoch> planMergesAndMoves(long nowNanos) {
+        placement.updateCapacities();
         if (placement.getStores().isEmpty()) {
             return List.of();
         }

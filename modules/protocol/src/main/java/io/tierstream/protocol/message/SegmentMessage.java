@@ -91,9 +91,10 @@ public sealed interface SegmentMessage extends Message {
      * The active segments that received events during {@code intervalNanos}. Other segments had no load.
      *
      * @param acceptsSplits false when the journal has no space for the state that more segments would add
+     * @param commitLatencyNanos a recent sample of the time until all appended entries were committed
      */
     @TypeId(77)
-    record LoadReport(long intervalNanos, List<SegmentLoad> segments, boolean acceptsSplits)
+    record LoadReport(long intervalNanos, List<SegmentLoad> segments, boolean acceptsSplits, long commitLatencyNanos)
             implements SegmentMessage {}
 
     /**

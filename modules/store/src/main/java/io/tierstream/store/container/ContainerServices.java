@@ -35,6 +35,7 @@ import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.runtime.Connection;
 import io.tierstream.store.append.AppendService;
+import io.tierstream.store.append.CommitProbe;
 import io.tierstream.store.append.LoadMeter;
 import io.tierstream.store.append.PartitionAppender;
 import io.tierstream.store.catalog.Catalog;
@@ -70,6 +71,7 @@ final class ContainerServices {
     private final ContainerContext context;
     private final int containerId;
     private final Catalog catalog;
+    private final CommitProbe commitProbe;
     private final LoadMeter loadMeter;
     private final AppendService appendService;
     private final PartitionAppender partitionAppender;
@@ -86,6 +88,7 @@ final class ContainerServices {
         this.context = context;
         this.containerId = keys.getContainerId();
         this.catalog = new Catalog(context, target.objectStore(), target.workers(), keys);
+        this.commitProbe = new CommitProbe(context);
         this.loadMeter = new LoadMeter(context.loop());
         this.appendService = new AppendService(context, loadMeter);
         this.partitionAppender = new PartitionAppender(context, appendService);
@@ -212,8 +215,9 @@ final class ContainerServices {
                 }
                 case GetLoad(List<QuotaShare> shares) -> {
                     appendService.setQuotaShares(shares);
-                    sender.accept(
-                            loadMeter.createReport(context.budget().hasSpaceForSplits() && !appendService.isPacing()));
+                    sender.accept(loadMeter.createReport(
+                            context.budget().hasSpaceForSplits() && !appendService.isPacing(),
+                            commitProbe.sampleLatencyNanos()));
                 }
                 case AwaitTiered(long endIndex) ->
                     tierer.runWhenTiered(
