@@ -65,3 +65,17 @@ The seeks of `bench long-history` start while the nodes still warm up, and the w
 flushes and seeks, with an index that is written at once. The slowest seek fell from 1,542 to 544 ms, and the median stayed at 293.
 
 The slow first seek of `bench replay` is in a new reader process, on nodes that have run for a while. It was not investigated.
+
+## What the pauses copy
+
+In a run with collection logs, a node kept about 260 MB. Its young collections took 11 to 50 ms, about every 3 s. Each copied 8 to 22 MB
+of survivors, and spent up to 11 ms scanning old objects that point to them. The survivors are presumably each stream's runs and
+index entries, which live for a window; no allocation profile confirmed that. The cause is not fixed. The manual no longer suggests
+ZGC, since it costs other loads CPU and memory, and a default must not need a flag. That run had a p99 of 79 ms, and the next, with
+more work, 17.5 ms: on this machine the other cores' load matters more than the code.
+
+## Compaction and retention, measured
+
+With compaction saturated (`compaction.max-age=1s`), 60 s of load made 417 writes per GB. The calculated bound is 680.
+
+A retention of 30 s emptied 106,750 streams 158 s after the load ended, while the controller committed up to 1,000 truncations a second.

@@ -68,3 +68,18 @@ had four more cases:
 Delaying each truncation until all manifests have the new segments would have made `truncate` depend on the object store, and would
 not have covered creation. `RestoreTest` replaces simulated clusters of three to five nodes three times in a row, and interrupts the
 restores; `-Dtierstream.restoreSeeds=N` runs more seeds. Its two regression cases fail when the old rule is put back.
+
+A restored reader group could be ahead of the restored events, and a Kafka group then silently skipped the records that reused its
+offsets. Groups now move back to the frontier. A Kafka commit stores its generation, and is limited when it is fetched; leaving a gap
+in the offsets instead would have made every consumer's lag meaningless.
+
+## Drained stores stopped the clock
+
+Seeds 13101 and 75549 at 5e4434f drained four of seven stores and switched three off. Those counted as down, so no majority of clocks
+answered, and a truncation waited for ever. Drained stores no longer count.
+
+## Journal growth in the soak test
+
+Journal files grew from 554 to 705 MB in 36 minutes. It is a high-water mark: files are never deleted, and each kill is another chance
+for a new peak. In 8 minutes at 5,000 events/s with 12 kills, the files of four nodes grew from 514 to 906 MB, while the fullest
+replica used between 98 and 150 MB, without a trend.
