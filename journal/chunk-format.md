@@ -137,6 +137,9 @@ nearly free, and a key costs its dictionary index. Slices of 60,000 events, with
 | 100 bytes | 4,000 | Append | 1.020 |
 | 193 bytes | 4,000 | Key | 1.029 |
 
+On three nodes, `bench ingest --rate 500000 --event-size 100` wrote 1.002 bytes per value byte. Its values begin with a stamp that
+compresses, so they are not strictly incompressible.
+
 The price is that a reader of one key fetches the whole slice, instead of the leading columns and one page. Storage is paid every month
 and such reads are rare, so size won. The sample is taken in key order: values that resemble only those of their own key look random
 in append order.

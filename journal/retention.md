@@ -50,12 +50,12 @@ Found while writing it:
 - `cluster start` on a foreign bucket succeeded, because the first owner check failed while the emulator was starting, and the
   next came 5 s later. Containers now report ready only after that check, or after 10 s of outage.
 
-## A restore deleted streams that it could not place
+## A restore deleted streams with a missing start segment
 
 The walk began at the latest start in any manifest, and took a missing start segment for a deletion. It is also what a manifest
 looks like that is older than the segment. The stream was then dropped with all its objects. The rule now is that only proof drops
 a stream: a deletion record, or a segment id below the container's "created below" bound. The same assumption, that manifests agree,
-had four more cases:
+had these cases:
 
 | Case | Change |
 | --- | --- |

@@ -22,6 +22,7 @@ import io.tierstream.protocol.message.RestoreMessage.ManifestStreams;
 import io.tierstream.protocol.message.RestoreMessage.RecreateSegments;
 import io.tierstream.protocol.message.RestoreMessage.RewindGroups;
 import io.tierstream.protocol.message.RestoreMessage.SegmentIds;
+import io.tierstream.protocol.model.Generations;
 import io.tierstream.protocol.model.LineageMark;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.StreamInfo;
@@ -190,6 +191,7 @@ final class RestoreOperation {
                 : CompletableFuture.completedFuture(new Success());
     }
 
+    /** Segments of this generation exist if a request of an interrupted run has added the stream meanwhile. */
     private CompletableFuture<?> discardSegments(long streamId, Set<Integer> containerIds, FrontierSearch search) {
         long firstId = search.getFrontier().stream()
                 .mapToLong(SegmentInfo::segmentId)
@@ -202,7 +204,7 @@ final class RestoreOperation {
                 .thenCompose(listings -> {
                     List<Long> discardedIds = listings.stream()
                             .flatMap(listing -> listing.segmentIds().stream())
-                            .filter(id -> !search.isKept(id))
+                            .filter(id -> !search.isKept(id) && Generations.getGeneration(id) < generation)
                             .sorted()
                             .toList();
                     List<CompletableFuture<Success>> calls = new ArrayList<>();
