@@ -53,7 +53,7 @@ and more read-ahead would have hidden the causes. A trace of page reads and upda
 An update also searched its streams one after another, and now searches 16 at a time. With the worst settings forced (two elements
 in a page, two slices in an update, three containers, intervals of 1.2 to 1.5 s), the longest drop of 300 seeds fell from 13.0 to
 6.7 s with these changes together; they were not timed separately. The pause between two updates of a backlog was then cut from 1/30
-to 1/300 of the interval.
+to 1/300 of the interval. That showed no gain: a later run of 300 such seeds, whose random choices had shifted, had a longest drop of 9.3 s.
 
 ## Repair of index pages
 
