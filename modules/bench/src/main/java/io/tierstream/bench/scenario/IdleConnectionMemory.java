@@ -11,7 +11,6 @@ import io.tierstream.protocol.model.StreamConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -42,11 +41,13 @@ final class IdleConnectionMemory {
             }
             NodeMemory before = measureNodes(cluster);
             WriterOptions options = WriterOptions.DEFAULT.withDedicatedConnections(true);
-            List<EventWriter> writers = new ArrayList<>();
-            for (String key : keySpace.getKeys()) {
-                writers.add(client.createWriter(STREAM_NAME, options));
-                CompletableFuture<Void> append = writers.getLast().append(key, new byte[1024]);
-                if (writers.size() % WRITERS_PER_STEP == 0) {
+            List<EventWriter> writers = keySpace.getKeys().parallelStream()
+                    .map(_ -> client.createWriter(STREAM_NAME, options))
+                    .toList();
+            for (int index = 0; index < writers.size(); index++) {
+                CompletableFuture<Void> append =
+                        writers.get(index).append(keySpace.getKeys().get(index), new byte[1024]);
+                if (index % WRITERS_PER_STEP == 0) {
                     append.join();
                 }
             }

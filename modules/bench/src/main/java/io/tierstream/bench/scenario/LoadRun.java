@@ -100,14 +100,19 @@ final class LoadRun implements AutoCloseable {
         ClientOptions clientOptions = cluster.getClientOptions()
                 .withRequestTimeout(REQUEST_TIMEOUT)
                 .withThreadCount(Measurement.getMaxThreadCount());
+        // Without batching, each event costs the client two socket calls.
+        int writerThreadCount =
+                clientOptions.threadCount() * (settings.maxBatchDelay().isZero() ? 3 : 2) / 2;
         writerClient = TierstreamClient.connect(
-                cluster.getEndpoints(), clientOptions.withMaxBatchDelay(settings.maxBatchDelay()));
+                cluster.getEndpoints(),
+                clientOptions.withThreadCount(writerThreadCount).withMaxBatchDelay(settings.maxBatchDelay()));
         readerClient = TierstreamClient.connect(cluster.getEndpoints(), clientOptions);
         createStream(workload, groups);
         // Each writer stands for a separate gateway, so none shares a connection or a request with another.
         WriterOptions writerOptions = WriterOptions.DEFAULT.withDedicatedConnections(true);
-        List<EventSink> writers = Stream.generate(() -> writerClient.createWriter(streamName, writerOptions))
-                .limit(shard.countOwnItems(options.writerCount()))
+        List<EventSink> writers = IntStream.range(0, shard.countOwnItems(options.writerCount()))
+                .parallel()
+                .mapToObj(_ -> writerClient.createWriter(streamName, writerOptions))
                 .map(EventSink::wrapWriter)
                 .toList();
         var subject = new Measurement.Subject(
