@@ -20,7 +20,7 @@ public record ClientOptions(
         Duration maxBatchDelay,
         @Nullable Credentials credentials) {
     public static final ClientOptions DEFAULT =
-            new ClientOptions(2, Duration.ofSeconds(10), Duration.ofSeconds(30), Duration.ofMillis(5), null);
+            new ClientOptions(2, Duration.ofSeconds(10), Duration.ofSeconds(30), Duration.ofMillis(8), null);
 
     public ClientOptions {
         OptionChecks.checkRange("threadCount", threadCount, 1, 1024);

@@ -2,7 +2,6 @@ package io.tierstream.client.fake;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tierstream.client.ClientOptions;
 import io.tierstream.client.ReaderOptions;
 import io.tierstream.client.WriterOptions;
 import io.tierstream.client.cluster.ClusterClient;
@@ -38,7 +37,7 @@ public final class ClientFixture {
         clientProcess = world.startProcess("client");
         client = new ClusterClient(
                 clientProcess.createEventLoop(), List.of(nodes.get(0).getAddress()), Duration.ofSeconds(30));
-        writerFactory = new WriterFactory(client, ClientOptions.DEFAULT.maxBatchDelay());
+        writerFactory = new WriterFactory(client, Duration.ofMillis(5));
         awaitResult(client.fetchView(TIMEOUT));
     }
 

@@ -29,6 +29,12 @@ public final class NettyRuntime implements AutoCloseable {
     private final HostResolver hostResolver;
     private final Duration connectTimeout;
     private final List<NettyEventLoop> loops = new CopyOnWriteArrayList<>();
+
+    /** Cached, because asking a loop reads a cache line that it keeps writing. */
+    @SuppressWarnings("ThreadLocalUsage")
+    private final ThreadLocal<Boolean> loopThreadFlag = ThreadLocal.withInitial(
+            () -> loops.stream().anyMatch(loop -> loop.getExecutor().inEventLoop()));
+
     private final @Nullable Tls tls;
     private volatile @Nullable NettyServer server;
 
@@ -101,7 +107,7 @@ public final class NettyRuntime implements AutoCloseable {
 
     /** Returns whether the calling thread is one of this runtime's loops, on which a blocking call would deadlock. */
     public boolean isLoopThread() {
-        return loops.stream().anyMatch(loop -> loop.getExecutor().inEventLoop());
+        return loopThreadFlag.get();
     }
 
     /**

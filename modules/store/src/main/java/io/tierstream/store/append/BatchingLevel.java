@@ -8,13 +8,24 @@ import java.util.concurrent.TimeUnit;
  * delays, so the level does not oscillate. See journal/batching.md.
  */
 final class BatchingLevel {
-    private static final long MAX_UNDELAYED_EVENTS_PER_SECOND = 12_000;
-    private static final long FULLY_DELAYED_EVENTS_PER_SECOND = 30_000;
+    /** Starts where the requests of single events would take half of the loop. */
+    private static final Ramp BUSY_RAMP = new Ramp(12_000, 30_000, 60);
+
+    /** Near saturation, fewer requests save as much queueing time as the longer delay adds. */
+    private static final Ramp SATURATION_RAMP = new Ramp(50_000, 80_000, 40);
+
     private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private long windowStartNanos;
     private long windowEventCount;
     private int percent;
+
+    /** Rises linearly from 0 to {@code maxPercent} between two rates in events per second. */
+    private record Ramp(long startRate, long endRate, int maxPercent) {
+        int computePercent(long rate) {
+            return Math.clamp(maxPercent * (rate - startRate) / (endRate - startRate), 0, maxPercent);
+        }
+    }
 
     BatchingLevel(long nowNanos) {
         this.windowStartNanos = nowNanos;
@@ -29,12 +40,7 @@ final class BatchingLevel {
         long elapsedNanos = nowNanos - windowStartNanos;
         if (elapsedNanos >= WINDOW_NANOS) {
             long eventsPerSecond = windowEventCount * TimeUnit.SECONDS.toNanos(1) / elapsedNanos;
-            percent = Math.clamp(
-                    100
-                            * (eventsPerSecond - MAX_UNDELAYED_EVENTS_PER_SECOND)
-                            / (FULLY_DELAYED_EVENTS_PER_SECOND - MAX_UNDELAYED_EVENTS_PER_SECOND),
-                    0,
-                    100);
+            percent = BUSY_RAMP.computePercent(eventsPerSecond) + SATURATION_RAMP.computePercent(eventsPerSecond);
             windowStartNanos = nowNanos;
             windowEventCount = 0;
         }
