@@ -12,15 +12,20 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Client threads that stop together. */
 final class ClientThreads {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ClientThreads.class);
+
     private final History history;
     private final Endpoints endpoints;
     private final TierstreamClient client;
     private final Random random;
     private final List<Thread> threads = new ArrayList<>();
     private volatile boolean isStopping;
+    private volatile String lastFinishedName = "";
 
     ClientThreads(History history, Endpoints endpoints, TierstreamClient client, Random random) {
         this.history = history;
@@ -51,13 +56,17 @@ final class ClientThreads {
                 .daemon()
                 .name(name + "@" + stream.getName())
                 .uncaughtExceptionHandler((_, error) -> context.recordFailure(error))
-                .start(() -> body.accept(context)));
+                .start(() -> {
+                    body.accept(context);
+                    lastFinishedName = name;
+                }));
     }
 
     /** Sets the stop signal, and records whether each thread finishes within {@code timeout}. Returns true if all do. */
     boolean stopThreads(Duration timeout) {
         isStopping = true;
         boolean hasFinished = RunClock.waitUntil(() -> threads.stream().noneMatch(Thread::isAlive), timeout);
+        LOGGER.info("The last client to finish was {}", lastFinishedName);
         for (Thread thread : threads) {
             history.recordObservation(
                     Promise.PROGRESS,
