@@ -1,0 +1,56 @@
+# A second, independent checker
+
+`bench chaos` and the simulator share assumptions with the system, and reach it only through the Java client. A model that had
+written none of them wrote `bin/check-promises` from the documents. It treated a caveat that excuses a wrong result as a defect.
+
+## Design
+
+- **One writer for each key.** A failed writer's replacement takes new keys. So the stored events of a key are always a prefix of the
+  sent ones, and a correct read is one run of indexes for each key. The record keeps runs, and the check needs only their ends.
+- **Bytes follow from the stream, key and numbers**, so every interface verifies them without a copy.
+- **A delivery confirms an event** like an acknowledgement. Every later read must then have it.
+- **Partitions through proxies.** Each process has its own hosts file, which maps another node to `127.1.SOURCE.TARGET`. Network
+  namespaces would drop real packets, but need privileges. A proxy accepts connections during a partition, so connect timeouts are
+  tested only on separate machines.
+
+## Defects
+
+Both are fixed in cb4e19a. Neither lost an event.
+
+| Defect | Found by | Fix |
+| --- | --- | --- |
+| The SQL view had gaps within a key, when a successor was tiered before its predecessor. The documents excused it | The first full run, and five more | The view ends at a cut: `TieredCut`, `AdminOperationsTest` |
+| A cut-off voter gave new clients a deleted stream of the same name, or the start before a truncation | A caveat in the documents. Then `DATA_EXPIRED` for a new stream on five machines, and simulator seed 236352 at 5e4434f, in which a reader got the deleted stream's event. The truncation case was seen in no real run | Opening needs a quorum: `StaleLayoutTest` |
+
+For the view, a single end time was considered first: the oldest untiered event. A slow clock would then hide flushed events, so the
+cut is by position.
+
+The second fix costs a Raft barrier for each opened writer, which was not measured by itself, and new clients wait without a quorum.
+Its first version also made `describeGroup` wait, which `GroupScenarioTest` rejected. An existing group now proves that the layout's
+stream exists.
+
+## Runs
+
+On 16 cores that were shared with builds, at a load average of 40 to 100. One recovery took 90 s there.
+
+| Commit | Seed | Options | Faults | Events | Violations |
+| --- | --- | --- | --- | --- | --- |
+| Before 5f13c5f | 1 | `--rate 5000` | 22 | 1,709,157 | 2 in the SQL view; 6 false |
+| Before 5f13c5f | 2 | `--rate 8000` | 16 | 2,866,477 | 0 |
+| Before cb4e19a | 3 | `--rate 2000 --faults isolate` | 10 | 242,413 | 1 in the SQL view |
+| Before 1ced07c | 4 | `--rate 2000 --faults isolate` | 2 | 180,174 | 1 false |
+| Before 1ced07c | 5 | `--rate 4000` | 12 | 1,191,278 | 13 false |
+| 1ced07c, before a rebase | 6 | `--rate 5000 --nodes 5` | 23 | 1,738,952 | 0 |
+| a185451 | 7 | `--rate 12000` | 19 | 3,869,684 | 0 |
+| 8e71a09 | 8 | `--rate 30000`; default journal, memory and windows | 14 | 6,736,785 | 0 |
+
+On other machines, at 5e4434f: seeds 181, 182, 191 and 192 had 19 violations, all in the SQL view, and seed 77 on five machines had the
+stale layout.
+
+The false ones were errors of the checker. HTTP spells error codes in lower case. A manual merge is rightly refused after an automatic
+one has removed the boundary. A client that read one key of a batch left offsets unobserved, which looked like holes.
+
+## Not covered
+
+TLS and tokens, membership changes, corrupt disks, wrong clocks, retention by size, null keys and values, and the expiry of
+partitioned streams. The guarantees name other tests for most of them.
