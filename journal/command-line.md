@@ -38,6 +38,18 @@ The guess that the buffer was the limit was wrong: the larger one only cost more
 In single runs on the same machine, `read` took 3.8 s for the same data, and 8.7 s with `--format json`, which is bound by
 its one printing thread.
 
+A second round, on 16 reserved cores of a busy machine, with three runs of each variant in turn:
+
+| Variant | 1 GB of 1 KB lines, MB/s | 4 GB, MB/s |
+| --- | --- | --- |
+| G1, buffer of 32 MiB | 178, 218, 238 | 372, 374, 417 |
+| Buffer of 12 MiB; of 4 MiB | 197, 222, 242; 182, 190, 215 | |
+| The parallel collector and huge pages (kept) | 234, 250, 287, with `-Xmn256m` | 367, 391, 401, with the flags of `read` |
+
+The guess that a buffer within the CPU cache would help was wrong. The collector matters only while the heap grows. A 1 GB run mostly
+measures start-up and compilation. In a long one the client's loop is at 83%, of which `writev` is a third. For 98-byte lines it spends 40% walking
+its linked events. Several writers would lift that limit, but lines with different keys would then lose their order within a segment.
+
 ## Smaller findings
 
 - A lenient ISO 8601 pattern read the Unix time `1701051200` as midnight on 12 May 1701. The `T` or a space is now required.

@@ -26,12 +26,17 @@ versions ran one after the other, not alternately. 239 MB of 956-byte lines, and
 The guess that formatting limited reads was mostly wrong: `format=value` took 2.0-2.6 s for the small lines in both versions.
 Inputs up to 16 KiB are still parsed on the loop, which spares single events two thread hops.
 
+A later profile of a JSON read of telemetry was bound by the loop: 45% escaping quotes, and 26% in the first pass over each value, which
+is a cache miss. `PartEncoder` now lets workers format eight parts ahead, for the one read on each loop that has the large buffer; for
+every read, stalled clients would each hold those parts. On warm nodes, not alternately: 252-269 MB/s became 429-1,036 for 1 KB lines,
+and 83-114 became 251-415 for 98-byte lines. `read --format json` still has one printing thread.
+
 ## Memory of reads
 
 The first version counted delivered, unwritten events, and refused readers above a limit. 300 clients that requested a tiered stream
 and never read killed the node within two seconds: a reader always admits one slice, which decodes to as much as 30 MB, and all
 300 decoded before any was counted. A smaller buffer cannot help. Reserving 32 MB for each reader would allow only a few followers.
-Slices now wait before decoding, through `SliceExecutor`, and a stalled client is cut off only while others wait.
+Slices now wait before decoding, in what is now the [node-wide `ReadMemory`](kafka.md#memory), and a stalled client is cut off only while others wait.
 
 With that, 78 of the 300 got a status of 200 and 222 got 429, and other requests continued. The next step of the same test, 300 bodies
 that stop inside a 7 MiB line, killed the node again: a refused request left the budget, but its connection kept the line buffer
