@@ -51,11 +51,6 @@ public final class AppendService {
     private final Set<AppendConnection> pausedConnections = new LinkedHashSet<>();
     private final Map<Long, Set<AppendConnection>> connectionsByAwaitedSegment = new TreeMap<>();
     private long nowNanos;
-
-    /** Keeps the compiler from removing the loads of {@link #prefetchWriters}. */
-    @SuppressWarnings("UnusedVariable")
-    private long prefetchedSum;
-
     private long appendTimeMicros;
 
     /** The batch at {@code index} of {@code buffer}, which has passed every check but may hold duplicates. */
@@ -133,7 +128,6 @@ public final class AppendService {
     /** Handles the batches of a request that has been validated. */
     void appendBatches(AppendConnection connection, ByteBuf batches) {
         readClocks();
-        prefetchWriters(connection, batches);
         int endIndex = batches.writerIndex();
         for (int index = batches.readerIndex(); index < endIndex; index = AppendBatch.getEndIndex(batches, index)) {
             appendBatch(connection, batches, index);
@@ -141,22 +135,6 @@ public final class AppendService {
         if (isBacklogFull() && pausedConnections.add(connection)) {
             connection.setReadPaused(true);
         }
-    }
-
-    /** Loads the writer state of each batch into the CPU cache. The processor overlaps the misses only in a short loop. */
-    private void prefetchWriters(AppendConnection connection, ByteBuf batches) {
-        long sum = 0;
-        for (int index = batches.readerIndex();
-                index < batches.writerIndex();
-                index = AppendBatch.getEndIndex(batches, index)) {
-            LoggedSession session = connection.getSession(AppendBatch.getWriterHandle(batches, index));
-            Segment segment = context.state().findSegment(AppendBatch.getSegmentId(batches, index));
-            SegmentWriter writer = segment == null ? null : segment.findWriter(session.getSession());
-            if (writer != null) {
-                sum += writer.prefetchFields();
-            }
-        }
-        prefetchedSum = sum;
     }
 
     /** Fixes the times of the events of one request. */

@@ -164,13 +164,9 @@ public final class Segment {
         return runs;
     }
 
-    public @Nullable SegmentWriter findWriter(WriterSession session) {
-        return writers.get(session.writerId());
-    }
-
     /** Returns the state for the writer id of {@code session}, and creates it if there is none. */
     public SegmentWriter getWriter(WriterSession session) {
-        SegmentWriter writer = findWriter(session);
+        SegmentWriter writer = writers.get(session.writerId());
         if (writer == null) {
             writer = new SegmentWriter(session);
             writers.put(session.writerId().intern(), writer); // See LoggedSession.

@@ -88,11 +88,6 @@ public final class SegmentWriter {
         return candidate.epoch() == sessionEpoch;
     }
 
-    /** Reads a field in each cache line of this object. The result has no meaning. */
-    public long prefetchFields() {
-        return maxStoredSequence + endFirstWord + attempt;
-    }
-
     WriterSession getSession() {
         return session;
     }
