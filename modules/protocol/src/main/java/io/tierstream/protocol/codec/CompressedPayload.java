@@ -8,11 +8,13 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
+import java.nio.ByteBuffer;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The compressed form of the batches of an append request, or of the blocks of a log entry or a tail push. Methods borrow
@@ -44,6 +46,9 @@ public final class CompressedPayload {
             .limit(Integer.SIZE + 1)
             .toList();
 
+    @SuppressWarnings("UnusedVariable") // See forceEscape.
+    private static @Nullable ByteBuffer escapedBuffer;
+
     private CompressedPayload() {}
 
     /** Returns the payload for the readable bytes of {@code original}, in a buffer of exactly its length. */
@@ -58,7 +63,7 @@ public final class CompressedPayload {
                 Objects.requireNonNullElseGet(idleContexts.poll(), () -> new ZstdCompressCtx().setLevel(LEVEL));
         try {
             int frameLength = frame.isDirect()
-                    ? context.compress(frame.nioBuffer(0, capacity), input.nioBuffer())
+                    ? context.compress(forceEscape(frame.nioBuffer(0, capacity)), forceEscape(input.nioBuffer()))
                     : context.compressByteArray(
                             frame.array(), frame.arrayOffset(), capacity, input.array(), input.arrayOffset(), length);
             int payloadLength = Math.max(HEADER_BYTES + frameLength, length / MAX_RATIO);
@@ -110,7 +115,8 @@ public final class CompressedPayload {
         ZstdDecompressCtx context = Objects.requireNonNullElseGet(IDLE_DECOMPRESSORS.poll(), ZstdDecompressCtx::new);
         try {
             int actualLength = output.isDirect()
-                    ? context.decompress(output.nioBuffer(output.writerIndex(), length), frame.nioBuffer())
+                    ? context.decompress(
+                            forceEscape(output.nioBuffer(output.writerIndex(), length)), forceEscape(frame.nioBuffer()))
                     : context.decompressByteArray(
                             output.array(),
                             output.arrayOffset() + output.writerIndex(),
@@ -130,6 +136,15 @@ public final class CompressedPayload {
             IDLE_DECOMPRESSORS.push(context);
             frame.release();
         }
+    }
+
+    /**
+     * Keeps the JIT compiler from replacing {@code buffer} with scalars. On JDK 25.0.3, such an argument has been null after
+     * zstd's native call (see {@code journal/fleet.md}).
+     */
+    private static ByteBuffer forceEscape(ByteBuffer buffer) {
+        escapedBuffer = buffer;
+        return buffer;
     }
 
     private static int getFrameLength(ByteBuf payload) {
