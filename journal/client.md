@@ -9,7 +9,7 @@ event every 1.3 ms, so "send whenever the connection has a free slot" sends abou
 requests a second used 3.1 cores, generator included, or about 60 us each. At 600,000 events/s, 44% of the client's samples were in
 the kernel, mostly `writev` and the wake-up of the receiver. The request count matters more than anything done per event.
 
-**Choice.** A token bucket for each connection: one request per `maxBatchDelay`, with a burst of 8. Requests of 256 KiB, flushes and
+**First choice**, since replaced (`batching.md`). A token bucket for each connection: one request per `maxBatchDelay`, with a burst of 8. Requests of 256 KiB, flushes and
 resends bypass it. So does a connection with nothing in flight whose last request held one event, because a caller that waits for
 each acknowledgement would otherwise be limited to 200 events/s. A fixed linger was rejected without a measurement: at 50,000
 events/s a connection sees an event every 15 ms, so it would add its whole delay and batch nothing.

@@ -20,7 +20,7 @@ These are design arguments. The figures that they led to are in `baseline.md`.
   Each segment indexes its entries once per MiB of log, which lets the cursor skip. A reader of one busy segment among many
   still reads the whole window from the journal; an index by byte range would need the replicas to understand entries.
 - **Connections are bound to containers.** No request crosses a thread, and backpressure is a paused socket. The cost is one
-  connection and one request stream for each container instead of each node. Handing requests between threads was not built.
+  connection and one request stream for each container instead of each node. Handing requests between threads gained nothing (`transport.md`).
 - **Full checkpoints, paid for by log growth.** One is written after 8 MiB or eight times its own size, so checkpoints are at most
   an eighth of the log whatever the number of segments. They list every slice, so they grow with history.
 - **Lineage lives in the containers.** A sealed segment names its successors, and segment ids order overlapping segments. Writers

@@ -39,7 +39,8 @@ average was about 130 on 32 cores, so its longest key stall of 6.7 s is no measu
 The guess that class loading dominates was wrong, and the AOT cache takes 8 s to create, so it was not adopted. Turning off Netty's
 JFR events or OpenSSL gained nothing either. Of about 235 profile samples outside the compiler, 72 built picocli's model, 24 loaded
 BoringSSL, 23 computed the JDK's P-256 table and 11 read its root certificates, all in sequence. `ClientPreloader` runs the
-initialization of Netty, BoringSSL and the curve beside picocli. Its gain has not been timed.
+initialization of Netty, BoringSSL and the curve beside picocli. `stream list` without TLS on 16 cores took 465 to 516 ms with it
+(median 483) and 489 to 631 ms without (median 550), in seven alternating pairs, so it stays.
 
 A wall-clock profile then showed what the CPU profile had hidden. Of about 820 ms, 190 built the models of all eleven `stream` subcommands,
 170 woke twelve compiler threads for each method, 75 opened about 100 jars, and 55 parsed the JDK's root certificates; the first two overlap.

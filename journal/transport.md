@@ -41,6 +41,56 @@ payload is not read, and nothing is decoded.
 **Timers** are entries of Netty's indexed heap: 0.13-0.16 µs to schedule and cancel one with 40,000 pending. That needs
 no timer wheel.
 
+## One socket for each node, against one for each container
+
+`ec5a568` has both, and `f804cfd` removes the first. A writer had one socket to each node, with a channel for each container. Socket
+loops decoded frames and handed them to the container loops in one task per iteration. They held results for up to 2 ms, so that one
+write answered one write. A paused channel told the client to hold only that channel. The prototype did not authenticate the socket or
+bound a paused channel's input. The figures are phases of one run each (`batching.md`), on tmpfs.
+
+| Load | Containers a node | Server cores: per container | Per node | Client cores: per container | Per node |
+| --- | --- | --- | --- | --- | --- |
+| 1,000,000 events/s | 4 | 15.0, 14.5, 14.5, 14.8 | 15.0, 15.0, 14.9 | 9.9, 9.7, 9.9, 10.0 | 9.2, 9.3, 8.7 |
+| The same, sockets on the container loops | 4 | | 15.1, 15.0 | | 9.5, 9.3 |
+| 600,000, contended host | 4 | 11.4, 10.7 | 10.1 | 8.6, 7.9 | 6.7 |
+| 600,000 | 2 | 7.5, 6.9 | 7.7 | 5.8, 5.5 | 5.7 |
+| `direct-writers`, 200,000 | 4 | 6.5 | 7.6, 7.6 | 4.5 | 4.8, 4.7 |
+
+A quarter of the socket calls was expected to save about three cores. At 1,000,000 events/s the container loops shed 1.7 cores and the
+socket loops took 2.2, probably because every request and result then misses the cache of a second core. The p50 rose from 22-41 to
+30-45 ms. The design wins only at middle rates with many containers, so connections stay bound to containers.
+
+## Fewer containers
+
+| Events/s | Two a node | Three | Four |
+| --- | --- | --- | --- |
+| 850,000 | 10.2-10.7 cores; busiest loop 85-94% | 11.7-12.5; 72-80% | |
+| 1,000,000 | Saturated at 1,130,000 | 13.1-13.6, with huge pages | 14.5-15.0 |
+
+Each container less saves 10 to 13% of the CPU when three nodes share 32 cores, with no better p99. But the container loops are
+what saturates first, with small events and direct writers most of all, and a node that has 32 cores to itself would stop near 350,000
+events/s with two. The default stays at four. `store.loop-count=2` suits nodes that share a machine.
+
+## epoll against io_uring
+
+The kernel allowed io_uring, and `ec5a568` has it behind a system property, for nodes and clients. Reads complete asynchronously, so it
+used a ring of 256 provided buffers of 64 KiB for each loop instead of the shared read buffer. At 600,000 events/s with four containers
+a node, three phases took 10.8, 10.5 and 9.3 server cores, and 8.5, 8.3 and 7.2 in the client. The same phases with epoll took 11.7,
+11.9 and 11.4, and 8.1, 8.2 and 8.6, but on a contended host, so that pair decides nothing.
+
+Three alternating runs at 250,000 events/s on 16 cores of a busy machine, 7 s each:
+
+| | Server cores | p50 ms | p99 ms |
+| --- | --- | --- | --- |
+| **epoll** | 7.7, 7.6, 7.6 | 8.7, 10.9, 8.8 | 26.6, 36.6, 25.9 |
+| io_uring | 7.3, 6.9, 7.3 | 11.4, 11.6, 13.1 | 34.3, 39.4, 33.0 |
+
+io_uring saved 4 to 9% of the CPU and was slower in every pair, as a longer poll interval is with epoll. It would also add a native
+library that container runtimes often block. epoll stays.
+
+Writing a small frame straight to the descriptor, without Netty's pipeline and write queue, changed the container loops' CPU by +1%, 0%
+and -1% in three pairs of phases (450,000 events/s, 16 cores). A send's cost is the TCP stack and its cache misses, not the way into it.
+
 ## Throughput
 
 One connection. The receiver answers every message with a small one, which is included in the cost.
@@ -82,8 +132,8 @@ Neither of Netty's allocators keeps large buffers, so each one is mapped anew an
 CPU as sending it through a socket. Larger chunks were the obvious fix, and do not help at 16-64 MB, where the pooled
 allocator frees a chunk as soon as it is empty. They would also let one small buffer pin 128 MiB in every arena.
 
-`LargeBufferPool` keeps released blocks in four size classes per power of two, up to 512 MiB or an eighth of the direct
-memory limit. It depends on `CleanableDirectBuffer`, which is internal to Netty; `BufferAllocatorTest` fails if an
+`LargeBufferPool` now serves every buffer above 32 KiB (`ingest-cpu.md`). It keeps released blocks in four size classes per power of
+two, up to 1 GiB or a sixth of the direct memory limit, and on a node only within the memory budget. It depends on `CleanableDirectBuffer`, which is internal to Netty; `BufferAllocatorTest` fails if an
 upgrade stops calling it. A buffer that starts small and grows beyond 4 MiB stays in Netty's arena and is not reused, so
 allocate large buffers at their size. Below 1 MiB the two Netty allocators cannot be told apart here; the pooled one was
 kept because it can be subclassed.

@@ -1,0 +1,47 @@
+# Adaptive against fixed batching
+
+## Problem
+
+A request costs the server 10 to 20 µs and the client as much, so at 600,000 events/s a writer must collect events for some
+milliseconds. At 50,000 events/s the same fixed 5 ms, and polls 500 µs apart on each of four hops, gave a p99 of 7.6 ms against a
+target of 4.
+
+## Method
+
+`bench ingest` on tmpfs, on the 32-core machine. The prototype `ec5a568` rereads its parameters while it runs, so one cluster runs the
+variants in turn, for 4 s each. Latencies are the median of a phase's seconds, and cores come from the threads' scheduler statistics,
+without the JIT compiler. Phases of one run repeat to about 0.3 cores; separate runs differ by up to 15%. The first phases of a run are
+still warming up. `transport.md` and `ingest-cpu.md` use the same method where they speak of phases.
+
+## The signal
+
+- **The writer's own rate** was rejected by arithmetic. The writer of the hottest key sends a node 1,600 events/s at 50,000/s in total,
+  and an average writer sends 3,100 at 600,000/s. No threshold separates them well.
+- **Feedback on the request rate** would let a single writer send 5,000 requests a second, and can oscillate. It was not built.
+- **The container's event rate** does not depend on the delay, and is deterministic in the simulator. `BatchingLevel` turns it into a
+  percentage, which each result carries. The client scales its own `maxBatchDelay` by it, so the server cannot impose a delay.
+
+| 50,000 events/s, two containers a node | Poll interval | p50 ms | p99 ms | Server cores |
+| --- | --- | --- | --- | --- |
+| Fixed 5 ms | 500 µs | 4.0 | 7.1 | 4.1 |
+| Fixed 5 ms | 200 µs | 3.7 | 6.7 | 4.2 |
+| Adaptive | 500 µs | 1.7 | 4.4 | 4.5 |
+| **Adaptive** | **200 µs** | 1.4, 1.4 | 3.3, 3.2 | 4.7, 4.3 |
+| Adaptive | None | 1.0 | 3.3 | 6.5 |
+
+## Each change under load
+
+At 600,000 events/s with two containers a node, unless a row says otherwise. "Client" is the generator's whole process.
+
+| Change | Server cores | Client cores | Outcome |
+| --- | --- | --- | --- |
+| Take a writer's events just before its round | 8.8 to 8.8 | 7.1 to 7.0 | Kept: it gives the next row groups of events to work on |
+| Prefetch records and queues in the client | | 7.0 to 6.2, with warm-up drift; 9.1 to 8.7 and 8.9 at 1,000,000 | Kept |
+| Tail pushes 4 ms apart | 8.0 to 7.9 | 6.2 to 5.6 | Kept; the tail's p99 is then 3 ms above the appends' |
+| Polls 500 instead of 200 µs apart | 8.9 to 8.6, 8.8 to 8.0 | 6.9 to 6.3, 6.8 to 6.0 | Kept for a loop above half a core |
+| Requests 8 instead of 5 ms apart, at 850,000; six pairs | 0.1 to 0.6 fewer | 0.3 to 1.1 fewer | Kept near saturation: p50 +1.4 ms, p99 from 9 ms lower to 2 ms higher |
+| Entries at least 2 ms apart | 7.5 to 7.3, 9.4 to 8.9, 9.0 to 8.8 | | Not kept: p99 +1.6 to +6 ms |
+| A busy loop never blocks in `epoll`, so no sender wakes it | 7.9 to 7.5, 8.6 to 8.7, 8.0 to 8.4 | | Not kept: the first gain did not repeat |
+| Without `queuesByInterval` | | 5.4 to 5.8, in a phase in which the server also rose by 4% | The array stays |
+
+Tail pushes were measured at the full 4 ms. They now follow the level, which is 60% at that rate with four containers a node.
