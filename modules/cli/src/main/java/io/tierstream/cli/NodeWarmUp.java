@@ -59,13 +59,11 @@ final class NodeWarmUp {
 
     private NodeWarmUp() {}
 
-    /** Returns a future that completes when the node can take containers, which need not wait for the Kafka round. */
     static CompletableFuture<?> startInBackground(boolean kafkaEnabled) {
         var completion = new CompletableFuture<Void>();
         Thread.ofPlatform().name(ScratchCluster.THREAD_PREFIX + "load").daemon().start(() -> {
             try {
                 runRounds(NodeWarmUp::logFailure);
-                completion.complete(null);
                 if (kafkaEnabled) {
                     runKafkaRound(NodeWarmUp::logFailure);
                 }
