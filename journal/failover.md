@@ -59,7 +59,7 @@ G1, unable to meet its 5 ms goal, had shrunk the young generation to 100 MB, and
 
 Two changes went in together and were not measured apart: a slice cache in the history service, with readers choosing the node by
 slice, and a young generation of at least 40% of the heap. With a test suite running beside it, the kill's stall went from 1,810 ms
-(the longest latency of its 5 s, in a run that was stopped early) to 692 ms. The five runs in `docs/failover.md` followed on the idle
+(the longest latency of its 5 s, in a run that was stopped early) to 692 ms. The five runs that the third round starts from followed on the idle
 machine, at 314ec3f, with seeds 2111935173, 1041135254, 1093378725, 1977864602 and 1436272728.
 
 ## Second round
@@ -160,7 +160,13 @@ of waiting per second, against 0.05), so it overstates the gain; compare also wi
 | Returns | 205, 456, 270, 1138 | 90, 106, 109, 92 | 100, 78, 96, 88 |
 | Restart to the first returned container | 11,000-14,600 | 7,600-8,500 | 7,700-8,700 |
 
-Containers have since stopped waiting for the Kafka warm-up, which was 2.3 s of the last row.
+The five runs in `docs/failover.md` followed at 8a5556c, without probes, with seeds 2039446758, 1398722659, 2118411024, 410019674 and
+852365600. In them, containers did not wait for the Kafka warm-up (785478b), which is 2.3 s of the last row. In the two with the least
+steal, stops took 60 to 127 ms, as above, but returns 93 to 204 ms. So 285d1ca restored the wait. That is a guess: other
+changes lay between the two measurements, and no run followed.
+
+On 16 cores beside builds and tests, at 60,000 events/s, one run with all changes still stalled for 368 to 1,425 ms. An earlier one
+without the first change stalled for 246 to 663 ms. The outside load varied too much to compare them.
 
 **The address space holder** is a `clone` with `CLONE_VM` alone. The first version prepared its descriptors in a Java thread with a
 private descriptor table. That crashed the JVM, which reads its own classes through a descriptor. Now the child runs a chain of
