@@ -41,7 +41,8 @@ The store's half saves 58% of the bytes for up to 5% more CPU and about 1.3 ms a
 The client's half saves another 17%, but tripled the median: four client loops carried 62,000 events/s each and had no time to spare. A
 client therefore compresses only while its loop uses under 40% of a core.
 
-The final rules, at `0da1238`, ran three times on a machine with a load average of 50 and without an uncompressed run beside them. Their
+The final rules, at `0da1238`, ran three times at the lower rate and twice at the higher,
+on a machine with a load average of 50 and without an uncompressed run beside them. Their
 bytes are valid, but their CPU and latency do not compare with the table above. At the lower rate most requests are too short to compress.
 
 | Telemetry events/s | Wire bytes per event | Server cores | p50 ms | p99 ms |

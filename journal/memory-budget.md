@@ -21,7 +21,8 @@ ignored what was leased, and the heap was outside the budget.
 - `ReaderMemory` bounds what a container's slow readers hold. It came from reading the code; the run above did not show it.
 
 With the first two, which were not measured separately, the same benchmark reported 4.03 GB against 4.71 GB, in one run each. The budget is
-4.29 GB. Connections that stall are still bounded only by `StallMonitor`, at 512 MiB for each loop.
+4.29 GB. Two full runs on the 32-core machine at `8a5556c` reached 4.11 and 4.15 GB.
+Connections that stall are still bounded only by `StallMonitor`, at 512 MiB for each loop.
 
 ## Overload
 
