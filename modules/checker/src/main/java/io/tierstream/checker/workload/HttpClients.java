@@ -58,7 +58,10 @@ final class HttpClients {
         HttpURLConnection connection = createConnection(context, parameters);
         try {
             connection.setDoOutput(true);
-            connection.getOutputStream().write(JsonLines.encodeEvents(events));
+            byte[] body = JsonLines.encodeEvents(events);
+            // Outside streaming mode, the JDK silently repeats a POST whose connection closes before the response.
+            connection.setFixedLengthStreamingMode(body.length);
+            connection.getOutputStream().write(body);
             JsonNode result =
                     JsonLines.parseLine(new String(openResponse(connection).readAllBytes(), UTF_8));
             context.history()
