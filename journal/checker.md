@@ -43,12 +43,21 @@ On 16 cores that were shared with builds, at a load average of 40 to 100. One re
 | 1ced07c, before a rebase | 6 | `--rate 5000 --nodes 5` | 23 | 1,738,952 | 0 |
 | a185451 | 7 | `--rate 12000` | 19 | 3,869,684 | 0 |
 | 8e71a09 | 8 | `--rate 30000`; default journal, memory and windows | 14 | 6,736,785 | 0 |
+| 8e71a09 | 9 | `--rate 3000`; partitions, pauses and lost responses | 12 | 450,646 | 2 false |
+| 9a48e75 | 10 | `--rate 8000 --nodes 5`; 5 replicas | 12 | 2,037,639 | 0 |
+| 977d63c | 7 | `--rate 12000` | 18 | 3,125,805 | 0 |
+| db26c90, before a rebase | 9 | As above for seed 9 | 13 | 467,745 | 0 |
 
 On other machines, at 5e4434f: seeds 181, 182, 191 and 192 had 19 violations, all in the SQL view, and seed 77 on five machines had the
 stale layout.
 
 The false ones were errors of the checker. HTTP spells error codes in lower case. A manual merge is rightly refused after an automatic
 one has removed the boundary. A client that read one key of a batch left offsets unobserved, which looked like holes.
+`HttpURLConnection` repeats a POST after a lost response unless it is in streaming mode, as a mock server confirmed. That explains the
+one duplicate, of an append without a writer id during the fault `lost_responses`.
+
+In four runs, the clients took 48 to 66 s to finish on a healthy cluster, instead of about 10. A reader group member that never left
+was suspected, but none was seen, and the cause is unknown. The checker now logs its slowest client.
 
 ## Not covered
 
