@@ -29,6 +29,8 @@ still warming up. `transport.md` and `ingest-cpu.md` use the same method where t
 | **Adaptive** | **200 µs** | 1.4, 1.4 | 3.3, 3.2 | 4.7, 4.3 |
 | Adaptive | None | 1.0 | 3.3 | 6.5 |
 
+With the default of four containers a node there is only one run, on a contended host, and it missed the target (`ingest-cpu.md`).
+
 ## Each change under load
 
 At 600,000 events/s with two containers a node, unless a row says otherwise. "Client" is the generator's whole process.

@@ -26,10 +26,57 @@ The target is 160,000 events/s per server core. `baseline` reaches about 47,000 
 
 Key prefixes in routing and deduplication, fewer checkpoints, and tail decoding on workers were not measured by themselves. The guess
 that cache misses for each event were the main cost was wrong: the first two made no visible difference in server CPU. Halving the
-connections gained more than anything else, so one connection for each node is the next design to build.
+connections gained more than anything else, so one connection for each node was built next, and gained nothing (`transport.md`).
 
 Three alternating runs at 600,000 events/s, `baseline` against `7bc76ef`: 11.9 to 13.1 against 11.5 to 12.0 cores, and a p99 of 13.2 to
 31.2 against 13.7 to 19.8 ms. 1,000,000 events/s is acknowledged, but with a p99 of 37 to 75 ms.
+
+## After adaptive batching
+
+Three alternating pairs at 600,000 events/s with default settings, `3260018` against `84a465c`, which has the changes of `batching.md`.
+**The p99 fell, and the CPU did not.** The small gains that single phases showed with two containers a node do not show with four. CPU
+steal favoured the new version in the second pair and the old one in the first.
+
+| CPU steal, s | p99 ms | Server cores | Generator cores |
+| --- | --- | --- | --- |
+| 153; 220 in three runs | 51.5; 44.0 | 11.3; 12.0 | 7.6; 7.7 |
+| 66; 12 in two runs | 25.5; 19.2 | 12.0; 12.1 | 8.4; 8.4 |
+| 1; 2 in two runs | 20.4; 13.9 | 11.9; 11.9 | 8.9; 8.4 |
+
+Part of the lower p99 belongs to the benchmark: the generator's G1 pauses of 7 to 10 ms, about one a second, counted as latency, and it now
+runs with ZGC. Single runs of `84a465c`, all without a violation:
+
+| Load | p50 ms | p99 ms | Server cores | Note |
+| --- | --- | --- | --- | --- |
+| 50,000 events/s | 1.9 | 7.5 | 6.6 | Contended host; 3.2 ms with two containers a node on a quiet one |
+| 800,000 events/s | 8.5 | 21.5 | 12.9 | |
+| 3,000,000 events/s of 100 bytes | 17.8 | 87.0 | 12.1 | Contended host |
+| `direct-writers`, 15,000 connections, 300,000 events/s | 3.4 | 9.5 | 10.3 | 2.6 KB of heap and 20 KB of resident memory for each idle connection |
+
+Two `direct-writers` runs of prototypes, at 400,000 and 500,000 events/s, reached their timeouts of 85 and 110 s without a result.
+The cause was not found; opening 30,000 writers in sequence took much of that time.
+
+A node with `-Xms1g` paused a third as often, but for 16 to 23 ms instead of 5 to 6, so the heap stays small. Prefetching a request's
+writer states on the server raised the container loops' CPU by 1 to 4% in three pairs of phases.
+
+## Profile
+
+async-profiler on `9a48e75` for 7 s, at 450,000 events/s on 16 cores of a busy machine, with three containers a node.
+
+| Category | Share of a node | Share of the generator's process |
+| --- | --- | --- |
+| Socket sends, with loopback delivery and waking the receiver | 20% | 16% |
+| Socket receives | 7% | 7% |
+| Polling, sleeping and other wake-ups | 8% | 14% |
+| Copies in user space | 7% | 6% |
+| Journal file writes | 5% | |
+| CRC32C and zstd | 3% | 3% |
+| JIT compiler | 5% | 1% |
+| Other code on the container loops, or the client's loops | 23% | 33% |
+| Other code on other threads | 22% | 20% |
+
+No Java method of the container loops had more than 1.5% in an earlier profile of this load. Its top entries are first accesses to a
+segment's writer state, a buffer or a channel, which points to cache misses.
 
 ## Beside Kafka, journals on one disk
 
