@@ -28,6 +28,7 @@ class MemoryGovernorTest {
 
     @Test
     void leavesBuffersWhenTheJvmAloneExceedsTheBudget() {
-        assertThat(MemoryGovernor.divideBudget(256 * MIB, 512 * MIB)).isEqualTo(new Shares(256 * MIB, 128 * MIB));
+        assertThat(MemoryGovernor.divideBudget(256 * MIB, 512 * MIB)).isEqualTo(new Shares(256 * MIB, 192 * MIB));
+        assertThat(MemoryGovernor.divideBudget(2048 * MIB, 2048 * MIB)).isEqualTo(new Shares(512 * MIB, 256 * MIB));
     }
 }
