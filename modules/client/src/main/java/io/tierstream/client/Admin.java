@@ -49,7 +49,10 @@ public interface Admin {
 
     StreamDescription describeStream(String name);
 
-    /** Adds boundaries at {@code splitKeys}, removes those at {@code mergeKeys}, and returns when the epoch is complete. */
+    /**
+     * Adds boundaries at {@code splitKeys}, removes those at {@code mergeKeys}, and returns when the epoch is complete. The
+     * result is the latest layout, which can include later epochs that are not.
+     */
     Layout scaleStream(String name, List<Bytes> splitKeys, List<Bytes> mergeKeys);
 
     /** Continues {@code partitions} of a partitioned stream on other stores, and returns when the epoch is complete. */

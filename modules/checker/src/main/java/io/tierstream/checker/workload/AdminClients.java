@@ -28,13 +28,9 @@ final class AdminClients {
                 : context.chooseElement(segments.subList(1, segments.size()))
                         .range()
                         .start();
-        List<SegmentInfo> newSegments;
         try {
-            newSegments = admin.scaleStream(
-                            context.getStreamName(),
-                            isSplit ? List.of(key) : List.of(),
-                            isSplit ? List.of() : List.of(key))
-                    .segments();
+            admin.scaleStream(
+                    context.getStreamName(), isSplit ? List.of(key) : List.of(), isSplit ? List.of() : List.of(key));
         } catch (TierstreamException exception) {
             if (!isSplit && exception.getCode() == ErrorCode.INVALID_ARGUMENT) {
                 return; // An automatic merge has removed the boundary first.
@@ -42,7 +38,9 @@ final class AdminClients {
             throw exception;
         }
         for (SegmentInfo segment : segments) {
-            if (segment.range().contains(key) && !newSegments.contains(segment)) {
+            // A split at an existing boundary seals nothing, even if the returned layout has a later, pending epoch.
+            boolean isUnchanged = isSplit && segment.range().start().equals(key);
+            if (segment.range().contains(key) && !isUnchanged) {
                 context.stream().recordSeal(segment.segmentId(), RunClock.getMicros());
             }
         }
