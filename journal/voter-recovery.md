@@ -89,6 +89,16 @@ The same reading showed that one earlier correction changed nothing, and it was 
 index after the request's last entry. An append that races with a close is never completed. A timeout on the close hid that and leaked the
 thread; now the waiting thread ends by itself.
 
+## A single voter
+
+Ratis truncates a log at its first invalid entry, which is safe only with other voters to copy from. With one byte changed in the second
+of three committed entries, a single voter started with only the first. `CorruptionPolicy.EXCEPTION` is no fix: by the source, it refuses a torn
+write in the preallocated segment, and still takes a corrupt length that points beyond the file for the end of the log. `RaftLogVerifier`
+therefore reads the segments first. Two cases cannot be decided without a stored commit index, which costs a second sync for each proposal:
+
+- Damage that extends through the last entry equals a torn write, and the voter starts without those entries.
+- A write of several entries, of which a power cut persisted only a later one, equals corruption, and the voter refuses to start.
+
 ## Checks
 
 `RatisConsensusTest` runs the example above on real Ratis, with a wiped and with a restored disk, and the case of two wiped

@@ -145,6 +145,9 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
     }
 
     private void startServer(LoopBridge bridge) throws IOException {
+        if (config.raftAddresses().size() == 1) {
+            RaftLogVerifier.verifyLog(config.directory());
+        }
         openServer(bridge);
         List<RaftVoter> storedVoters =
                 RaftPeers.toVoters(getDivision().getRaftConf().getAllPeers());
