@@ -56,6 +56,10 @@ one has removed the boundary. A client that read one key of a batch left offsets
 `HttpURLConnection` repeats a POST after a lost response unless it is in streaming mode, as a mock server confirmed. That explains the
 one duplicate, of an append without a writer id during the fault `lost_responses`.
 
+At b6c4c88, seed 291 had such a duplicate too, and seed 281 reported two events that were sent after their segment's seal. The checker took a segment for
+sealed if `scaleStream` returned a layout without it. A split at an existing boundary seals nothing, and its result can include a pending automatic
+epoch. The checker now infers seals from the request (0cc2800). The record was not kept, so this cause is inferred; both events were read once and in order.
+
 In four runs, the clients took 48 to 66 s to finish on a healthy cluster, instead of about 10. A reader group member that never left
 was suspected, but none was seen, and the cause is unknown. The checker now logs its slowest client.
 
