@@ -105,7 +105,8 @@ recoveries took at most 9.4 s. The 6-minute run was not repeated.
 
 ### The last round
 
-None had a violation. The simulator's seeds 0 to 99,999 passed at 314ec3f.
+None had a violation. The simulator's seeds 0 to 99,999 passed at 314ec3f and d300840. At 5e4434f, 9 of 300,000 had failed:
+eight because drained stores counted in the median clock, and one on a cut-off voter's stale layout.
 
 | Commit | Minutes | Seed | Options | Faults | Events | Recovery |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -117,6 +118,8 @@ None had a violation. The simulator's seeds 0 to 99,999 passed at 314ec3f.
 | 314ec3f | 30 | 815 | | 129 | 9,476,906 | 19.2 s |
 | 314ec3f | 30 | 816 | 5 nodes | 117 | 9,468,672 | 23.0 s |
 | 314ec3f | 6 | 611 | The 1,000-writer workload that had failed the progress limit, after splits were limited by journal space | 14 | 7,565,584 | 40.7 s |
+| 5e4434f | 30 | 1837705565 | | | 9,472,551 | 18.9 s |
+| d300840 | 30 | 1676180024 | | 119 | 9,468,002 | 17.3 s |
 
 ## Slow, but not wrong
 

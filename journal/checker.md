@@ -51,6 +51,8 @@ On 16 cores that were shared with builds, at a load average of 40 to 100. One re
 On other machines, at 5e4434f: seeds 181, 182, 191 and 192 had 19 violations, all in the SQL view, and seed 77 on five machines had the
 stale layout.
 
+At d300840 there was no violation: seeds 281, 282, 291 and 292 on 8 cores, seed 31 at 100,000 events/s, and seed 77 on five machines.
+
 The false ones were errors of the checker. HTTP spells error codes in lower case. A manual merge is rightly refused after an automatic
 one has removed the boundary. A client that read one key of a batch left offsets unobserved, which looked like holes.
 `HttpURLConnection` repeats a POST after a lost response unless it is in streaming mode, as a mock server confirmed. That explains the
