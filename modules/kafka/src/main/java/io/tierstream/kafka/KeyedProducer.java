@@ -13,6 +13,7 @@ import io.tierstream.client.partition.TableHandle;
 import io.tierstream.client.writer.StreamWriter;
 import io.tierstream.protocol.event.EventRecord;
 import io.tierstream.protocol.message.PartitionMessage.PartitionBatch;
+import io.tierstream.protocol.message.TableMessage.TableEntry;
 import io.tierstream.protocol.model.Limits;
 import io.tierstream.protocol.model.TierstreamException;
 import java.util.ArrayDeque;
@@ -20,6 +21,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +32,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Kafka's epoch and sequence become a caller-supplied sequence, so segments drop repeated events. That is safe only
  * if a session never starts after an event that is missing. A batch spans segments, none of which can tell, so the
  * producer's <i>progress</i>, the sequence below which everything is stored, is written to a table before each
- * acknowledgement. A new session, on any node, accepts only the batch that continues it.
+ * acknowledgement. A new session, on any node, accepts only the batch that continues it. A segment fences
+ * only the sessions before one that has written to it, so the progress is also read before each batch is sent.
  */
 final class KeyedProducer {
     private static final int SEQUENCE_BITS = 47;
@@ -50,6 +53,8 @@ final class KeyedProducer {
     private record WaitingBatch(ProducedBatch batch, CompletableFuture<CompletableFuture<Void>> dispatch) {}
 
     record Progress(long nextSequence) {}
+
+    private record ProgressTable(TableHandle handle, Supplier<CompletableFuture<Long>> reader) {}
 
     KeyedProducer(Backend backend, String streamName, Key key) {
         this.backend = backend;
@@ -140,23 +145,33 @@ final class KeyedProducer {
         String tableName = "kafka-producer/%d/%d/%d".formatted(key.streamId, key.producerId, key.partition);
         String writerId = "kafka-%d-%d".formatted(key.producerId, key.partition);
         return TableHandle.fetchTable(cluster, containerId, tableName).thenCompose(table -> {
-            long nextSequence = table.entries().isEmpty()
-                    ? 0
-                    : TableCodec.decode(Progress.class, table.entries().getFirst())
-                            .nextSequence();
+            long nextSequence = decodeProgress(table.entries());
             var handle = new TableHandle(cluster, containerId, tableName, table.version(), Limits.DEDUPLICATION_WINDOW);
+            var progress = new ProgressTable(
+                    handle,
+                    () -> TableHandle.fetchTable(cluster, containerId, tableName)
+                            .thenApply(latest -> decodeProgress(latest.entries())));
             return backend.getWriterFactory()
                     .openWriter(streamName, options.withCallerSequences(writerId))
-                    .thenApply(writer -> new Session(writer, handle, nextSequence));
+                    .thenApply(writer -> new Session(writer, progress, nextSequence));
         });
+    }
+
+    private static long decodeProgress(List<TableEntry> entries) {
+        return entries.isEmpty()
+                ? 0
+                : TableCodec.decode(Progress.class, entries.getFirst()).nextSequence();
     }
 
     private static final class Session {
         final StreamWriter writer;
-        final @Nullable TableHandle progress;
+        final @Nullable ProgressTable progress;
         long nextSequence;
         long storedSequence;
         boolean progressFailed;
+
+        /** Completes when all batches so far have been passed to the writer, or refused. */
+        CompletableFuture<?> lastDispatch = CompletableFuture.allOf();
 
         /** Completes when all batches so far are stored. */
         CompletableFuture<Void> lastStored = CompletableFuture.allOf();
@@ -164,7 +179,7 @@ final class KeyedProducer {
         /** Completes when the progress includes all batches so far. */
         CompletableFuture<Void> lastResult = CompletableFuture.allOf();
 
-        Session(StreamWriter writer, @Nullable TableHandle progress, long nextSequence) {
+        Session(StreamWriter writer, @Nullable ProgressTable progress, long nextSequence) {
             this.writer = writer;
             this.progress = progress;
             this.nextSequence = nextSequence;
@@ -179,6 +194,7 @@ final class KeyedProducer {
         CompletableFuture<Void> tryAppend(ProducedBatch batch) {
             if (progress == null) {
                 lastResult = sendEvents(batch, nextSequence);
+                nextSequence += batch.eventCount();
                 return lastResult;
             }
             long epochStart = (long) batch.producerEpoch() << SEQUENCE_BITS;
@@ -196,9 +212,28 @@ final class KeyedProducer {
             if (firstSequence != expectedSequence) {
                 return null;
             }
-            lastStored = CompletableFuture.allOf(lastStored, sendEvents(batch, firstSequence));
-            lastResult = lastStored.thenCompose(_ -> saveProgress(progress, endSequence));
+            nextSequence = endSequence;
+            lastStored =
+                    CompletableFuture.allOf(lastStored, sendUnlessFenced(batch, firstSequence, progress.reader.get()));
+            lastResult = lastStored.thenCompose(_ -> saveProgress(progress.handle, endSequence));
             return lastResult;
+        }
+
+        /** Sends in the order of the calls. A refusal ends the session, so that no later batch leaves a gap. */
+        private CompletableFuture<Void> sendUnlessFenced(
+                ProducedBatch batch, long firstSequence, CompletableFuture<Long> latestProgress) {
+            CompletableFuture<CompletableFuture<Void>> dispatch = CompletableFuture.allOf(lastDispatch, latestProgress)
+                    .handle((_, error) -> {
+                        progressFailed |=
+                                error != null || batch.producerEpoch() < latestProgress.join() >>> SEQUENCE_BITS;
+                        return hasFailed()
+                                ? failedFuture(Errors.NOT_LEADER_OR_FOLLOWER.exception(
+                                        "producerEpoch=%d was not confirmed as the latest"
+                                                .formatted(batch.producerEpoch())))
+                                : sendEvents(batch, firstSequence);
+                    });
+            lastDispatch = dispatch;
+            return dispatch.thenCompose(Function.identity());
         }
 
         private CompletableFuture<Void> saveProgress(TableHandle table, long endSequence) {
@@ -211,10 +246,10 @@ final class KeyedProducer {
         private CompletableFuture<Void> sendEvents(ProducedBatch batch, long firstSequence) {
             var callback = new BatchCallback(batch.eventCount());
             ByteBuf records = Unpooled.wrappedBuffer(batch.records().getArray());
-            nextSequence = firstSequence;
+            long sequence = firstSequence;
             for (int index = 0; index < records.writerIndex(); index += EventRecord.getLength(records, index)) {
                 writer.append(
-                        nextSequence++,
+                        sequence++,
                         ByteBufUtil.getBytes(records, index, EventRecord.getLength(records, index)),
                         callback,
                         0);
