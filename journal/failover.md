@@ -210,6 +210,8 @@ resuming, or 10 ms while one syncs in 400 ms (`ReplicationTest`). This was not m
 
 ## Open
 
+- In one of five runs at `ace54f8`, the killed node's return stalled keys for 424 ms on a quiet host (seed 1862394300). Five runs before those had
+  graceful stops of 160, 95, 127, 274 and 161 ms and returns of 195, 129, 204, 465 and 213 ms; the fourth had 471 s of CPU steal.
 - **A node that takes containers compiles for seconds**, on up to 1.5 cores, and its memory grows by gigabytes, at 0.6 s of page
   faults for each. Next: touch the memory budget at start, and warm the S3 client's read path.
 - At a load average of 200, where appends took seconds, one fence took 11 s after the old owner had given up its handover and
