@@ -1,6 +1,5 @@
 package io.tierstream.bench;
 
-import io.tierstream.bench.load.KeySpace;
 import io.tierstream.bench.payload.PayloadFormat;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Limits;

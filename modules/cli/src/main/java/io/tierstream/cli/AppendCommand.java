@@ -2,6 +2,7 @@ package io.tierstream.cli;
 
 import io.tierstream.cli.append.LineAppender;
 import io.tierstream.cli.append.LinePipeline;
+import io.tierstream.cli.output.Output;
 import io.tierstream.client.EventWriter;
 import io.tierstream.client.TierstreamClient;
 import io.tierstream.client.WriterOptions;

@@ -2,10 +2,10 @@ package io.tierstream.cli;
 
 import io.tierstream.bench.BenchCluster;
 import io.tierstream.bench.BenchOptions;
-import io.tierstream.bench.KafkaBenchmark;
-import io.tierstream.bench.KafkaBenchmark.Target;
 import io.tierstream.bench.Report;
 import io.tierstream.bench.scenario.IngestScenario;
+import io.tierstream.bench.scenario.KafkaBenchmark;
+import io.tierstream.bench.scenario.KafkaBenchmark.Target;
 import io.tierstream.bench.scenario.RunSettings;
 import io.tierstream.cli.bench.KafkaPeerLoader;
 import java.io.IOException;

@@ -3,6 +3,7 @@ package io.tierstream.cli;
 import io.tierstream.cli.cluster.ClusterProbe;
 import io.tierstream.cli.cluster.LocalCluster;
 import io.tierstream.cli.cluster.ManagedProcess;
+import io.tierstream.cli.output.Output;
 import io.tierstream.protocol.message.ControllerMessage.ClusterStatus;
 import io.tierstream.protocol.message.ControllerMessage.Drain;
 import io.tierstream.protocol.model.Address;

@@ -1,5 +1,6 @@
 package io.tierstream.cli;
 
+import io.tierstream.cli.output.Output;
 import io.tierstream.client.GroupDescription;
 import io.tierstream.client.GroupStart;
 import io.tierstream.client.TierstreamClient;

@@ -1,5 +1,6 @@
 package io.tierstream.cli;
 
+import io.tierstream.cli.output.Output;
 import io.tierstream.client.GroupDescription;
 import io.tierstream.protocol.message.GroupMessage.GroupSummary;
 import io.tierstream.protocol.message.GroupMessage.MemberInfo;

@@ -3,6 +3,7 @@ package io.tierstream.cli;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tierstream.cli.cluster.LocalCluster;
+import io.tierstream.cli.output.Output;
 import io.tierstream.s3emulator.FaultSettings;
 import io.tierstream.s3emulator.S3EmulatorClient;
 import io.tierstream.text.Units;

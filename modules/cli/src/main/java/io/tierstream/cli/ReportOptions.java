@@ -3,6 +3,7 @@ package io.tierstream.cli;
 import io.tierstream.bench.LatencyPlot;
 import io.tierstream.bench.Report;
 import io.tierstream.bench.TimelinePlot;
+import io.tierstream.cli.output.Output;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

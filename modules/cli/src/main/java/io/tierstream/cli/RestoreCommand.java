@@ -1,5 +1,6 @@
 package io.tierstream.cli;
 
+import io.tierstream.cli.output.Output;
 import io.tierstream.client.Admin;
 import io.tierstream.client.RestoreResult;
 import io.tierstream.client.TierstreamClient;

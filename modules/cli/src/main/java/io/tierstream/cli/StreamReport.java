@@ -1,5 +1,6 @@
 package io.tierstream.cli;
 
+import io.tierstream.cli.output.Output;
 import io.tierstream.client.StreamDescription;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.SegmentInfo;

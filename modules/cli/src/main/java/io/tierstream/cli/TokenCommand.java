@@ -1,11 +1,12 @@
 package io.tierstream.cli;
 
+import io.tierstream.cli.output.Output;
 import io.tierstream.client.Admin;
 import io.tierstream.client.TierstreamClient;
-import io.tierstream.protocol.security.Permission;
-import io.tierstream.protocol.security.Right;
-import io.tierstream.protocol.security.Token;
-import io.tierstream.protocol.security.TokenInfo;
+import io.tierstream.protocol.model.Permission;
+import io.tierstream.protocol.model.Right;
+import io.tierstream.protocol.model.Token;
+import io.tierstream.protocol.model.TokenInfo;
 import io.tierstream.text.JsonText;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package io.tierstream.client;
 
-import io.tierstream.protocol.security.Token;
+import io.tierstream.protocol.model.Token;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

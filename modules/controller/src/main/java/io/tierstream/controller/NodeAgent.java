@@ -1,5 +1,6 @@
 package io.tierstream.controller;
 
+import io.tierstream.controller.config.ControllerConfig;
 import io.tierstream.controller.membership.FailureDetector;
 import io.tierstream.protocol.message.ControllerMessage.GetView;
 import io.tierstream.protocol.message.ControllerMessage.Heartbeat;

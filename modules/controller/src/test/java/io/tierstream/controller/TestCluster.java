@@ -1,5 +1,6 @@
 package io.tierstream.controller;
 
+import io.tierstream.controller.config.ControllerConfig;
 import io.tierstream.protocol.message.ControllerMessage.CreateStream;
 import io.tierstream.protocol.message.ControllerMessage.GetCurrentLayout;
 import io.tierstream.protocol.message.ControllerMessage.Layout;

@@ -1,5 +1,6 @@
 package io.tierstream.controller;
 
+import io.tierstream.controller.config.ControllerConfig;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Request;
 import io.tierstream.protocol.message.Message.Response;

@@ -2,8 +2,8 @@ package io.tierstream.kafkapeer;
 
 import io.tierstream.bench.BenchCluster;
 import io.tierstream.bench.FaultControl;
-import io.tierstream.bench.KafkaBenchmark.KafkaOptions;
-import io.tierstream.bench.KafkaBenchmark.Target;
+import io.tierstream.bench.scenario.KafkaBenchmark.KafkaOptions;
+import io.tierstream.bench.scenario.KafkaBenchmark.Target;
 import io.tierstream.cli.cluster.Directories;
 import io.tierstream.cli.cluster.Polling;
 import io.tierstream.client.ClientOptions;

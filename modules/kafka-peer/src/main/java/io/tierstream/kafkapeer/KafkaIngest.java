@@ -2,14 +2,14 @@ package io.tierstream.kafkapeer;
 
 import io.tierstream.bench.BenchCluster;
 import io.tierstream.bench.BenchOptions;
-import io.tierstream.bench.KafkaBenchmark;
+import io.tierstream.bench.KeySpace;
 import io.tierstream.bench.Report;
 import io.tierstream.bench.load.EventSink;
 import io.tierstream.bench.load.Flow;
-import io.tierstream.bench.load.KeySpace;
 import io.tierstream.bench.load.Shard;
 import io.tierstream.bench.load.WriterSet;
 import io.tierstream.bench.scenario.IngestScenario;
+import io.tierstream.bench.scenario.KafkaBenchmark;
 import io.tierstream.bench.scenario.Measurement;
 import io.tierstream.bench.scenario.RunSettings;
 import io.tierstream.bench.scenario.StreamProbe;

@@ -1,6 +1,6 @@
 package io.tierstream.server;
 
-import io.tierstream.controller.ControllerConfig.Voter;
+import io.tierstream.controller.config.ControllerConfig.Voter;
 import io.tierstream.controller.state.MetadataFormat;
 import io.tierstream.protocol.message.SecurityMessage.TokenTableCopy;
 import io.tierstream.protocol.model.Address;

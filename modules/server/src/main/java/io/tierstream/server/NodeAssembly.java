@@ -3,9 +3,9 @@ package io.tierstream.server;
 import static java.util.Objects.requireNonNull;
 
 import io.tierstream.controller.Controller;
-import io.tierstream.controller.ControllerConfig.Voter;
 import io.tierstream.controller.NodeAgent;
 import io.tierstream.controller.TokenSynchronizer;
+import io.tierstream.controller.config.ControllerConfig.Voter;
 import io.tierstream.journal.log.ReplicatedLogFactory;
 import io.tierstream.journal.replica.JournalReplica;
 import io.tierstream.protocol.message.SecurityMessage.TokenTableCopy;

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.util.internal.PlatformDependent;
 import io.tierstream.client.reader.ReadMemory;
-import io.tierstream.controller.ControllerConfig;
+import io.tierstream.controller.config.ControllerConfig;
 import io.tierstream.controller.ratis.RatisConfig;
 import io.tierstream.controller.ratis.RatisConsensus;
 import io.tierstream.http.HttpConfig;

@@ -1,14 +1,14 @@
 package io.tierstream.server;
 
-import io.tierstream.controller.ControllerConfig;
+import io.tierstream.controller.config.ControllerConfig;
 import io.tierstream.journal.JournalConfig;
 import io.tierstream.protocol.model.NodeInfo;
 import io.tierstream.protocol.model.NodeInfo.Role;
 import io.tierstream.server.config.NodeConfig;
 import io.tierstream.server.config.Settings;
-import io.tierstream.store.HistoryConfig;
-import io.tierstream.store.StoreConfig;
-import io.tierstream.store.catalog.CatalogConfig;
+import io.tierstream.store.config.CatalogConfig;
+import io.tierstream.store.config.HistoryConfig;
+import io.tierstream.store.config.StoreConfig;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

@@ -3,7 +3,7 @@ package io.tierstream.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tierstream.controller.ControllerConfig.Voter;
+import io.tierstream.controller.config.ControllerConfig.Voter;
 import io.tierstream.protocol.model.Address;
 import java.io.IOException;
 import java.io.RandomAccessFile;

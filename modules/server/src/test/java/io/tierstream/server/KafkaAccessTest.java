@@ -3,11 +3,11 @@ package io.tierstream.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tierstream.protocol.model.Permission;
+import io.tierstream.protocol.model.Right;
 import io.tierstream.protocol.model.StreamConfig;
+import io.tierstream.protocol.model.Token;
 import io.tierstream.protocol.netty.LoopbackPorts;
-import io.tierstream.protocol.security.Permission;
-import io.tierstream.protocol.security.Right;
-import io.tierstream.protocol.security.Token;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;

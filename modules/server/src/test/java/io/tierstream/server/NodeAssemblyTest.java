@@ -2,7 +2,7 @@ package io.tierstream.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tierstream.controller.ControllerConfig;
+import io.tierstream.controller.config.ControllerConfig;
 import io.tierstream.journal.JournalConfig;
 import io.tierstream.protocol.message.ControllerMessage.ClusterStatus;
 import io.tierstream.protocol.message.ControllerMessage.GetClusterStatus;
@@ -14,8 +14,8 @@ import io.tierstream.protocol.model.NodeInfo.Role;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.rpc.ControllerClient;
 import io.tierstream.protocol.runtime.EventLoop;
-import io.tierstream.store.HistoryConfig;
-import io.tierstream.store.StoreConfig;
+import io.tierstream.store.config.HistoryConfig;
+import io.tierstream.store.config.StoreConfig;
 import io.tierstream.testkit.SimulatedConsensus;
 import io.tierstream.testkit.SimulatedDisk;
 import io.tierstream.testkit.SimulatedObjectStore;

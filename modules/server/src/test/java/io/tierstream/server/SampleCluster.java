@@ -13,7 +13,7 @@ import io.tierstream.protocol.message.GroupMessage.GroupSummary;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.StreamInfo;
-import io.tierstream.protocol.security.Token;
+import io.tierstream.protocol.model.Token;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,6 +1,6 @@
 package io.tierstream.simulation;
 
-import static io.tierstream.simulation.swarm.ProgressWaiter.waitForProgress;
+import static io.tierstream.simulation.workload.ProgressWaiter.waitForProgress;
 
 import io.tierstream.protocol.message.ControllerMessage.ClusterStatus;
 import io.tierstream.protocol.message.ControllerMessage.Drain;

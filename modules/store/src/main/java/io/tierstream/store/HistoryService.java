@@ -14,6 +14,7 @@ import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.ObjectStore;
 import io.tierstream.protocol.runtime.Service;
 import io.tierstream.protocol.runtime.ServiceRegistry;
+import io.tierstream.store.config.HistoryConfig;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;

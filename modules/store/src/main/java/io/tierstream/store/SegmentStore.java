@@ -8,6 +8,7 @@ import io.tierstream.protocol.model.NodeInfo;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.ObjectStore;
 import io.tierstream.protocol.runtime.ServiceRegistry;
+import io.tierstream.store.config.StoreConfig;
 import io.tierstream.store.container.Container;
 import io.tierstream.store.container.StoreEnvironment;
 import io.tierstream.store.log.AppendClock;

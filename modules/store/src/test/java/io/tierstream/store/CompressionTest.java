@@ -11,6 +11,7 @@ import io.tierstream.protocol.message.ReadMessage.CompressedEvents;
 import io.tierstream.protocol.message.ReadMessage.TieredSlices;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Slice;
+import io.tierstream.store.config.StoreConfig;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

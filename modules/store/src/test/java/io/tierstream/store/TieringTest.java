@@ -23,6 +23,7 @@ import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.Service;
+import io.tierstream.store.config.HistoryConfig;
 import io.tierstream.testkit.Latency;
 import java.time.Duration;
 import java.util.List;

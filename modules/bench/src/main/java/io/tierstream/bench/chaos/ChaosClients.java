@@ -2,12 +2,12 @@ package io.tierstream.bench.chaos;
 
 import io.tierstream.bench.BenchCluster;
 import io.tierstream.bench.BenchOptions;
+import io.tierstream.bench.KeySpace;
 import io.tierstream.bench.Report;
 import io.tierstream.bench.chaos.RandomReads.Kind;
 import io.tierstream.bench.check.EventLedger;
 import io.tierstream.bench.check.GroupChecker;
 import io.tierstream.bench.load.Flow;
-import io.tierstream.bench.load.KeySpace;
 import io.tierstream.bench.load.LatencyRecorder;
 import io.tierstream.bench.load.LoadGenerator;
 import io.tierstream.bench.load.RunClock;

@@ -1,6 +1,6 @@
 package io.tierstream.bench.chaos;
 
-import io.tierstream.bench.load.KeySpace;
+import io.tierstream.bench.KeySpace;
 import io.tierstream.client.ReaderOptions;
 import io.tierstream.client.TierstreamClient;
 import java.time.Instant;

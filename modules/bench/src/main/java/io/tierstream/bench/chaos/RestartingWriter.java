@@ -1,7 +1,7 @@
 package io.tierstream.bench.chaos;
 
+import io.tierstream.bench.KeySpace;
 import io.tierstream.bench.check.EventLedger;
-import io.tierstream.bench.load.KeySpace;
 import io.tierstream.bench.payload.EventStamp;
 import io.tierstream.bench.payload.PayloadFormat;
 import io.tierstream.client.AppendCallback;

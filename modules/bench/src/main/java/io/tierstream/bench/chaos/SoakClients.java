@@ -2,9 +2,9 @@ package io.tierstream.bench.chaos;
 
 import io.tierstream.bench.BenchCluster;
 import io.tierstream.bench.BenchOptions;
+import io.tierstream.bench.KeySpace;
 import io.tierstream.bench.Report;
 import io.tierstream.bench.check.HistoryChecker;
-import io.tierstream.bench.load.KeySpace;
 import io.tierstream.bench.load.LatencyRecorder.Latencies;
 import io.tierstream.bench.load.LoadGenerator;
 import io.tierstream.bench.load.RunClock;

@@ -1,6 +1,6 @@
 package io.tierstream.bench.check;
 
-import io.tierstream.bench.load.KeySpace;
+import io.tierstream.bench.KeySpace;
 import io.tierstream.bench.payload.EventStamp;
 import io.tierstream.client.Event;
 import java.util.HashMap;

@@ -1,5 +1,6 @@
 package io.tierstream.bench.load;
 
+import io.tierstream.bench.KeySpace;
 import java.time.Duration;
 import java.util.function.DoubleUnaryOperator;
 import java.util.function.IntToDoubleFunction;

@@ -1,5 +1,6 @@
 package io.tierstream.bench.load;
 
+import io.tierstream.bench.KeySpace;
 import io.tierstream.client.ReaderOptions;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,7 @@
 package io.tierstream.bench.load;
 
 import io.tierstream.bench.BenchOptions;
+import io.tierstream.bench.KeySpace;
 import io.tierstream.bench.payload.EventStamp;
 import io.tierstream.client.AppendCallback;
 import io.tierstream.client.EventWriter;

@@ -4,7 +4,7 @@ import io.tierstream.bench.BenchCluster;
 import io.tierstream.client.ClientOptions;
 import io.tierstream.client.Credentials;
 import io.tierstream.client.TierstreamClient;
-import io.tierstream.protocol.security.Token;
+import io.tierstream.protocol.model.Token;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 

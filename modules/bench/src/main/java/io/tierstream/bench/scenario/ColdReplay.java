@@ -1,9 +1,9 @@
 package io.tierstream.bench.scenario;
 
 import io.tierstream.bench.BenchOptions;
+import io.tierstream.bench.KeySpace;
 import io.tierstream.bench.check.ConsumerCheck;
 import io.tierstream.bench.load.KeyGroup;
-import io.tierstream.bench.load.KeySpace;
 import io.tierstream.bench.load.RunClock;
 import io.tierstream.bench.load.Shard;
 import io.tierstream.client.ReaderOptions;

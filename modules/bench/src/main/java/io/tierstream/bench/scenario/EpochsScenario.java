@@ -2,10 +2,10 @@ package io.tierstream.bench.scenario;
 
 import io.tierstream.bench.BenchCluster;
 import io.tierstream.bench.BenchOptions;
+import io.tierstream.bench.KeySpace;
 import io.tierstream.bench.Report;
 import io.tierstream.bench.check.CheckedReader;
 import io.tierstream.bench.check.HistoryChecker;
-import io.tierstream.bench.load.KeySpace;
 import io.tierstream.bench.payload.EventStamp;
 import io.tierstream.client.Admin;
 import io.tierstream.client.EventWriter;

@@ -1,9 +1,9 @@
 package io.tierstream.bench.scenario;
 
+import io.tierstream.bench.KeySpace;
 import io.tierstream.bench.Report;
 import io.tierstream.bench.check.CheckedReader;
 import io.tierstream.bench.check.HistoryChecker;
-import io.tierstream.bench.load.KeySpace;
 import io.tierstream.bench.payload.PayloadFormat;
 import io.tierstream.client.ClientOptions;
 import io.tierstream.client.ReaderOptions;

@@ -1,8 +1,8 @@
 package io.tierstream.bench.scenario;
 
 import io.tierstream.bench.BenchCluster;
+import io.tierstream.bench.KeySpace;
 import io.tierstream.bench.LiveHeap;
-import io.tierstream.bench.load.KeySpace;
 import io.tierstream.client.EventWriter;
 import io.tierstream.client.TierstreamClient;
 import io.tierstream.client.WriterOptions;

@@ -2,6 +2,7 @@ package io.tierstream.bench.scenario;
 
 import io.tierstream.bench.BenchCluster;
 import io.tierstream.bench.BenchOptions;
+import io.tierstream.bench.KeySpace;
 import io.tierstream.bench.Report;
 import io.tierstream.bench.check.CheckedReader;
 import io.tierstream.bench.check.ConsumerCheck;
@@ -10,7 +11,6 @@ import io.tierstream.bench.check.MergedReader;
 import io.tierstream.bench.load.EventSink;
 import io.tierstream.bench.load.Flow;
 import io.tierstream.bench.load.KeyGroup;
-import io.tierstream.bench.load.KeySpace;
 import io.tierstream.bench.load.LoadGenerator;
 import io.tierstream.bench.load.RunClock;
 import io.tierstream.bench.load.Shard;

@@ -1,7 +1,7 @@
 package io.tierstream.bench.scenario;
 
+import io.tierstream.bench.KeySpace;
 import io.tierstream.bench.load.Flow;
-import io.tierstream.bench.load.KeySpace;
 import io.tierstream.protocol.message.SegmentMessage.SegmentLoad;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.KeyRange;

@@ -2,9 +2,9 @@ package io.tierstream.bench.scenario;
 
 import io.tierstream.bench.BenchCluster;
 import io.tierstream.bench.BenchOptions;
+import io.tierstream.bench.KeySpace;
 import io.tierstream.bench.Report;
 import io.tierstream.bench.load.Flow;
-import io.tierstream.bench.load.KeySpace;
 import io.tierstream.protocol.model.StreamConfig;
 import java.io.IOException;
 import java.time.Duration;

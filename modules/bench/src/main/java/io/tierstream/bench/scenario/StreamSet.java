@@ -3,9 +3,9 @@ package io.tierstream.bench.scenario;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tierstream.bench.BenchOptions;
+import io.tierstream.bench.KeySpace;
 import io.tierstream.bench.Report;
 import io.tierstream.bench.check.HistoryChecker;
-import io.tierstream.bench.load.KeySpace;
 import io.tierstream.bench.load.LatencyRecorder;
 import io.tierstream.bench.load.LoadGenerator;
 import io.tierstream.bench.load.RunClock;

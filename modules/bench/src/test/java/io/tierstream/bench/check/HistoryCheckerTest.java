@@ -2,8 +2,8 @@ package io.tierstream.bench.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierstream.bench.KeySpace;
 import io.tierstream.bench.check.HistoryChecker.Violation;
-import io.tierstream.bench.load.KeySpace;
 import io.tierstream.bench.payload.EventStamp;
 import io.tierstream.bench.payload.PayloadFormat;
 import java.util.Arrays;

@@ -2,6 +2,7 @@ package io.tierstream.bench.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierstream.bench.KeySpace;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;

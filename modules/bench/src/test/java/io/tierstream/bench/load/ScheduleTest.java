@@ -3,6 +3,7 @@ package io.tierstream.bench.load;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import io.tierstream.bench.KeySpace;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.SplittableRandom;

@@ -1,6 +1,6 @@
 package io.tierstream.cli.bench;
 
-import io.tierstream.bench.KafkaBenchmark;
+import io.tierstream.bench.scenario.KafkaBenchmark;
 import java.io.IOException;
 import java.net.URL;
 import java.net.URLClassLoader;

@@ -2,9 +2,9 @@ package io.tierstream.cli.bench;
 
 import io.tierstream.bench.BenchCluster;
 import io.tierstream.bench.FaultControl;
-import io.tierstream.cli.Output;
 import io.tierstream.cli.cluster.LocalCluster;
 import io.tierstream.cli.cluster.TemporaryCluster;
+import io.tierstream.cli.output.Output;
 import io.tierstream.client.ClientOptions;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,10 +1,10 @@
 package io.tierstream.cli.demo;
 
-import io.tierstream.cli.Output;
 import io.tierstream.cli.cluster.ClusterProbe;
 import io.tierstream.cli.cluster.LocalCluster;
 import io.tierstream.cli.cluster.Polling;
 import io.tierstream.cli.cluster.TemporaryCluster;
+import io.tierstream.cli.output.Output;
 import io.tierstream.client.Admin;
 import io.tierstream.client.Event;
 import io.tierstream.client.EventReader;

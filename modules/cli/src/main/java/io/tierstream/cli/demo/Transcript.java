@@ -1,6 +1,6 @@
 package io.tierstream.cli.demo;
 
-import io.tierstream.cli.Output;
+import io.tierstream.cli.output.Output;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -4,6 +4,7 @@ import com.tngtech.archunit.core.domain.Dependency;
 import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.library.dependencies.SlicesRuleDefinition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -87,6 +88,17 @@ record ArchitectureRules(String rootPackage) {
                         .matches())
                 .map(JavaAccess::getDescription)
                 .toList();
+    }
+
+    /** Returns one description, with the dependencies that form it, for each cycle between packages. */
+    List<String> findPackageCycles(JavaClasses classes) {
+        return SlicesRuleDefinition.slices()
+                .assignedFrom(new PackageAssignment())
+                .should()
+                .beFreeOfCycles()
+                .evaluate(classes)
+                .getFailureReport()
+                .getDetails();
     }
 
     /** Returns the empty string for a class outside the root package. */

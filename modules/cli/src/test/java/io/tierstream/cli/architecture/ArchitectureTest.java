@@ -29,6 +29,20 @@ class ArchitectureTest {
     }
 
     @Test
+    void packagesFormNoCycle() {
+        assertThat(new ArchitectureRules(ROOT_PACKAGE).findPackageCycles(MAIN_CLASSES))
+                .isEmpty();
+    }
+
+    @Test
+    void rejectsACycleBetweenAPackageAndItsSubpackage() {
+        assertThat(new ArchitectureRules(FIXTURE_PACKAGE).findPackageCycles(FIXTURE_CLASSES))
+                .singleElement()
+                .asString()
+                .contains("CycleParent", "CycleChild");
+    }
+
+    @Test
     void stateMachinesUseNoClockThreadOrUnseededRandomness() {
         assertThat(new ArchitectureRules(ROOT_PACKAGE).findNondeterministicAccesses(MAIN_CLASSES))
                 .isEmpty();

@@ -271,7 +271,7 @@ final class AppendChannel implements OwnerConnection.Listener {
         selectedQueues.clear();
         requestEndNumbers.add(sentBatches.getEndNumber());
         pacer.recordRequest(requestEventCount);
-        ByteBuf compressed = compressor.tryCompressIfIdle(loop, batches);
+        ByteBuf compressed = compressor.tryCompressIfIdle(loop::getCpuPercent, batches);
         if (compressed == null) {
             connection.send(new Append(batches));
         } else {

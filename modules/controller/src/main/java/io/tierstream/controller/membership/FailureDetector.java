@@ -1,6 +1,6 @@
 package io.tierstream.controller.membership;
 
-import io.tierstream.controller.ControllerConfig;
+import io.tierstream.controller.config.ControllerConfig;
 import io.tierstream.controller.state.Validation;
 import io.tierstream.protocol.message.ControllerMessage.Heartbeat;
 import io.tierstream.protocol.message.ControllerMessage.View;

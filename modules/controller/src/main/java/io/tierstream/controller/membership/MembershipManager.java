@@ -1,6 +1,6 @@
 package io.tierstream.controller.membership;
 
-import io.tierstream.controller.ControllerConfig;
+import io.tierstream.controller.config.ControllerConfig;
 import io.tierstream.controller.state.ClusterState;
 import io.tierstream.controller.state.Command.Assignment;
 import io.tierstream.controller.state.Command.UpdateCluster;

@@ -1,6 +1,6 @@
 package io.tierstream.controller.scaling;
 
-import io.tierstream.controller.ControllerConfig;
+import io.tierstream.controller.config.ControllerConfig;
 import io.tierstream.controller.state.Command.StartEpoch;
 import io.tierstream.controller.state.MetadataState;
 import io.tierstream.controller.state.Operation;

@@ -1,6 +1,6 @@
 package io.tierstream.controller.scaling;
 
-import io.tierstream.controller.ControllerConfig;
+import io.tierstream.controller.config.ControllerConfig;
 import io.tierstream.controller.scaling.SplitPlanner.Part;
 import io.tierstream.controller.state.Command.NewSegment;
 import io.tierstream.controller.state.Command.Replacement;

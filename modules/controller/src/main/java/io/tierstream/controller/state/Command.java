@@ -7,9 +7,9 @@ import io.tierstream.protocol.message.RestoreMessage.BeginRestore;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ClusterView.Member;
 import io.tierstream.protocol.model.LineageMark;
+import io.tierstream.protocol.model.Permission;
 import io.tierstream.protocol.model.Priority;
 import io.tierstream.protocol.model.StreamConfig;
-import io.tierstream.protocol.security.Permission;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -11,7 +11,7 @@ import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.Generations;
 import io.tierstream.protocol.model.TierstreamException;
-import io.tierstream.protocol.security.TokenTable;
+import io.tierstream.protocol.model.TokenTable;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;

@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tierstream.controller.ControllerConfig;
+import io.tierstream.controller.config.ControllerConfig;
 import io.tierstream.protocol.model.Address;
 import java.time.Duration;
 import java.util.List;

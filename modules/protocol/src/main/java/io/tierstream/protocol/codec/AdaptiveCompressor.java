@@ -1,7 +1,7 @@
 package io.tierstream.protocol.codec;
 
 import io.netty.buffer.ByteBuf;
-import io.tierstream.protocol.runtime.EventLoop;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,9 +23,9 @@ public final class AdaptiveCompressor {
     private int skipCount;
     private int remainingSkipCount;
 
-    /** Does what {@link #tryCompress} does, unless {@code loop}, on which it is called, is busy. */
-    public @Nullable ByteBuf tryCompressIfIdle(EventLoop loop, ByteBuf original) {
-        return original.readableBytes() >= MIN_ORIGINAL_BYTES && loop.getCpuPercent() < MAX_IDLE_CPU_PERCENT
+    /** Does what {@link #tryCompress} does, unless {@code cpuPercent} shows that the calling loop is busy. */
+    public @Nullable ByteBuf tryCompressIfIdle(IntSupplier cpuPercent, ByteBuf original) {
+        return original.readableBytes() >= MIN_ORIGINAL_BYTES && cpuPercent.getAsInt() < MAX_IDLE_CPU_PERCENT
                 ? tryCompress(original)
                 : null;
     }

@@ -2,10 +2,10 @@ package io.tierstream.protocol.message;
 
 import io.tierstream.protocol.codec.TypeId;
 import io.tierstream.protocol.model.Bytes;
-import io.tierstream.protocol.security.Permission;
-import io.tierstream.protocol.security.Token;
-import io.tierstream.protocol.security.TokenInfo;
-import io.tierstream.protocol.security.TokenTable;
+import io.tierstream.protocol.model.Permission;
+import io.tierstream.protocol.model.Token;
+import io.tierstream.protocol.model.TokenInfo;
+import io.tierstream.protocol.model.TokenTable;
 import java.util.List;
 
 /** Authentication, the controller's token requests, and the exchange of the token table between nodes. */

@@ -1,8 +1,8 @@
 package io.tierstream.protocol.security;
 
-import static io.tierstream.protocol.security.Right.ADMIN;
-import static io.tierstream.protocol.security.Right.APPEND;
-import static io.tierstream.protocol.security.Right.READ;
+import static io.tierstream.protocol.model.Right.ADMIN;
+import static io.tierstream.protocol.model.Right.APPEND;
+import static io.tierstream.protocol.model.Right.READ;
 
 import io.tierstream.protocol.message.AppendMessage;
 import io.tierstream.protocol.message.ControllerMessage;

@@ -5,6 +5,7 @@ import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.SecurityMessage.Authenticate;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.model.TokenInfo;
 import io.tierstream.protocol.runtime.Connection;
 import io.tierstream.protocol.runtime.ConnectionHandler;
 import io.tierstream.protocol.runtime.EventLoop;

@@ -1,6 +1,7 @@
 package io.tierstream.protocol.security;
 
 import io.netty.handler.ssl.SslContext;
+import io.tierstream.protocol.model.Token;
 import org.jspecify.annotations.Nullable;
 
 /**

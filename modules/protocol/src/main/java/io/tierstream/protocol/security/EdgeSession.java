@@ -1,5 +1,7 @@
 package io.tierstream.protocol.security;
 
+import io.tierstream.protocol.model.Permission;
+import io.tierstream.protocol.model.TokenInfo;
 import io.tierstream.protocol.runtime.EventLoop;
 import java.util.List;
 import java.util.function.BooleanSupplier;

@@ -3,6 +3,7 @@ package io.tierstream.protocol.security;
 import io.netty.buffer.ByteBufAllocator;
 import io.tierstream.protocol.message.SecurityMessage.Authenticate;
 import io.tierstream.protocol.model.Address;
+import io.tierstream.protocol.model.Token;
 import io.tierstream.protocol.runtime.Connection;
 import io.tierstream.protocol.runtime.ConnectionHandler;
 import io.tierstream.protocol.runtime.EventLoop;

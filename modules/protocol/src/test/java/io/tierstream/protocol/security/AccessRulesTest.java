@@ -6,6 +6,7 @@ import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.SecurityMessage;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.model.Token;
 import java.util.Arrays;
 import java.util.Random;
 import java.util.stream.Stream;

@@ -1,7 +1,7 @@
 package io.tierstream.server.scratch;
 
 import io.tierstream.client.reader.ReadMemory;
-import io.tierstream.controller.ControllerConfig;
+import io.tierstream.controller.config.ControllerConfig;
 import io.tierstream.journal.JournalConfig;
 import io.tierstream.kafka.KafkaConfig;
 import io.tierstream.kafka.KafkaListener;
@@ -16,9 +16,9 @@ import io.tierstream.protocol.security.EdgeSecurity;
 import io.tierstream.server.NodeAssembly;
 import io.tierstream.server.NodeResources;
 import io.tierstream.server.NodeSpec;
-import io.tierstream.store.HistoryConfig;
-import io.tierstream.store.StoreConfig;
-import io.tierstream.store.catalog.CatalogConfig;
+import io.tierstream.store.config.CatalogConfig;
+import io.tierstream.store.config.HistoryConfig;
+import io.tierstream.store.config.StoreConfig;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

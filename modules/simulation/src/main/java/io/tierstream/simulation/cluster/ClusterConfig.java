@@ -1,13 +1,13 @@
 package io.tierstream.simulation.cluster;
 
-import io.tierstream.controller.ControllerConfig;
-import io.tierstream.controller.ControllerConfig.Scaling;
-import io.tierstream.controller.ControllerConfig.Voter;
+import io.tierstream.controller.config.ControllerConfig;
+import io.tierstream.controller.config.ControllerConfig.Scaling;
+import io.tierstream.controller.config.ControllerConfig.Voter;
 import io.tierstream.journal.JournalConfig;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.simulation.swarm.Choices;
-import io.tierstream.store.StoreConfig;
-import io.tierstream.store.catalog.CatalogConfig;
+import io.tierstream.store.config.CatalogConfig;
+import io.tierstream.store.config.StoreConfig;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;

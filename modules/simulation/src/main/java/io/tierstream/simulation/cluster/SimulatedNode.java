@@ -8,7 +8,7 @@ import io.tierstream.server.NodeAssembly;
 import io.tierstream.server.NodeResources;
 import io.tierstream.server.NodeSpec;
 import io.tierstream.simulation.swarm.Choices;
-import io.tierstream.store.HistoryConfig;
+import io.tierstream.store.config.HistoryConfig;
 import io.tierstream.testkit.SimulatedConsensus;
 import io.tierstream.testkit.SimulatedDisk;
 import io.tierstream.testkit.SimulatedObjectStore;

@@ -1,6 +1,6 @@
 package io.tierstream.simulation.workload;
 
-import static io.tierstream.simulation.swarm.ProgressWaiter.waitForProgress;
+import static io.tierstream.simulation.workload.ProgressWaiter.waitForProgress;
 
 import io.tierstream.client.GroupDescription;
 import io.tierstream.client.GroupOptions;

@@ -1,6 +1,7 @@
 package io.tierstream.store.catalog;
 
 import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.store.config.CatalogConfig;
 import io.tierstream.store.index.BucketClient;
 import io.tierstream.store.index.IndexReader;
 import io.tierstream.store.index.PageCache;

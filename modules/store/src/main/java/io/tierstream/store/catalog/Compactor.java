@@ -8,6 +8,7 @@ import io.tierstream.chunk.EncodedChunk;
 import io.tierstream.chunk.SliceInput;
 import io.tierstream.chunk.SliceReader;
 import io.tierstream.protocol.model.Slice;
+import io.tierstream.store.config.CatalogConfig;
 import io.tierstream.store.index.IndexEntry.SliceEntry;
 import io.tierstream.store.index.IndexRange;
 import io.tierstream.store.index.Tasks;

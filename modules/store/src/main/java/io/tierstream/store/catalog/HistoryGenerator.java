@@ -12,6 +12,7 @@ import io.tierstream.protocol.event.EventBlock;
 import io.tierstream.protocol.event.EventRecord;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.Slice;
+import io.tierstream.store.config.CatalogConfig;
 import io.tierstream.store.index.FrameCodec;
 import io.tierstream.store.index.IndexEntry;
 import io.tierstream.store.index.IndexEntry.SliceEntry;

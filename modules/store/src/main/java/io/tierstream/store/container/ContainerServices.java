@@ -99,7 +99,8 @@ final class ContainerServices {
         this.queries = new StreamQueries(context.state());
         this.groupService = new GroupService(context);
         this.retention = new RetentionService(context, appendService, groupService, readService, target.objectStore());
-        this.restore = new RestoreService(context, catalog, lifecycle, groupService, retention, target, clusterId);
+        this.restore = new RestoreService(
+                context, catalog, lifecycle::recreateSegments, groupService, retention, target, clusterId);
     }
 
     @Nullable

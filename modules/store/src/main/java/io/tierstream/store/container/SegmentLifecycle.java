@@ -31,7 +31,7 @@ import java.util.Comparator;
 import java.util.List;
 
 /** The steps of a scaling operation in one container. Each is idempotent, and a delayed one cannot undo a later one. */
-public final class SegmentLifecycle {
+final class SegmentLifecycle {
     private final ContainerContext context;
     private final AppendService appendService;
     private final ReadService readService;
@@ -71,7 +71,7 @@ public final class SegmentLifecycle {
     }
 
     /** Creates and activates, without events, those segments of a restored stream's start that the manifest lacks. */
-    public void recreateSegments(RecreateSegments request) {
+    void recreateSegments(RecreateSegments request) {
         addSegments(request.stream(), List.of(), request.segments());
         var handoff = new Handoff(0, request.startMicros(), List.of(), null);
         request.segments().forEach(info -> activateSegment(info.segmentId(), List.of(handoff)));

@@ -3,7 +3,7 @@ package io.tierstream.store.container;
 import io.tierstream.protocol.log.ContainerLog;
 import io.tierstream.protocol.runtime.ObjectStore;
 import io.tierstream.protocol.runtime.ServiceRegistry;
-import io.tierstream.store.StoreConfig;
+import io.tierstream.store.config.StoreConfig;
 import java.util.concurrent.Executor;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;

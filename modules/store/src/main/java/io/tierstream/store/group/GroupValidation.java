@@ -10,7 +10,7 @@ import io.tierstream.protocol.model.SegmentFrontier;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.SegmentPosition;
 import io.tierstream.protocol.model.TierstreamException;
-import io.tierstream.protocol.security.TokenInfo;
+import io.tierstream.protocol.model.TokenInfo;
 import io.tierstream.store.state.GroupState;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -2,7 +2,7 @@ package io.tierstream.store.log;
 
 import io.tierstream.protocol.log.ContainerLog;
 import io.tierstream.protocol.model.Priority;
-import io.tierstream.store.StoreConfig;
+import io.tierstream.store.config.StoreConfig;
 import java.util.function.LongSupplier;
 
 /** One container's share of the node's memory and of the journal space, which changes as containers move. */

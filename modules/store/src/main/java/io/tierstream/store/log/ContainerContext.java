@@ -2,7 +2,7 @@ package io.tierstream.store.log;
 
 import io.tierstream.protocol.log.ContainerLog;
 import io.tierstream.protocol.runtime.EventLoop;
-import io.tierstream.store.StoreConfig;
+import io.tierstream.store.config.StoreConfig;
 import io.tierstream.store.state.ContainerState;
 
 /** What the parts of one recovered container share. All of it is confined to {@code loop}. */

@@ -45,7 +45,7 @@ public final class EntryCompressor {
         }
         compressed.partBytes += blocks.readableBytes();
         return compressed.partBytes <= (long) PARTIAL_COMPRESSION_FACTOR * compressed.originalBytes
-                ? partCompressor.tryCompressIfIdle(loop, blocks)
+                ? partCompressor.tryCompressIfIdle(loop::getCpuPercent, blocks)
                 : null;
     }
 

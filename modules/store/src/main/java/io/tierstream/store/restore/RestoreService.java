@@ -27,7 +27,6 @@ import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.runtime.ObjectStore;
 import io.tierstream.store.catalog.Catalog;
 import io.tierstream.store.catalog.CatalogManifest;
-import io.tierstream.store.container.SegmentLifecycle;
 import io.tierstream.store.group.GroupService;
 import io.tierstream.store.index.BucketClient;
 import io.tierstream.store.index.Tasks;
@@ -46,6 +45,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -56,7 +56,7 @@ public final class RestoreService {
     private final ContainerContext context;
     private final ContainerState state;
     private final Catalog catalog;
-    private final SegmentLifecycle lifecycle;
+    private final Consumer<RecreateSegments> segmentCreator;
     private final GroupService groups;
     private final RetentionService retention;
     private final ObjectStore objectStore;
@@ -66,7 +66,7 @@ public final class RestoreService {
     public RestoreService(
             ContainerContext context,
             Catalog catalog,
-            SegmentLifecycle lifecycle,
+            Consumer<RecreateSegments> segmentCreator,
             GroupService groups,
             RetentionService retention,
             TieringTarget target,
@@ -74,7 +74,7 @@ public final class RestoreService {
         this.context = context;
         this.state = context.state();
         this.catalog = catalog;
-        this.lifecycle = lifecycle;
+        this.segmentCreator = segmentCreator;
         this.groups = groups;
         this.retention = retention;
         this.objectStore = target.objectStore();
@@ -92,7 +92,7 @@ public final class RestoreService {
                 catalog.listSegmentIds(streamId, fromSegmentId).thenApply(SegmentIds::new);
             case FindSegmentTails(long streamId, List<Long> segmentIds) -> findTails(streamId, segmentIds);
             case RecreateSegments recreate -> {
-                lifecycle.recreateSegments(recreate);
+                segmentCreator.accept(recreate);
                 yield CompletableFuture.completedFuture(new Success());
             }
             case RewindGroups(long streamId, List<SegmentPosition> ends) -> {

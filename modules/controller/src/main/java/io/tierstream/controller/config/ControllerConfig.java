@@ -1,4 +1,4 @@
-package io.tierstream.controller;
+package io.tierstream.controller.config;
 
 import io.tierstream.protocol.model.Address;
 import java.time.Duration;

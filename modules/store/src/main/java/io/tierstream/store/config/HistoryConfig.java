@@ -1,4 +1,4 @@
-package io.tierstream.store;
+package io.tierstream.store.config;
 
 /**
  * The budgets of a {@link HistoryService}.

@@ -1,4 +1,4 @@
-package io.tierstream.protocol.security;
+package io.tierstream.protocol.model;
 
 import java.util.Locale;
 

@@ -1,4 +1,4 @@
-package io.tierstream.protocol.security;
+package io.tierstream.protocol.model;
 
 /** What a token may do with a stream. Encoded by ordinal: add constants only at the end. */
 public enum Right {

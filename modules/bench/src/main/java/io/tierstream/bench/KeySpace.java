@@ -1,4 +1,4 @@
-package io.tierstream.bench.load;
+package io.tierstream.bench;
 
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;

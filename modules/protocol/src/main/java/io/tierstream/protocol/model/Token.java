@@ -1,8 +1,5 @@
-package io.tierstream.protocol.security;
+package io.tierstream.protocol.model;
 
-import io.tierstream.protocol.model.Bytes;
-import io.tierstream.protocol.model.ErrorCode;
-import io.tierstream.protocol.model.TierstreamException;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;

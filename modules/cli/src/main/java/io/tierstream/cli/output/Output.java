@@ -1,4 +1,4 @@
-package io.tierstream.cli;
+package io.tierstream.cli.output;
 
 import io.tierstream.text.JsonText;
 import java.io.IOException;

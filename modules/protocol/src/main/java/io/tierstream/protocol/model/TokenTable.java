@@ -1,9 +1,5 @@
-package io.tierstream.protocol.security;
+package io.tierstream.protocol.model;
 
-import io.tierstream.protocol.model.Bytes;
-import io.tierstream.protocol.model.ErrorCode;
-import io.tierstream.protocol.model.Limits;
-import io.tierstream.protocol.model.TierstreamException;
 import java.security.MessageDigest;
 import java.util.List;
 import java.util.regex.Pattern;

@@ -1,4 +1,4 @@
-package io.tierstream.simulation.swarm;
+package io.tierstream.simulation.workload;
 
 import io.tierstream.simulation.history.Violation;
 import io.tierstream.testkit.SimulatedWorld;

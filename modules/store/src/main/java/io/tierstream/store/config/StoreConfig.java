@@ -1,6 +1,5 @@
-package io.tierstream.store;
+package io.tierstream.store.config;
 
-import io.tierstream.store.catalog.CatalogConfig;
 import java.util.concurrent.TimeUnit;
 
 /**

@@ -1,4 +1,4 @@
-package io.tierstream.store.catalog;
+package io.tierstream.store.config;
 
 import java.util.concurrent.TimeUnit;
 

@@ -1,6 +1,8 @@
-package io.tierstream.bench;
+package io.tierstream.bench.scenario;
 
-import io.tierstream.bench.scenario.RunSettings;
+import io.tierstream.bench.BenchCluster;
+import io.tierstream.bench.BenchOptions;
+import io.tierstream.bench.Report;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
 import java.io.IOException;
