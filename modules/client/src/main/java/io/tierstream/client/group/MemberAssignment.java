@@ -82,6 +82,7 @@ final class MemberAssignment implements SegmentReader.Listener {
         this.filtered = !keys.equals(ReaderOptions.DEFAULT);
         var filter = new EventFilter(keys, stream.getStream().config().routing());
         this.reader = new SegmentReader(stream.cluster(), workers, filter, options.bufferBytes(), this);
+        reader.setStartTime(stream.initialLayout().startTimeMicros());
         reader.setSpeed(selection.speed());
     }
 

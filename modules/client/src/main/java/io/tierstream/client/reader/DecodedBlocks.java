@@ -76,7 +76,7 @@ final class DecodedBlocks {
     /**
      * Adds the events of {@code block} from the cursor's position on to {@code output}, and advances the cursor.
      *
-     * @throws TierstreamException if the block leaves a gap
+     * @throws TierstreamException if the block leaves a gap, or has expired
      */
     void selectEvents(Block block, SegmentCursor cursor, List<Event> output) {
         long startOffset = cursor.getOffset();
@@ -86,6 +86,7 @@ final class DecodedBlocks {
         for (int index = block.firstEventIndex; index < block.endEventIndex; index++) {
             Event event = events.get(index);
             if (whole || (event.offset() >= startOffset && event.offset() < endOffset)) {
+                cursor.checkRetained(block.appendTimeMicros);
                 output.add(event);
             }
         }

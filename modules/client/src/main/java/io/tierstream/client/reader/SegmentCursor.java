@@ -16,6 +16,7 @@ final class SegmentCursor {
     private final TimeBounds times;
     private long offset;
     private long endOffset = Long.MAX_VALUE;
+    private long startMicros = Long.MIN_VALUE;
     private boolean seeking;
     private int missingSliceCount;
 
@@ -101,6 +102,21 @@ final class SegmentCursor {
                     ErrorCode.DATA_CORRUPT,
                     "segmentId=%d is sealed at endOffset=%d, before the reader's offset=%d"
                             .formatted(segment.segmentId(), sealedLength, offset));
+        }
+    }
+
+    /** Records that the events before {@code timeMicros} have expired. */
+    void raiseStartTime(long timeMicros) {
+        startMicros = Math.max(startMicros, timeMicros);
+    }
+
+    /** Throws {@code DATA_EXPIRED} if an event with {@code appendTimeMicros} must not be delivered. */
+    void checkRetained(long appendTimeMicros) {
+        if (appendTimeMicros < startMicros) {
+            throw new TierstreamException(
+                    ErrorCode.DATA_EXPIRED,
+                    "the next event of segmentId=%d has expired: appendTimeMicros=%d precedes startMicros=%d"
+                            .formatted(segment.segmentId(), appendTimeMicros, startMicros));
         }
     }
 

@@ -39,6 +39,7 @@ public final class SegmentReader {
 
     private @Nullable Pacer pacer;
     private @Nullable StreamCut endCut;
+    private long startMicros = Long.MIN_VALUE;
     private boolean closed;
 
     /** The consumer. Called on the loop. */
@@ -65,6 +66,11 @@ public final class SegmentReader {
         this.listener = listener;
         this.tailBudgetBytes = bufferBytes / 4;
         this.slices = new SlicePipeline(cluster, workers, this, filter, bufferBytes - tailBudgetBytes);
+    }
+
+    /** Fails the reader at an event before {@code timeMicros}, of which containers may learn later. Call it first. */
+    public void setStartTime(long timeMicros) {
+        startMicros = timeMicros;
     }
 
     /** Paces the events by their append times, unless {@code speed} is null. Call it before any segment is started. */
@@ -94,6 +100,7 @@ public final class SegmentReader {
             return;
         }
         var cursor = new SegmentCursor(segment, offset, filter.getTimes());
+        cursor.raiseStartTime(startMicros);
         if (endCut != null) {
             cursor.limitTo(endCut);
         }

@@ -1,5 +1,6 @@
 package io.tierstream.client.reader;
 
+import io.tierstream.client.Event;
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.cluster.Futures;
 import io.tierstream.protocol.message.ReadMessage.TieredSlices;
@@ -250,13 +251,17 @@ final class SlicePipeline {
             handleFailure(run, read.failure);
             return;
         }
+        List<Event> events = Objects.requireNonNull(read.result).events();
         try {
+            if (!events.isEmpty()) {
+                run.cursor.checkRetained(events.get(0).appendTimeMicros());
+            }
             run.cursor.advance(read.slice.firstOffset(), read.slice.getEndOffset(), read.slice.lastAppendTimeMicros());
-        } catch (TierstreamException gap) {
-            reader.fail(gap);
+        } catch (TierstreamException error) {
+            reader.fail(error);
             return;
         }
-        reader.deliverEvents(Objects.requireNonNull(read.result).events(), read.reservedBytes, () -> {
+        reader.deliverEvents(events, read.reservedBytes, () -> {
             resizeReservation(read, 0);
             advanceReads();
         });

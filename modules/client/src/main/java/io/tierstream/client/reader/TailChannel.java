@@ -100,6 +100,7 @@ final class TailChannel implements OwnerConnection.Listener {
         if (message instanceof TieredSlices tiered) {
             SegmentCursor cursor = cursors.remove(tiered.segmentId());
             if (cursor != null) {
+                cursor.raiseStartTime(tiered.startMicros());
                 reader.readSlices(cursor, tiered.slices());
             }
         } else if (message instanceof EndTimeReached reached) {

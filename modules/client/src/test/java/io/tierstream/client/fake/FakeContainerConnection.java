@@ -221,7 +221,7 @@ final class FakeContainerConnection implements ConnectionHandler {
                 .toList();
         if (!slices.isEmpty()) {
             subscriptions.remove(segmentId);
-            connection.send(new TieredSlices(segmentId, slices));
+            connection.send(new TieredSlices(segmentId, slices, cluster.startTimeMicros));
             return;
         }
         long offset = Math.max(subscription.offset(), segment.getTieredOffset());

@@ -59,9 +59,11 @@ public sealed interface ReadMessage extends Message {
     /**
      * The next events of the segment are in object storage. The reader fetches these consecutive slices, of which the
      * first may start before its position, and then subscribes again at the end of the last one.
+     *
+     * @param startMicros the stream's start time. The first slice can begin with earlier events, which have expired.
      */
     @TypeId(24)
-    record TieredSlices(long segmentId, List<Slice> slices) implements ReadMessage {}
+    record TieredSlices(long segmentId, List<Slice> slices, long startMicros) implements ReadMessage {}
 
     /**
      * The segment is sealed at {@code endOffset}, and the subscription has received or skipped everything.

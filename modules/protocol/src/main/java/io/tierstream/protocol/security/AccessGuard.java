@@ -128,8 +128,10 @@ final class AccessGuard implements Connection, ConnectionHandler {
                 authorizer.forgetSubscription(tiered.segmentId());
                 sendWhenChecked(authorizer
                         .checkDescribedSegment(tiered.segmentId())
-                        .thenApply(name ->
-                                new TieredSlices(tiered.segmentId(), authorizer.signSlices(name, tiered.slices()))));
+                        .thenApply(name -> new TieredSlices(
+                                tiered.segmentId(),
+                                authorizer.signSlices(name, tiered.slices()),
+                                tiered.startMicros())));
             } else if (message instanceof SegmentEnd end) {
                 authorizer.forgetSubscription(end.segmentId());
                 sendWhenChecked(

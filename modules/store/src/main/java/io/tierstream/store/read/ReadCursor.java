@@ -94,11 +94,7 @@ public final class ReadCursor {
                 subscriptions.put(request.segmentId(), new Subscription(request));
                 unresolvedIds.add(request.segmentId());
             }
-            case Unsubscribe(long segmentId) -> {
-                subscriptions.remove(segmentId);
-                lookups.remove(segmentId);
-                unresolvedIds.remove(segmentId);
-            }
+            case Unsubscribe(long segmentId) -> removeSubscription(segmentId);
             case GrantCredit(long byteCount)
             when byteCount >= 0 ->
                 creditBytes = Math.min(creditBytes + Math.min(byteCount, MAX_CREDIT_BYTES), MAX_CREDIT_BYTES);
@@ -109,6 +105,12 @@ public final class ReadCursor {
                                 .formatted(message, MAX_SUBSCRIPTIONS));
         }
         scheduleResume(0); // Many subscriptions that arrive together then share one scan.
+    }
+
+    private void removeSubscription(long segmentId) {
+        subscriptions.remove(segmentId);
+        lookups.remove(segmentId);
+        unresolvedIds.remove(segmentId);
     }
 
     void invalidateSubscription(long segmentId) {
@@ -291,7 +293,14 @@ public final class ReadCursor {
             if (subscription == null) {
                 continue;
             }
+            Segment segment = context.state().findSegment(subscription.getSegmentId());
             if (subscription.consumeBlock(entry, index)) {
+                if (segment != null
+                        && subscription.needsExpiredEvent(segment, EventBlock.getAppendTimeMicros(entry, index))) {
+                    removeSubscription(segment.getId());
+                    connection.send(subscription.createExpiredFailure(segment));
+                    continue;
+                }
                 if (!selectedRanges.isEmpty() && selectedRanges.topInt() == index) {
                     selectedRanges.popInt();
                 } else {
@@ -300,7 +309,6 @@ public final class ReadCursor {
                 selectedRanges.add(blockEndIndex);
                 selectedBytes += blockEndIndex - index;
             }
-            Segment segment = context.state().findSegment(subscription.getSegmentId());
             if (segment == null || subscription.isAtEnd(segment)) {
                 unresolvedIds.add(subscription.getSegmentId());
             }

@@ -2,10 +2,12 @@ package io.tierstream.store.read;
 
 import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.event.EventBlock;
+import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.ReadMessage;
 import io.tierstream.protocol.message.ReadMessage.EndTimeReached;
 import io.tierstream.protocol.message.ReadMessage.SegmentEnd;
 import io.tierstream.protocol.message.ReadMessage.Subscribe;
+import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.store.state.ContainerState;
 import io.tierstream.store.state.Run;
 import io.tierstream.store.state.Segment;
@@ -70,6 +72,20 @@ final class Subscription {
         }
         offset = endOffset;
         return EventBlock.getAppendTimeMicros(entry, blockIndex) >= minAppendTimeMicros;
+    }
+
+    /** Returns whether an event with {@code appendTimeMicros} is in the reader's time range, but before the stream's start. */
+    boolean needsExpiredEvent(Segment segment, long appendTimeMicros) {
+        return appendTimeMicros < segment.getStartMicros()
+                && appendTimeMicros >= minAppendTimeMicros
+                && appendTimeMicros < endTimeMicros;
+    }
+
+    Failure createExpiredFailure(Segment segment) {
+        return new Failure(
+                ErrorCode.DATA_EXPIRED,
+                "the next events of stream=%s in segmentId=%d have expired; a reader or group must start again"
+                        .formatted(segment.getStream().name(), segmentId));
     }
 
     boolean isAtEnd(Segment segment) {

@@ -3,7 +3,6 @@ package io.tierstream.store.read;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.ReadMessage.TieredSlices;
-import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Slice;
 import io.tierstream.store.catalog.Catalog;
 import io.tierstream.store.state.ContainerState;
@@ -52,13 +51,11 @@ final class TieredLookup {
     /** Slices before the first one were skipped for their age, or dropped. A dropped slice ends before the start time. */
     private static Message createSlicesMessage(Subscription subscription, Segment segment, List<Slice> slices) {
         if (slices.isEmpty()
+                || subscription.needsExpiredEvent(segment, slices.getFirst().lastAppendTimeMicros())
                 || (slices.getFirst().firstOffset() > subscription.getOffset()
                         && subscription.getMinAppendTimeMicros() < segment.getStartMicros())) {
-            return new Failure(
-                    ErrorCode.DATA_EXPIRED,
-                    "the events of stream=%s at offset=%d of segmentId=%d have expired; a reader or group must start again"
-                            .formatted(segment.getStream().name(), subscription.getOffset(), segment.getId()));
+            return subscription.createExpiredFailure(segment);
         }
-        return new TieredSlices(segment.getId(), slices);
+        return new TieredSlices(segment.getId(), slices, segment.getStartMicros());
     }
 }
