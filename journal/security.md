@@ -17,6 +17,28 @@ The append path had to stay free of per-event cost, and message types were being
 | Writer ids and groups | A namespace for each principal | An owner field: the first user of a name could block all others |
 | Quota | Each container paces; the controller divides the rate with its load polls | A fixed share for each segment: skewed keys would get a fraction of the quota |
 
+## Revocation
+
+A node that was cut off from the voters accepted a revoked token for as long as that lasted, after `token revoke` had succeeded. Such a node
+cannot tell the partition from a controller without quorum, during which it must keep serving.
+
+| Option | Outcome |
+| --- | --- |
+| A lease from the controller | Stops appends and reads without a quorum. Rejected without building it |
+| Wait for every node | Needs no clock, but one dead node blocks every revocation, and an isolated one serves the bucket without end. Rejected without building it |
+| The table version in journal messages | Fences appends, but not reads of tiered slices. Rejected without building it |
+| A lease from any other node, whose answer carries its table | Chosen. Once all nodes but one have the table, that one has it too or loses its lease |
+
+Requiring two peers would excuse two silent nodes, but two nodes are a journal majority and must keep serving. The cost is that a lone survivor refuses
+even `cluster status`, and with `journal.replication-factor=1` and several voters also the appends that it could commit.
+
+A token that revokes itself lost its connection before the answer, now that the answer follows the closing. The guard keeps that one
+connection for its pending responses.
+
+A restored cluster accepted token 0 again, since its hash is in the security directory and its revocation was only in the lost controller.
+Storing the whole table in the bucket would make every revocation wait for the object store. Demanding a new token 0 for every restore would add
+a step to recoveries that need none. One marker object, written only for token 0, does neither.
+
 ## Wrong guesses
 
 - The first signature covered the whole `Slice`. Key-range reads fetch parts of a slice, so it covers the byte range instead.

@@ -128,6 +128,6 @@ public interface Admin {
     /** Returns the valid tokens in id order. */
     List<TokenInfo> listTokens();
 
-    /** Revokes a token durably. Each node closes its connections on learning of it, normally within 300 ms. */
+    /** Revokes a token durably, and returns once no node accepts it. A timeout names the nodes that still may. */
     void revokeToken(long tokenId);
 }

@@ -68,6 +68,7 @@ import java.util.function.Supplier;
 final class Leader {
     private static final int STREAMS_PER_PAGE = 1000;
 
+    private final EventLoop loop;
     private final int nodeId;
     private final MetadataState state;
     private final FailureDetector detector;
@@ -88,6 +89,7 @@ final class Leader {
             FailureDetector detector,
             ConsensusLog log,
             ContainerClient containers) {
+        this.loop = loop;
         this.nodeId = nodeId;
         this.state = state;
         this.detector = detector;
@@ -142,7 +144,11 @@ final class Leader {
             case CreateToken create ->
                 proposer.submitCommand(
                         new Command.AddToken(create.principal(), create.permissions(), create.secretHash()), reply);
-            case RevokeToken(long tokenId) -> proposer.submitCommand(new Command.RemoveToken(tokenId), reply);
+            case RevokeToken(long tokenId) ->
+                proposer.submitCommand(
+                        new Command.RemoveToken(tokenId),
+                        Replies.continueOnSuccess(
+                                reply, () -> new RevocationWaiter(loop, state, tokenId, reply).pollNodes()));
             case ListTokens _ ->
                 answerAfterBarrier(reply, () -> new Tokens(state.getTokens().listTokens()));
             case BeginRestore begin -> proposer.submitCommand(new Command.EnterGeneration(begin), reply);

@@ -3,50 +3,61 @@ package io.tierstream.controller;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Request;
 import io.tierstream.protocol.message.Message.Response;
-import io.tierstream.protocol.message.Message.Success;
 import io.tierstream.protocol.message.SecurityMessage.GetTokenTable;
 import io.tierstream.protocol.message.SecurityMessage.TokenTableCopy;
+import io.tierstream.protocol.message.SecurityMessage.TokenTableStatus;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.ClusterView;
-import io.tierstream.protocol.rpc.RequestChannel;
+import io.tierstream.protocol.model.TokenTable;
 import io.tierstream.protocol.runtime.Connection;
 import io.tierstream.protocol.runtime.ConnectionHandler;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.Service;
 import io.tierstream.protocol.runtime.ServiceRegistry;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
+import io.tierstream.protocol.security.AccessControl;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a node's copy of the token table current: it polls the copies of the voters, and on a voter the replicated state.
- * Any committed table with a greater version replaces the copy, so no step needs a quorum. Confined to the agent's loop,
- * construction included.
+ * Keeps a node's copy of the token table current: it polls the copies of the other nodes, and on a voter the replicated
+ * state. Any committed table with a greater version replaces the copy, so no step needs a quorum. Each answer of another
+ * node renews the lease on the copy, on which {@link RevocationWaiter} relies. Confined to the agent's loop, construction
+ * included.
  */
 public final class TokenSynchronizer implements ConnectionHandler {
-    private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-    private static final long POLL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+    static final long LEASE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private static final Logger LOG = LoggerFactory.getLogger(TokenSynchronizer.class);
+    private static final long UNLIMITED_LEASE_NANOS = Long.MAX_VALUE / 2;
+    private static final long SAVE_RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final int VOTER_POLLS_PER_MEMBER_POLL = 10;
 
     private final EventLoop loop;
     private final NodeAgent agent;
     private final @Nullable Controller controller;
     private final List<Address> configuredVoters;
-    private final Consumer<TokenTableCopy> listener;
+    private final AccessControl accessControl;
+    private final Function<TokenTableCopy, CompletableFuture<?>> saver;
     private final ServiceRegistry.Registration registration;
-    private final Map<Address, RequestChannel> channels = new LinkedHashMap<>();
-    private final Set<Address> polledAddresses = new HashSet<>();
+    private final TokenTablePoller poller;
     private @Nullable TokenTableCopy copy;
+    private long savedVersion = -1;
+    private long pollCount;
+    private long leaseEndNanos;
+    private boolean saving;
     private boolean closed;
 
     /**
-     * Starts to poll and to serve {@link Service#TOKEN_TABLE}.
+     * Starts to poll, to serve {@link Service#TOKEN_TABLE}, and to update {@code accessControl}.
      *
-     * @param savedCopy the last one that {@code listener} received before the node's restart
+     * @param savedCopy the last one that {@code saver} received before the node's restart
+     * @param saver makes a copy durable, one at a time
      */
     public TokenSynchronizer(
             EventLoop loop,
@@ -54,38 +65,58 @@ public final class TokenSynchronizer implements ConnectionHandler {
             NodeAgent agent,
             @Nullable Controller controller,
             List<Address> configuredVoters,
+            AccessControl accessControl,
             @Nullable TokenTableCopy savedCopy,
-            Consumer<TokenTableCopy> listener) {
+            Function<TokenTableCopy, CompletableFuture<?>> saver) {
         this.loop = loop;
         this.agent = agent;
         this.controller = controller;
         this.configuredVoters = configuredVoters;
-        this.copy = savedCopy;
-        this.listener = listener;
+        this.accessControl = accessControl;
+        this.saver = saver;
+        this.poller = new TokenTablePoller(loop);
+        this.leaseEndNanos = loop.getNanos();
         this.registration = registry.register(Service.TOKEN_TABLE, loop, _ -> this);
+        if (savedCopy != null) {
+            offerCopy(savedCopy);
+        }
         loop.execute(this::pollTables);
     }
 
     public void close() {
         closed = true;
         registration.cancel();
-        channels.values().forEach(RequestChannel::close);
+        poller.close();
     }
 
     @Override
     public void onMessage(Connection connection, Message message) {
         message.release();
         if (message instanceof Request(long requestId, GetTokenTable(long knownVersion))) {
-            connection.send(
-                    new Response(requestId, copy != null && getVersion() > knownVersion ? copy : new Success()));
+            var status = new TokenTableStatus(
+                    agent.getNodeId(),
+                    copy == null ? "" : copy.clusterId(),
+                    savedVersion,
+                    copy != null && getVersion() > knownVersion ? copy.table() : null);
+            connection.send(new Response(requestId, status));
         }
     }
 
     @Override
     public void onClosed(Connection connection) {}
 
+    /** A cluster with a single voter may have no second node. */
+    static boolean usesLeases(List<Address> voters) {
+        return voters.size() > 1;
+    }
+
     private long getVersion() {
         return copy == null ? -1 : copy.table().version();
+    }
+
+    private List<Address> getVoters() {
+        ClusterView view = agent.getView();
+        return view == null ? configuredVoters : view.voters();
     }
 
     private void pollTables() {
@@ -96,19 +127,35 @@ public final class TokenSynchronizer implements ConnectionHandler {
         if (controller != null && (controller.isLeader() || copy != null)) {
             offerCopy(controller.getTokenTable());
         }
+        publishLease();
+        getVoters().forEach(this::pollNode);
         ClusterView view = agent.getView();
-        for (Address address : view == null ? configuredVoters : view.voters()) {
-            if (polledAddresses.add(address)) {
-                channels.computeIfAbsent(address, _ -> new RequestChannel(loop, address, Service.TOKEN_TABLE))
-                        .sendRequest(new GetTokenTable(getVersion()), POLL_TIMEOUT_NANOS, result -> {
-                            polledAddresses.remove(address);
-                            if (result instanceof TokenTableCopy offered) {
-                                offerCopy(offered);
-                            }
-                        });
-            }
+        if (pollCount++ % VOTER_POLLS_PER_MEMBER_POLL == 0 && view != null) {
+            TokenTablePoller.listNodes(view).forEach(node -> pollNode(node.address()));
         }
-        loop.schedule(POLL_INTERVAL_NANOS, this::pollTables);
+        loop.schedule(TokenTablePoller.INTERVAL_NANOS, this::pollTables);
+    }
+
+    /** The lease counts from the request, since the answer may have been delayed for any time. */
+    private void pollNode(Address address) {
+        long endNanos = loop.getNanos() + LEASE_NANOS;
+        poller.pollNode(address, getVersion(), status -> {
+            TokenTable table = status.newerTable();
+            if (table != null) {
+                offerCopy(new TokenTableCopy(status.clusterId(), table));
+            }
+            if (status.nodeId() != agent.getNodeId()
+                    && copy != null
+                    && copy.clusterId().equals(status.clusterId())
+                    && endNanos - leaseEndNanos > 0) {
+                leaseEndNanos = endNanos;
+                publishLease();
+            }
+        });
+    }
+
+    private void publishLease() {
+        accessControl.setLeaseEnd(usesLeases(getVoters()) ? leaseEndNanos : loop.getNanos() + UNLIMITED_LEASE_NANOS);
     }
 
     private void offerCopy(TokenTableCopy offered) {
@@ -119,7 +166,34 @@ public final class TokenSynchronizer implements ConnectionHandler {
                 || offered.table().version() > getVersion();
         if (newer && !clusterId.isEmpty() && clusterId.equals(offered.clusterId())) {
             copy = offered;
-            listener.accept(offered);
+            accessControl.setTokenTable(offered.table());
+            if (!saving) {
+                saveCopy();
+            }
         }
+    }
+
+    private void saveCopy() {
+        if (closed) {
+            return;
+        }
+        saving = true;
+        TokenTableCopy saved = Objects.requireNonNull(copy);
+        var _ = saver.apply(saved)
+                .whenComplete((_, error) -> loop.execute(() -> {
+                    if (error != null) {
+                        LOG.warn(
+                                "Cannot save version={} of the token table: {}",
+                                saved.table().version(),
+                                error.toString());
+                        loop.schedule(SAVE_RETRY_DELAY_NANOS, this::saveCopy);
+                        return;
+                    }
+                    saving = false;
+                    savedVersion = saved.table().version();
+                    if (!saved.equals(copy)) {
+                        saveCopy();
+                    }
+                }));
     }
 }

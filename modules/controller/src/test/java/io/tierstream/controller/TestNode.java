@@ -4,7 +4,9 @@ import io.tierstream.controller.config.ControllerConfig;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Request;
 import io.tierstream.protocol.message.Message.Response;
+import io.tierstream.protocol.message.SecurityMessage.TokenTableCopy;
 import io.tierstream.protocol.model.Address;
+import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ClusterView.Ownership;
 import io.tierstream.protocol.model.ContainerStatus;
@@ -15,12 +17,15 @@ import io.tierstream.protocol.runtime.Connection;
 import io.tierstream.protocol.runtime.ConnectionHandler;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.Service;
+import io.tierstream.protocol.security.AccessControl;
 import io.tierstream.testkit.SimulatedProcess;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** One incarnation of a node: a real agent, a real controller on a voter, and fake containers. */
 final class TestNode implements NodeAgent.Listener {
@@ -34,6 +39,7 @@ final class TestNode implements NodeAgent.Listener {
     TierstreamException refusal;
     private final TestCluster cluster;
     private final EventLoop loop;
+    private final Controller controller;
     private final FakeContainers containers;
     private final Map<Integer, ContainerStatus> statuses = new TreeMap<>();
 
@@ -55,14 +61,29 @@ final class TestNode implements NodeAgent.Listener {
                 hasController ? List.of(Role.values()) : List.of(Role.JOURNAL, Role.STORE),
                 cluster.containerCapacity);
         agent = new NodeAgent(loop, info, clusterId, config, process.getServiceRegistry(), this);
-        if (hasController) {
-            new Controller(
-                    loop,
-                    config,
-                    process.getServiceRegistry(),
-                    agent,
-                    cluster.consensus.createFactory(nodeId, process));
-        }
+        controller = !hasController
+                ? null
+                : new Controller(
+                        loop,
+                        config,
+                        process.getServiceRegistry(),
+                        agent,
+                        cluster.consensus.createFactory(nodeId, process));
+    }
+
+    /** Starts to synchronize the token table, and returns the access control that follows it. */
+    AccessControl synchronizeTokens(TokenTableCopy savedCopy, Function<TokenTableCopy, CompletableFuture<?>> saver) {
+        var accessControl = new AccessControl(Bytes.EMPTY, Bytes.ofUtf8("slice key"), loop::getNanos);
+        new TokenSynchronizer(
+                loop,
+                process.getServiceRegistry(),
+                agent,
+                controller,
+                cluster.config.getVoterAddresses(),
+                accessControl,
+                savedCopy,
+                saver);
+        return accessControl;
     }
 
     @Override

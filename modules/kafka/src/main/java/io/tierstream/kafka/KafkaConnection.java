@@ -270,6 +270,7 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
             throw Errors.ILLEGAL_SASL_STATE.exception(
                     "the request needs SASL/PLAIN with a valid token as the password");
         }
+        session.checkLease();
         return session;
     }
 

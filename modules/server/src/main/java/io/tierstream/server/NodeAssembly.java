@@ -9,6 +9,7 @@ import io.tierstream.controller.config.ControllerConfig.Voter;
 import io.tierstream.journal.log.ReplicatedLogFactory;
 import io.tierstream.journal.replica.JournalReplica;
 import io.tierstream.protocol.message.SecurityMessage.TokenTableCopy;
+import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ContainerStatus;
 import io.tierstream.protocol.model.NodeInfo.Role;
@@ -16,10 +17,12 @@ import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.runtime.Disk;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.ObjectStore;
+import io.tierstream.protocol.security.AccessControl;
 import io.tierstream.store.HistoryService;
 import io.tierstream.store.SegmentStore;
 import io.tierstream.store.restore.BucketGuard;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +40,7 @@ public final class NodeAssembly {
     private final NodeResources resources;
     private final Listener listener;
     private final EventLoop controlLoop;
+    private final @Nullable Bytes initialSecretHash;
 
     // Confined to the control loop.
     private @Nullable NodeAgent agent;
@@ -66,8 +70,14 @@ public final class NodeAssembly {
         void onRefused(TierstreamException cause);
     }
 
-    /** Starts the components of the roles in {@code spec}. */
+    /** Starts the components of the roles in {@code spec}, for a node without security. */
     public NodeAssembly(NodeSpec spec, NodeResources resources, Listener listener) {
+        this(spec, resources, null, listener);
+    }
+
+    /** {@code initialSecretHash} is that of token 0, or null without security. */
+    NodeAssembly(NodeSpec spec, NodeResources resources, @Nullable Bytes initialSecretHash, Listener listener) {
+        this.initialSecretHash = initialSecretHash;
         this.spec = spec;
         this.resources = resources;
         this.listener = listener;
@@ -99,16 +109,23 @@ public final class NodeAssembly {
         controlLoop.execute(() -> requireNonNull(agent).setWarmingUp(warmingUp));
     }
 
-    /** Passes each newer token table to {@code tableListener}, on the control loop. Called once on a secured node. */
-    public void synchronizeTokens(@Nullable TokenTableCopy savedCopy, Consumer<TokenTableCopy> tableListener) {
+    /** Keeps {@code accessControl} current, and runs {@code diskWriter} on a worker. Called once on a secured node. */
+    public void synchronizeTokens(
+            AccessControl accessControl, @Nullable TokenTableCopy savedCopy, Consumer<TokenTableCopy> diskWriter) {
         controlLoop.execute(() -> tokenSynchronizer = new TokenSynchronizer(
                 controlLoop,
                 resources.registry(),
                 requireNonNull(agent),
                 controller,
                 spec.controller().getVoterAddresses(),
+                accessControl,
                 savedCopy,
-                tableListener));
+                copy -> CompletableFuture.runAsync(() -> diskWriter.accept(copy), resources.workers())
+                        .thenComposeAsync(
+                                _ -> bucket == null || copy.table().hasInitialToken()
+                                        ? CompletableFuture.completedFuture(null)
+                                        : bucket.recordInitialTokenRevocation(),
+                                controlLoop)));
     }
 
     /** Closes the components. {@code callback} runs once every loop has the task that closes its own. */
@@ -163,7 +180,8 @@ public final class NodeAssembly {
         }
         if (hasRole(Role.STORE)) {
             ObjectStore objectStore = requireNonNull(resources.objectStore(), "the store role needs an object store");
-            bucket = new BucketGuard(objectStore, controlLoop, spec.restoredClusterId(), listener::onRefused);
+            bucket = new BucketGuard(
+                    objectStore, controlLoop, spec.restoredClusterId(), initialSecretHash, listener::onRefused);
             store = createStore(bucket);
             history = new LoopConfined<>(
                     createLoop("history"),

@@ -82,10 +82,11 @@ public final class NodeProcess implements AutoCloseable {
                 new SecureRandom().nextLong(1, Long.MAX_VALUE),
                 dataDirectory.getClusterId(),
                 dataDirectory.getVoters());
-        this.assembly = new NodeAssembly(spec, openResources(spec.self()), new AssemblyListener());
+        this.assembly = new NodeAssembly(
+                spec, openResources(spec.self()), security.getInitialSecretHash(), new AssemblyListener());
         resources.addResource((AutoCloseable) () -> waitForCallback(assembly::close, CLOSE_TIMEOUT));
         resources.addResource(new MemoryGovernor(config.getValue(Settings.MEMORY_BUDGET), assembly::limitStoreMemory));
-        security.startTokenUpdates(assembly, dataDirectory, workers);
+        security.startTokenUpdates(assembly, dataDirectory);
         LOGGER.info("Started {}", spec.self());
     }
 

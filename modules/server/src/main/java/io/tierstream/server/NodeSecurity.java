@@ -2,7 +2,7 @@ package io.tierstream.server;
 
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.handler.ssl.ClientAuth;
-import io.tierstream.protocol.message.SecurityMessage.TokenTableCopy;
+import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.netty.NettyServer;
 import io.tierstream.protocol.netty.Tls;
 import io.tierstream.protocol.runtime.ServiceRegistry;
@@ -12,10 +12,8 @@ import io.tierstream.server.config.NodeConfig;
 import io.tierstream.server.config.Settings;
 import io.tierstream.server.security.SecurityDirectory;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
-import java.util.Objects;
-import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -66,30 +64,22 @@ final class NodeSecurity {
         return accessControl == null ? server : accessControl.guardRegistry(server);
     }
 
-    /** Accepts the tokens of the saved table at once, and applies and saves each newer one. */
-    void startTokenUpdates(NodeAssembly assembly, DataDirectory dataDirectory, Executor workers) throws IOException {
-        AccessControl control = accessControl;
-        if (control == null) {
-            return;
-        }
-        TokenTableCopy savedCopy = dataDirectory.loadTokenTable();
-        if (savedCopy != null) {
-            control.setTokenTable(savedCopy.table());
-        }
-        var latestCopy = new AtomicReference<TokenTableCopy>();
-        assembly.synchronizeTokens(savedCopy, copy -> {
-            control.setTokenTable(copy.table());
-            latestCopy.set(copy);
-            workers.execute(() -> saveLatestCopy(dataDirectory, latestCopy));
-        });
+    /** Returns the hash of the secret of token 0, or null while security is disabled. */
+    @Nullable
+    Bytes getInitialSecretHash() {
+        return accessControl == null ? null : accessControl.getInitialSecretHash();
     }
 
-    /** The workers run in no fixed order, so each saves the latest copy. */
-    private synchronized void saveLatestCopy(DataDirectory dataDirectory, AtomicReference<TokenTableCopy> latestCopy) {
-        try {
-            dataDirectory.saveTokenTable(Objects.requireNonNull(latestCopy.get()));
-        } catch (IOException exception) {
-            LOGGER.warn("Cannot save the token table: {}", exception.toString());
+    /** Starts from the saved table, and applies and saves each newer one. */
+    void startTokenUpdates(NodeAssembly assembly, DataDirectory dataDirectory) throws IOException {
+        if (accessControl != null) {
+            assembly.synchronizeTokens(accessControl, dataDirectory.loadTokenTable(), copy -> {
+                try {
+                    dataDirectory.saveTokenTable(copy);
+                } catch (IOException exception) {
+                    throw new UncheckedIOException(exception);
+                }
+            });
         }
     }
 }

@@ -32,6 +32,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -146,7 +147,41 @@ class SecuredClusterTest {
             other.startNode(1);
 
             assertFailure(ErrorCode.UNAUTHENTICATED, () -> other.connectClient(revoked));
+
+            other.startNode(2); // It renews the lease. Two restarted voters have no quorum without the third.
+            assertFailure(ErrorCode.UNAUTHENTICATED, () -> other.connectClient(revoked));
             other.connectClient(valid).close();
+        }
+    }
+
+    @Test
+    void restoreDoesNotReviveTheRevokedInitialToken(@TempDir Path directory) throws Exception {
+        String restoreSetting;
+        Token revoked;
+        try (var lost = new SecuredCluster(directory, 1)) {
+            Admin lostAdmin = lost.connectAdmin().getAdmin();
+            restoreSetting =
+                    "restore.cluster-id=" + lostAdmin.getClusterStatus().view().clusterId();
+            revoked = lost.adminToken;
+            lostAdmin.createStream("restored");
+            lostAdmin.flushStream("restored");
+            lost.createToken("operator", Permission.CLUSTER_ADMIN);
+            lostAdmin.revokeToken(revoked.tokenId());
+            assertFailure(ErrorCode.UNAUTHENTICATED, lostAdmin::listTokens);
+        }
+
+        try (var refused =
+                new SecuredCluster(directory, 1, restoreSetting, "data.directory=" + directory.resolve("refused"))) {
+            assertThat(refused.cluster.fatalErrors.poll(1, TimeUnit.MINUTES)).hasMessageContaining("revoked token 0");
+            refused.authority.replaceAdminToken();
+        }
+
+        try (var restored =
+                new SecuredCluster(directory, 1, restoreSetting, "data.directory=" + directory.resolve("restored"))) {
+            Admin restoredAdmin = restored.connectAdmin().getAdmin();
+            restoredAdmin.restoreCluster();
+            assertThat(restoredAdmin.listStreams()).extracting(StreamInfo::name).containsExactly("restored");
+            assertFailure(ErrorCode.UNAUTHENTICATED, () -> restored.connectClient(revoked));
         }
     }
 

@@ -43,6 +43,10 @@ public record TokenTable(long version, List<Entry> entries) {
                 .orElse(null);
     }
 
+    public boolean hasInitialToken() {
+        return entries.get(0).info.tokenId() == INITIAL_TOKEN_ID;
+    }
+
     public List<TokenInfo> listTokens() {
         return entries.stream().map(Entry::info).toList();
     }

@@ -3,6 +3,7 @@ package io.tierstream.protocol.rpc;
 import io.tierstream.protocol.message.ControllerMessage.Redirect;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Failure;
+import io.tierstream.protocol.message.SecurityMessage.RevokeToken;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ErrorCode;
@@ -80,6 +81,9 @@ public final class ControllerClient {
             // A silent leader is left quickly, and a slow request gets longer attempts as it ages.
             long attemptTimeoutNanos =
                     Math.min(Math.max(INITIAL_ATTEMPT_TIMEOUT_NANOS, getElapsedNanos() / 4), MAX_ATTEMPT_TIMEOUT_NANOS);
+            if (request instanceof RevokeToken) {
+                attemptTimeoutNanos += RevokeToken.MAX_WAIT.toNanos() + MAX_ATTEMPT_TIMEOUT_NANOS;
+            }
             Address address = target;
             RequestChannel channel =
                     channels.computeIfAbsent(address, key -> new RequestChannel(loop, key, Service.CONTROLLER));

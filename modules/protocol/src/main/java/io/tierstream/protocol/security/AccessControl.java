@@ -12,24 +12,32 @@ import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 
-/** Authenticates the clients of one node from its copy of the token table, without asking the controller. Thread-safe. */
+/**
+ * Authenticates the clients of one node from its copy of the token table, without asking the controller. The copy is valid
+ * only during a lease, after which it could lack a completed revocation. Thread-safe.
+ */
 public final class AccessControl {
     private final Bytes initialSecretHash;
     private final SliceSigner sliceSigner;
     private final Set<AccessGuard> guards = Collections.synchronizedSet(new LinkedHashSet<>());
+    private final LongSupplier nanoClock;
+    private volatile long leaseEndNanos;
     private volatile Index index = new Index(-1, Map.of());
 
     private record Index(long version, Map<Long, TokenTable.Entry> entriesById) {}
 
     /**
-     * Creates an instance that accepts no token until {@link #setTokenTable}.
+     * Creates an instance that accepts no token until {@link #setTokenTable} and {@link #setLeaseEnd}.
      *
      * @param initialSecretHash of the token with {@link TokenTable#INITIAL_TOKEN_ID}
      * @param sliceKey a secret that all nodes of the cluster share
      */
-    public AccessControl(Bytes initialSecretHash, Bytes sliceKey) {
+    public AccessControl(Bytes initialSecretHash, Bytes sliceKey, LongSupplier nanoClock) {
+        this.nanoClock = nanoClock;
+        this.leaseEndNanos = nanoClock.getAsLong();
         this.initialSecretHash = initialSecretHash;
         this.sliceSigner = new SliceSigner(sliceKey);
     }
@@ -53,7 +61,18 @@ public final class AccessControl {
         }
     }
 
-    /** Returns the rights of {@code token}. Throws {@code UNAVAILABLE} if it is newer than the table, or else {@code UNAUTHENTICATED}. */
+    public void setLeaseEnd(long endNanos) {
+        leaseEndNanos = endNanos;
+    }
+
+    public Bytes getInitialSecretHash() {
+        return initialSecretHash;
+    }
+
+    /**
+     * Returns the rights of {@code token}. Throws {@code UNAVAILABLE} if it is newer than the table or the lease has ended, or
+     * else {@code UNAUTHENTICATED}.
+     */
     public TokenInfo verifyToken(Token token) {
         Index current = index;
         if (token.tokenId() > current.version) {
@@ -68,6 +87,7 @@ public final class AccessControl {
                     token.tokenId() == TokenTable.INITIAL_TOKEN_ID ? initialSecretHash : entry.secretHash();
             if (MessageDigest.isEqual(
                     expectedHash.getArray(), Token.hashSecret(token.secret()).getArray())) {
+                checkLease();
                 return entry.info();
             }
         }
@@ -86,6 +106,15 @@ public final class AccessControl {
     static TierstreamException createInvalidTokenException(long tokenId) {
         return new TierstreamException(
                 ErrorCode.UNAUTHENTICATED, "tokenId=%d is revoked, or its secret is wrong".formatted(tokenId));
+    }
+
+    /** Throws {@code UNAVAILABLE} if the lease has ended. */
+    void checkLease() {
+        if (nanoClock.getAsLong() - leaseEndNanos >= 0) {
+            throw new TierstreamException(
+                    ErrorCode.UNAVAILABLE,
+                    "this node reaches no other node, so it cannot tell whether the token has been revoked");
+        }
     }
 
     SliceSigner getSliceSigner() {

@@ -11,6 +11,7 @@ import io.tierstream.protocol.message.Message.Request;
 import io.tierstream.protocol.message.Message.Response;
 import io.tierstream.protocol.message.ReadMessage.SegmentEnd;
 import io.tierstream.protocol.message.ReadMessage.TieredSlices;
+import io.tierstream.protocol.message.SecurityMessage.RevokeToken;
 import io.tierstream.protocol.message.SegmentMessage.SegmentTails;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Right;
@@ -74,9 +75,13 @@ final class AccessGuard implements Connection, ConnectionHandler {
         return token.tokenId();
     }
 
-    /** Ends the connection of a revoked token. Safe to call from any thread. */
+    /** Ends the connection of a revoked token, unless it awaits the result of that revocation. Safe on any thread. */
     void revokeAccess() {
-        loop.execute(() -> refuseConnection(AccessControl.createInvalidTokenException(token.tokenId())));
+        loop.execute(() -> {
+            if (!isRevokingItself()) {
+                refuseConnection(AccessControl.createInvalidTokenException(token.tokenId()));
+            }
+        });
     }
 
     @Override
@@ -91,6 +96,7 @@ final class AccessGuard implements Connection, ConnectionHandler {
         } else {
             Message authorized;
             try {
+                checkAccess();
                 authorized = AccessRules.authorizeMessage(message, authorizer);
             } catch (TierstreamException exception) {
                 message.release();
@@ -116,6 +122,11 @@ final class AccessGuard implements Connection, ConnectionHandler {
             return;
         }
         try {
+            if (message instanceof Response && accessControl.isRevoked(token.tokenId()) && isRevokingItself()) {
+                revokeAccess(); // Takes effect if this is the revocation's response.
+            } else {
+                checkAccess();
+            }
             if (message instanceof Response response && response.body() instanceof SegmentTails result) {
                 CompletableFuture<?>[] checks = result.tails().stream()
                         .map(tail -> authorizer.checkDescribedSegment(tail.segmentId()))
@@ -165,6 +176,17 @@ final class AccessGuard implements Connection, ConnectionHandler {
         connection.close();
     }
 
+    private void checkAccess() {
+        if (accessControl.isRevoked(token.tokenId())) {
+            throw AccessControl.createInvalidTokenException(token.tokenId());
+        }
+        accessControl.checkLease();
+    }
+
+    private boolean isRevokingItself() {
+        return pendingRequests.containsValue(new RevokeToken(token.tokenId()));
+    }
+
     private void releaseHeldMessages() {
         ready = true;
         connection.setReadPaused(false);
@@ -176,6 +198,7 @@ final class AccessGuard implements Connection, ConnectionHandler {
     private void forwardRequest(Request request) {
         Message body;
         try {
+            checkAccess();
             body = AccessRules.authorizeMessage(request.body(), authorizer);
             if (pendingRequests.size() >= MAX_PENDING_REQUESTS) {
                 throw new TierstreamException(

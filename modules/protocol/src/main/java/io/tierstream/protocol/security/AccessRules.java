@@ -102,7 +102,8 @@ public final class AccessRules {
             SecurityMessage.Authenticate.class, // The guard consumes the first one.
             SecurityMessage.Tokens.class,
             SecurityMessage.GetTokenTable.class,
-            SecurityMessage.TokenTableCopy.class);
+            SecurityMessage.TokenTableCopy.class,
+            SecurityMessage.TokenTableStatus.class);
 
     private static final Map<Class<?>, BiFunction<Message, Authorizer, Message>> RULES = new HashMap<>();
 

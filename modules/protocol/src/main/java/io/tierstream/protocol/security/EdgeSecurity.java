@@ -31,7 +31,7 @@ public final class EdgeSecurity {
     /**
      * Verifies a client's token. While security is disabled, it accepts any text and null.
      *
-     * @throws io.tierstream.protocol.model.TierstreamException {@code UNAUTHENTICATED}, or {@code UNAVAILABLE} for a token that this node has not learned yet
+     * @throws io.tierstream.protocol.model.TierstreamException {@code UNAUTHENTICATED}, or {@code UNAVAILABLE} while this node cannot tell
      */
     public EdgeSession authenticate(@Nullable String tokenText) {
         AccessControl control = accessControl;
@@ -42,9 +42,6 @@ public final class EdgeSecurity {
             throw AccessControl.createMissingTokenException();
         }
         Token token = Token.parse(tokenText);
-        return new EdgeSession(
-                control.verifyToken(token),
-                loop -> new TokenLoop(loop, token),
-                () -> control.isRevoked(token.tokenId()));
+        return new EdgeSession(control.verifyToken(token), loop -> new TokenLoop(loop, token), control);
     }
 }

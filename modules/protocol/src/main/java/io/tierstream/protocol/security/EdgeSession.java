@@ -4,23 +4,23 @@ import io.tierstream.protocol.model.Permission;
 import io.tierstream.protocol.model.TokenInfo;
 import io.tierstream.protocol.runtime.EventLoop;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** The identity of a client of an edge listener. Thread-safe. */
 public final class EdgeSession {
     /** The session of every client while security is disabled. */
-    static final EdgeSession ANONYMOUS = new EdgeSession(
-            new TokenInfo(-1, "anonymous", List.of(Permission.CLUSTER_ADMIN)), loop -> loop, () -> false);
+    static final EdgeSession ANONYMOUS =
+            new EdgeSession(new TokenInfo(-1, "anonymous", List.of(Permission.CLUSTER_ADMIN)), loop -> loop, null);
 
     private final TokenInfo info;
     private final UnaryOperator<EventLoop> loopWrapper;
-    private final BooleanSupplier revocationCheck;
+    private final @Nullable AccessControl accessControl;
 
-    EdgeSession(TokenInfo info, UnaryOperator<EventLoop> loopWrapper, BooleanSupplier revocationCheck) {
+    EdgeSession(TokenInfo info, UnaryOperator<EventLoop> loopWrapper, @Nullable AccessControl accessControl) {
         this.info = info;
         this.loopWrapper = loopWrapper;
-        this.revocationCheck = revocationCheck;
+        this.accessControl = accessControl;
     }
 
     /** Returns the key under which sessions may share client state machines. */
@@ -40,6 +40,13 @@ public final class EdgeSession {
 
     /** Returns whether the token has been revoked. The node has then closed the connections of its wrapped loops. */
     public boolean isRevoked() {
-        return revocationCheck.getAsBoolean();
+        return accessControl != null && accessControl.isRevoked(info.tokenId());
+    }
+
+    /** Throws {@code UNAVAILABLE} while the node cannot tell whether the token has been revoked. */
+    public void checkLease() {
+        if (accessControl != null) {
+            accessControl.checkLease();
+        }
     }
 }

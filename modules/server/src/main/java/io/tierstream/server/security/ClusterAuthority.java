@@ -8,6 +8,7 @@ import io.tierstream.protocol.model.TokenTable;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.math.BigInteger;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -45,7 +46,7 @@ import org.bouncycastle.util.io.pem.PemReader;
 import org.bouncycastle.util.io.pem.PemWriter;
 
 /**
- * Generates the credentials of a cluster in one directory. No existing file is replaced, and only the owner can read them.
+ * Generates the credentials of a cluster in one directory. Only the owner can read the files.
  *
  * <pre>
  * ca.pem, ca.key      the CA
@@ -96,15 +97,36 @@ public record ClusterAuthority(Path directory) {
         }
     }
 
+    /** Replaces the first token and the slice key, also in the directory of every host. The certificates stay valid. */
+    public void replaceAdminToken() throws IOException {
+        Path clusterFile = directory.resolve(SecurityDirectory.CLUSTER_FILE);
+        Files.deleteIfExists(getAdminTokenFile());
+        Files.deleteIfExists(clusterFile);
+        generateAdminToken();
+        try (DirectoryStream<Path> nodeDirectories =
+                Files.newDirectoryStream(directory.resolve("nodes"), Files::isDirectory)) {
+            for (Path nodeDirectory : nodeDirectories) {
+                Path nodeFile = nodeDirectory.resolve(SecurityDirectory.CLUSTER_FILE);
+                Files.deleteIfExists(nodeFile);
+                writeFile(nodeFile, Files.readString(clusterFile));
+            }
+        }
+    }
+
     private void generateClusterFiles() throws IOException, GeneralSecurityException, OperatorCreationException {
         KeyPair keys = generateKeyPair();
         var name = new X500Name("CN=tierstream CA " + Long.toHexString(new SecureRandom().nextLong()));
         X509v3CertificateBuilder certificate = createBuilder(name, name, keys, CA_VALIDITY)
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
-        var token = new Token(TokenTable.INITIAL_TOKEN_ID, Token.generateSecret());
         Files.createDirectories(directory);
         writeKey(directory.resolve(CA_KEY_FILE), keys);
+        generateAdminToken();
+        writeCertificate(getCaFile(), certificate, keys.getPrivate());
+    }
+
+    private void generateAdminToken() throws IOException {
+        var token = new Token(TokenTable.INITIAL_TOKEN_ID, Token.generateSecret());
         writeFile(getAdminTokenFile(), token.formatWithSecret() + "\n");
         writeFile(
                 directory.resolve(SecurityDirectory.CLUSTER_FILE),
@@ -117,7 +139,6 @@ public record ClusterAuthority(Path directory) {
                                         .formatHex(
                                                 Token.hashSecret(token.secret()).getArray()),
                         ""));
-        writeCertificate(getCaFile(), certificate, keys.getPrivate());
     }
 
     private void generateNodeFiles(String host)

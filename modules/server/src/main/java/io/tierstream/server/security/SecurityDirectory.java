@@ -49,7 +49,9 @@ public record SecurityDirectory(Path path) {
             throw createRefusal(VERSION_PROPERTY + "=" + FORMAT_VERSION);
         }
         return new AccessControl(
-                parseSecret(properties, TOKEN_HASH_PROPERTY), parseSecret(properties, SLICE_KEY_PROPERTY));
+                parseSecret(properties, TOKEN_HASH_PROPERTY),
+                parseSecret(properties, SLICE_KEY_PROPERTY),
+                System::nanoTime);
     }
 
     private Bytes parseSecret(Map<String, String> properties, String name) {

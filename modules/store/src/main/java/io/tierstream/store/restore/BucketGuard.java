@@ -1,10 +1,12 @@
 package io.tierstream.store.restore;
 
 import io.netty.buffer.ByteBuf;
+import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Generations;
 import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.runtime.Completions;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.ObjectStore;
 import io.tierstream.store.retention.LineageArchive;
@@ -18,6 +20,7 @@ import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a node change its bucket only while its cluster is the {@link BucketOwner}. The first cluster to use an
@@ -33,8 +36,10 @@ public final class BucketGuard {
     private final ObjectStore bucket;
     private final EventLoop loop;
     private final String restoredClusterId;
+    private final @Nullable RevocationMarker revocation;
     private final Consumer<TierstreamException> refusalHandler;
     private final AtomicReference<BucketOwner> knownOwner = new AtomicReference<>(BucketOwner.NONE);
+    private final CompletableFuture<Void> firstView = new CompletableFuture<>();
     private volatile String clusterId = "";
 
     // Confined to the loop.
@@ -45,17 +50,22 @@ public final class BucketGuard {
      * Guards {@code bucket}. {@link #onViewChanged} must precede {@link #openBucket}.
      *
      * @param restoredClusterId another owner with which the node may keep running, or empty
-     * @param refusalHandler is called once, on {@code loop}, when the bucket has any other owner
+     * @param initialSecretHash of this cluster's token 0, or null without security
+     * @param refusalHandler is called once, on {@code loop}, when the bucket has any other owner, or a {@link RevocationMarker}
+     *     forbids its restore
      */
     public BucketGuard(
             ObjectStore bucket,
             EventLoop loop,
             String restoredClusterId,
+            @Nullable Bytes initialSecretHash,
             Consumer<TierstreamException> refusalHandler) {
         this.bucket = bucket;
         this.loop = loop;
         this.restoredClusterId = restoredClusterId;
         this.refusalHandler = refusalHandler;
+        this.revocation =
+                initialSecretHash == null ? null : new RevocationMarker(openBucket(Long.MAX_VALUE), initialSecretHash);
     }
 
     /** The first view starts the watching of the owner. Call it on the loop. */
@@ -64,12 +74,18 @@ public final class BucketGuard {
             clusterId = view.clusterId();
             loop.schedule(FIRST_CHECK_TIMEOUT_NANOS, () -> firstCheckPending = false);
             checkPeriodically();
+            firstView.complete(null);
         }
     }
 
     /** Returns the bucket for the container owner with {@code ownerEpoch}. */
     public ObjectStore openBucket(long ownerEpoch) {
         return new ContainerBucket(Generations.getGeneration(ownerEpoch));
+    }
+
+    /** Completes once no cluster with this one's token 0 can restore from the bucket. The caller retries a failure. */
+    public CompletableFuture<Void> recordInitialTokenRevocation() {
+        return firstView.thenCompose(_ -> Objects.requireNonNull(revocation).createMarker(clusterId));
     }
 
     /** Returns whether the bucket may yet be refused at start-up. An outage ends this wait too. Call it on the loop. */
@@ -101,14 +117,23 @@ public final class BucketGuard {
                         owner, BinaryOperator.maxBy(Comparator.comparingLong(BucketOwner::generation))));
     }
 
+    private CompletableFuture<Void> checkInitialToken() {
+        return revocation == null ? CompletableFuture.completedFuture(null) : revocation.checkCluster(clusterId);
+    }
+
     /** An outage decides nothing, so the node serves from its journal meanwhile. */
     private void checkPeriodically() {
         var _ = refreshOwner()
+                .thenCompose(owner -> owner.clusterId().equals(restoredClusterId)
+                        ? checkInitialToken().thenApply(_ -> owner)
+                        : CompletableFuture.completedFuture(owner))
                 .whenComplete((owner, error) -> loop.execute(() -> {
                     if (stopped) {
                         return;
                     }
-                    if (error != null
+                    if (error != null && Completions.hasCode(error, ErrorCode.FOREIGN_BUCKET)) {
+                        refusalHandler.accept((TierstreamException) Completions.unwrapFailure(error));
+                    } else if (error != null
                             || (!owner.clusterId().isEmpty()
                                     && (owner.clusterId().equals(clusterId)
                                             || owner.clusterId().equals(restoredClusterId)))) {
@@ -152,9 +177,7 @@ public final class BucketGuard {
 
         @Override
         public CompletableFuture<Boolean> createObject(String key, ByteBuf content) {
-            return key.startsWith(BucketOwner.PREFIX)
-                    ? bucket.createObject(key, content)
-                    : runUpload(key, content, () -> bucket.createObject(key, content));
+            return runUpload(key, content, () -> bucket.createObject(key, content));
         }
 
         @Override
@@ -188,18 +211,29 @@ public final class BucketGuard {
         }
 
         private <T> CompletableFuture<T> runUpload(String key, ByteBuf content, Supplier<CompletableFuture<T>> upload) {
-            if (allowsChanges(getKnownOwner()) && !isLineageMark(key)) {
-                return upload.get();
-            }
-            return refreshOwner()
-                    .handle((owner, error) -> {
-                        if (error == null && allowsChanges(owner)) {
+            return checkUpload(key)
+                    .handle((_, error) -> {
+                        if (error == null) {
                             return upload.get();
                         }
                         content.release();
-                        return CompletableFuture.<T>failedFuture(error == null ? createRefusal(owner) : error);
+                        return CompletableFuture.<T>failedFuture(error);
                     })
                     .thenCompose(Function.identity());
+        }
+
+        private CompletableFuture<Void> checkUpload(String key) {
+            if (key.startsWith(BucketOwner.PREFIX)) {
+                return checkInitialToken();
+            }
+            if (allowsChanges(getKnownOwner()) && !isLineageMark(key)) {
+                return CompletableFuture.completedFuture(null);
+            }
+            return refreshOwner().thenAccept(owner -> {
+                if (!allowsChanges(owner)) {
+                    throw createRefusal(owner);
+                }
+            });
         }
 
         /** A container whose epoch predates a restore is empty, so every object would be an orphan to it. */

@@ -3,6 +3,7 @@ package io.tierstream.store.restore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
+import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ClusterView.Ownership;
 import io.tierstream.protocol.model.Generations;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.Test;
 /** A node of the cluster "new", which restores from the bucket of the cluster "lost". */
 class BucketGuardTest {
     private static final String CHUNK_KEY = "data/container-0/epoch-1/0-shared.parquet";
+    private static final Bytes SECRET_HASH = Bytes.ofUtf8("hash");
     private static final long RESTORED_EPOCH = Generations.getFirstId(1);
 
     private final SimulatedWorld world = new SimulatedWorld(1);
@@ -27,7 +29,7 @@ class BucketGuardTest {
     private final SimulatedProcess node = world.startProcess("node");
     private final ObjectStore otherClient = bucket.createClient(world.startProcess("other"));
     private final BucketGuard guard =
-            new BucketGuard(bucket.createClient(node), node.createEventLoop(), "lost", _ -> {});
+            new BucketGuard(bucket.createClient(node), node.createEventLoop(), "lost", SECRET_HASH, _ -> {});
     private BucketOwner owner = BucketOwner.NONE;
 
     @BeforeEach
@@ -62,6 +64,17 @@ class BucketGuardTest {
         addOwner("new", false);
         awaitCompletion(containerBucket.deleteObjects(List.of(CHUNK_KEY)));
         assertThat(bucket.getKeys()).doesNotContain(CHUNK_KEY);
+    }
+
+    @Test
+    void refusesToTakeTheBucketOverWithARevokedInitialToken() {
+        awaitCompletion(new RevocationMarker(otherClient, SECRET_HASH).createMarker("lost"));
+
+        CompletableFuture<BucketOwner> claim = owner.createNext(guard.openBucket(1), "new", true);
+
+        awaitCompletion(claim);
+        assertThat(claim.exceptionNow()).hasMessageContaining("clusterId=lost revoked token 0");
+        assertThat(bucket.getKeys()).doesNotContain("owner/1");
     }
 
     private void restoreCluster() {

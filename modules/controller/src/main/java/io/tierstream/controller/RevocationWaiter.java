@@ -1,0 +1,99 @@
+package io.tierstream.controller;
+
+import io.tierstream.controller.state.MetadataState;
+import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.message.Message.Failure;
+import io.tierstream.protocol.message.Message.Success;
+import io.tierstream.protocol.message.SecurityMessage.RevokeToken;
+import io.tierstream.protocol.message.SecurityMessage.TokenTableStatus;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.NodeInfo;
+import io.tierstream.protocol.model.TokenTable;
+import io.tierstream.protocol.runtime.EventLoop;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Delays the answer to one committed revocation until no node accepts the token. That holds once every node has saved the
+ * new table. It also holds one lease after all but one have, since the last node gets that table with any renewal. Two
+ * silent nodes could renew each other's leases, so they are awaited. Confined to its event loop.
+ */
+final class RevocationWaiter {
+    /** Allows for a monotonic clock that is a sixth slower than this node's. */
+    private static final long LEASE_WAIT_NANOS = TokenSynchronizer.LEASE_NANOS * 6 / 5;
+
+    private final EventLoop loop;
+    private final MetadataState state;
+    private final long tokenId;
+    private final long version;
+    private final long startNanos;
+    private final Consumer<Message> reply;
+    private final TokenTablePoller poller;
+    private final Set<Integer> confirmedIds = new HashSet<>();
+    private long lastConfirmationNanos;
+
+    /** {@code state} must have applied the revocation of {@code tokenId}. */
+    RevocationWaiter(EventLoop loop, MetadataState state, long tokenId, Consumer<Message> reply) {
+        this.loop = loop;
+        this.state = state;
+        this.tokenId = tokenId;
+        this.version = state.getTokens().version();
+        this.startNanos = loop.getNanos();
+        this.lastConfirmationNanos = startNanos;
+        this.reply = reply;
+        this.poller = new TokenTablePoller(loop);
+    }
+
+    /** Polls until it has replied. */
+    void pollNodes() {
+        List<NodeInfo> nodes = TokenTablePoller.listNodes(state.getView());
+        List<NodeInfo> unconfirmed = nodes.stream()
+                .filter(node -> !confirmedIds.contains(node.nodeId()))
+                .toList();
+        if (unconfirmed.isEmpty() || (unconfirmed.size() == 1 && hasLeaseEnded() && hasConfirmedStore(nodes))) {
+            sendReply(new Success());
+        } else if (loop.getNanos() - startNanos >= RevokeToken.MAX_WAIT.toNanos()) {
+            sendReply(createFailure(unconfirmed));
+        } else {
+            unconfirmed.forEach(node -> poller.pollNode(node.address(), Long.MAX_VALUE, this::recordStatus));
+            loop.schedule(TokenTablePoller.INTERVAL_NANOS, this::pollNodes);
+        }
+    }
+
+    private boolean hasLeaseEnded() {
+        return TokenSynchronizer.usesLeases(state.getView().voters())
+                && loop.getNanos() - lastConfirmationNanos >= LEASE_WAIT_NANOS;
+    }
+
+    /** Only a store records the revocation of the initial token in the bucket. */
+    private boolean hasConfirmedStore(List<NodeInfo> nodes) {
+        return nodes.stream()
+                .anyMatch(node -> node.roles().contains(NodeInfo.Role.STORE) && confirmedIds.contains(node.nodeId()));
+    }
+
+    private void recordStatus(TokenTableStatus status) {
+        if (status.savedVersion() >= version
+                && status.clusterId().equals(state.getView().clusterId())
+                && confirmedIds.add(status.nodeId())) {
+            lastConfirmationNanos = loop.getNanos();
+        }
+    }
+
+    private Failure createFailure(List<NodeInfo> unconfirmed) {
+        return new Failure(
+                ErrorCode.UNAVAILABLE,
+                ("tokenId=%d is revoked, but nodes %s have not saved that%s, and may still accept it. Start or reconnect them,"
+                                + " or stop them and run 'tierstream cluster declare-lost NODE_ID'; then revoke the token again")
+                        .formatted(
+                                tokenId,
+                                unconfirmed.stream().map(NodeInfo::nodeId).toList(),
+                                tokenId == TokenTable.INITIAL_TOKEN_ID ? " on their disks and in the bucket" : ""));
+    }
+
+    private void sendReply(Message result) {
+        poller.close();
+        reply.accept(result);
+    }
+}

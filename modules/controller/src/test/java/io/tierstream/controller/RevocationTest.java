@@ -1,0 +1,166 @@
+package io.tierstream.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierstream.protocol.message.ControllerMessage.DeclareNodeLost;
+import io.tierstream.protocol.message.Message.Failure;
+import io.tierstream.protocol.message.Message.Success;
+import io.tierstream.protocol.message.SecurityMessage.CreateToken;
+import io.tierstream.protocol.message.SecurityMessage.RevokeToken;
+import io.tierstream.protocol.message.SecurityMessage.TokenTableCopy;
+import io.tierstream.protocol.model.ClusterView.NodeState;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.Permission;
+import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.model.Token;
+import io.tierstream.protocol.security.AccessControl;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Three voters, the further nodes 4 and 5, and one token that all have learned. */
+class RevocationTest {
+    private static final List<Integer> NODE_IDS = List.of(1, 2, 3, 4, 5);
+    private static final Duration SEVERAL_LEASES = Duration.ofSeconds(20);
+
+    private final TestCluster cluster = new TestCluster(1);
+    private final Token token = new Token(1, Token.generateSecret());
+    private final RevokeToken revocation = new RevokeToken(token.tokenId());
+    private final Map<Integer, AccessControl> controls = new TreeMap<>();
+    private final Map<Integer, TokenTableCopy> savedCopies = new TreeMap<>();
+    private boolean savesFail;
+
+    @BeforeEach
+    void createToken() {
+        NODE_IDS.forEach(this::startNode);
+        cluster.awaitBalancedOwnership();
+        cluster.callController(
+                new CreateToken("user", List.of(Permission.CLUSTER_ADMIN), Token.hashSecret(token.secret())));
+        cluster.runUntil(() -> NODE_IDS.stream().allMatch(nodeId -> findRefusal(nodeId) == null));
+    }
+
+    @Test
+    void succeedsOnceEveryNodeRefusesTheToken() {
+        assertThat(cluster.callController(revocation)).isEqualTo(new Success());
+
+        assertThat(NODE_IDS).map(this::findRefusal).containsOnly(ErrorCode.UNAUTHENTICATED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4})
+    void succeedsOnceAnIsolatedNodeRefusesAllTokens(int nodeId) {
+        cluster.isolateNode(cluster.nodes.get(nodeId));
+
+        assertThat(cluster.callController(revocation)).isEqualTo(new Success());
+
+        assertThat(findRefusal(nodeId)).isEqualTo(ErrorCode.UNAVAILABLE);
+        cluster.world.getNetwork().heal();
+        assertLearnsRevocationBeforeServing(nodeId);
+    }
+
+    @Test
+    void nodeThatReachesNoVoterLearnsTheRevocationFromAnotherNode() {
+        cutOffFromVoters(5);
+
+        assertThat(cluster.callController(revocation)).isEqualTo(new Success());
+
+        assertThat(findRefusal(5)).isEqualTo(ErrorCode.UNAUTHENTICATED);
+    }
+
+    @Test
+    void namesNodesThatCanRenewEachOthersLeases() {
+        cutOffFromVoters(4, 5);
+
+        assertUnconfirmed("nodes [4, 5]");
+
+        cluster.world.getNetwork().heal();
+        assertThat(cluster.callController(revocation)).isEqualTo(new Success());
+        assertThat(NODE_IDS).map(this::findRefusal).containsOnly(ErrorCode.UNAUTHENTICATED);
+    }
+
+    @Test
+    void doesNotAwaitNodesThatAreDeclaredLost() {
+        for (int nodeId : List.of(4, 5)) {
+            cluster.nodes.get(nodeId).process.kill();
+            cluster.waitForState(cluster.nodes.get(nodeId), NodeState.DOWN);
+            cluster.callController(new DeclareNodeLost(nodeId));
+        }
+
+        assertThat(cluster.callController(revocation)).isEqualTo(new Success());
+    }
+
+    @Test
+    void awaitsNodesThatCannotSaveTheTable() {
+        savesFail = true;
+        assertUnconfirmed("nodes " + NODE_IDS);
+
+        savesFail = false;
+        assertThat(cluster.callController(revocation)).isEqualTo(new Success());
+    }
+
+    @Test
+    void restartedNodeDoesNotTrustItsSavedTable() {
+        cluster.nodes.get(5).process.kill();
+        cluster.callController(revocation);
+
+        startNode(5);
+
+        assertLearnsRevocationBeforeServing(5);
+    }
+
+    @Test
+    void nodesAcceptTheTokenWithoutAnyVoter() {
+        TestCluster.VOTER_IDS.forEach(
+                nodeId -> cluster.nodes.get(nodeId).process.losePower());
+
+        assertThat(cluster.world.tryRunUntil(() -> findRefusal(4) != null || findRefusal(5) != null, SEVERAL_LEASES))
+                .isFalse();
+    }
+
+    private void startNode(int nodeId) {
+        controls.put(
+                nodeId,
+                cluster.startNode(nodeId)
+                        .synchronizeTokens(
+                                savedCopies.get(nodeId),
+                                copy -> savesFail
+                                        ? CompletableFuture.failedFuture(new IOException("injected failure"))
+                                        : CompletableFuture.completedFuture(savedCopies.put(nodeId, copy))));
+    }
+
+    private void cutOffFromVoters(Integer... nodeIds) {
+        cluster.world
+                .getNetwork()
+                .partition(
+                        Stream.of(nodeIds).map(TestCluster::getAddress).toList(), cluster.config.getVoterAddresses());
+    }
+
+    private void assertUnconfirmed(String expectedNodes) {
+        assertThat(cluster.callNode(cluster.getLeader(), revocation))
+                .isInstanceOfSatisfying(
+                        Failure.class, failure -> assertThat(failure.message()).contains(expectedNodes));
+    }
+
+    private void assertLearnsRevocationBeforeServing(int nodeId) {
+        cluster.runUntil(() -> findRefusal(nodeId) != ErrorCode.UNAVAILABLE);
+        assertThat(findRefusal(nodeId)).isEqualTo(ErrorCode.UNAUTHENTICATED);
+    }
+
+    /** Returns null if the node accepts the token. */
+    private ErrorCode findRefusal(int nodeId) {
+        try {
+            controls.get(nodeId).verifyToken(token);
+            return null;
+        } catch (TierstreamException exception) {
+            return exception.getCode();
+        }
+    }
+}
