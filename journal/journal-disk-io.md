@@ -52,3 +52,11 @@ into the aligned buffer was over half of its samples and CRC32C about a quarter.
 
 **Start-up**, for three replicas at once in a cold JVM, until the first logs had recovered: 369-424 ms with empty directories and a
 capacity of 64 GiB; 774-939 ms with 2 GiB of 20 KB entries in each (page cache bypassed).
+
+## After a failed sync
+
+With buffered I/O, the pages of a failed write can stay readable without being dirty, so the sync at the next start did not write them. The
+replica then reported an entry that a power loss removed. `SimulatedDisk` now models this, and `ReplicaRestartTest` reproduces it for a batch and
+for the manifest. Evicting the files with `posix_fadvise` is only advice, and needs a native call. Writing all files again would make start-up
+as long as the journal is large. The first error stops the disk, so only a file's last batch and one manifest copy can be affected, and
+start-up writes those again.

@@ -39,6 +39,9 @@ public final class SimulatedDisk {
     private static final class StoredFile {
         byte[] bytes = EMPTY;
         int length;
+
+        /** By position, the content on the device of the sectors that a failed sync left only in the page cache. */
+        final Map<Integer, byte[]> unwrittenSectors = new TreeMap<>();
     }
 
     private record PendingWrite(String fileName, int position, ByteBuf buffer, Runnable onSynced) {}
@@ -56,7 +59,12 @@ public final class SimulatedDisk {
     /** Returns the disk as {@code process} sees it. One live process at a time may use it. */
     public Disk attach(SimulatedProcess process) {
         var attachment = new Attachment(process);
-        process.addTerminationListener(cause -> attachment.interruptWrites());
+        process.addTerminationListener(cause -> {
+            attachment.interruptWrites();
+            if (cause == SimulatedProcess.Termination.POWER_LOSS) {
+                dropPageCache();
+            }
+        });
         return attachment;
     }
 
@@ -65,7 +73,10 @@ public final class SimulatedDisk {
         latency = newLatency;
     }
 
-    /** Makes the next write fail after storing any subset of its sectors. A later process can use the disk again. */
+    /**
+     * Makes the next write fail after storing any subset of its sectors. The others may be readable until a power loss, as
+     * from a page cache. A later process can use the disk again.
+     */
     public void failNextSync() {
         failNextSync = true;
     }
@@ -149,6 +160,29 @@ public final class SimulatedDisk {
             file.bytes = Arrays.copyOf(file.bytes, Math.max(file.length, 2 * file.bytes.length));
         }
         System.arraycopy(source, sourceIndex, file.bytes, position, length);
+        file.unwrittenSectors.keySet().removeIf(sector -> sector >= position && sector < position + length);
+    }
+
+    private void storeInPageCache(String fileName, int position, byte[] bytes) {
+        for (int offset = 0; offset < bytes.length; offset += SECTOR_BYTES) {
+            int sector = position + offset;
+            StoredFile file = files.computeIfAbsent(fileName, name -> new StoredFile());
+            byte[] deviceBytes = file.unwrittenSectors.getOrDefault(
+                    sector,
+                    sector < file.length
+                            ? Arrays.copyOfRange(file.bytes, sector, sector + SECTOR_BYTES)
+                            : new byte[SECTOR_BYTES]);
+            storeBytes(fileName, sector, bytes, offset, SECTOR_BYTES);
+            file.unwrittenSectors.put(sector, deviceBytes);
+        }
+    }
+
+    private void dropPageCache() {
+        for (StoredFile file : files.values()) {
+            file.unwrittenSectors.forEach(
+                    (sector, bytes) -> System.arraycopy(bytes, 0, file.bytes, sector, SECTOR_BYTES));
+            file.unwrittenSectors.clear();
+        }
     }
 
     private void storeRandomSectors(PendingWrite write) {
@@ -244,7 +278,11 @@ public final class SimulatedDisk {
             if (failNextSync) {
                 failNextSync = false;
                 failed = true;
+                byte[] bytes = ByteBufUtil.getBytes(write.buffer);
                 interruptWrites();
+                if (random.nextBoolean()) {
+                    storeInPageCache(write.fileName, write.position, bytes);
+                }
                 Objects.requireNonNull(onFailure).accept("injected sync failure of file=" + write.fileName);
                 return;
             }

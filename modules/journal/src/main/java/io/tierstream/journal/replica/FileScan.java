@@ -13,10 +13,11 @@ import java.util.List;
  * <p>Batches are written one at a time, so an invalid batch is a torn write only if it is the last one and the manifest
  * does not record it as synced. Any other is corruption. The payloads of earlier batches are verified when they are read.
  *
+ * @param syncedPosition the start of the last batch if its sync may have failed, and otherwise {@code endPosition}
  * @param endPosition where the next batch or the footer belongs
  * @param damaged whether synced batches are missing, and with them the identities of their entries
  */
-record FileScan(List<Fragment> fragments, int endPosition, boolean damaged) {
+record FileScan(List<Fragment> fragments, int syncedPosition, int endPosition, boolean damaged) {
     static FileScan scanFile(BatchFormat format, FileState state, ByteBuf content) {
         List<Batch> batches = new ArrayList<>();
         boolean hasGap = false;
@@ -38,7 +39,10 @@ record FileScan(List<Fragment> fragments, int endPosition, boolean damaged) {
         }
         List<Fragment> fragments = new ArrayList<>();
         batches.forEach(batch -> fragments.addAll(batch.fragments()));
-        return new FileScan(fragments, endPosition, hasGap || endPosition < state.syncedBytes());
+        int syncedPosition = endPosition > state.syncedBytes() && !batches.isEmpty()
+                ? batches.getLast().position()
+                : endPosition;
+        return new FileScan(fragments, syncedPosition, endPosition, hasGap || endPosition < state.syncedBytes());
     }
 
     private static boolean hasIntactPayload(Batch batch, ByteBuf content) {

@@ -20,7 +20,10 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Rebuilds the {@link EntryIndex} at start-up from the manifest and the footers, and scans only the files that have no
- * intact footer. It writes nothing. Confined to the replica's event loop.
+ * intact footer. Confined to the replica's event loop.
+ *
+ * <p>After a failed sync, the page cache can hold bytes that are not on the disk, and that no later sync writes. So the
+ * loader writes the manifest and each last batch again, unchanged, before the replica relies on them.
  */
 final class StoreLoader {
     private static final Logger LOGGER = LoggerFactory.getLogger(StoreLoader.class);
@@ -75,7 +78,7 @@ final class StoreLoader {
                 loadManifestCopy(1);
             } else {
                 manifest.containers().forEach(this::restoreContainer);
-                loadFile(0);
+                rewriteManifest(() -> loadFile(0));
             }
         });
     }
@@ -84,6 +87,14 @@ final class StoreLoader {
         if (copy != null && copy.version() > manifest.version()) {
             manifest = copy;
             manifestCopyIndex = copyIndex;
+        }
+    }
+
+    private void rewriteManifest(Runnable onSynced) {
+        if (manifest.equals(Manifest.EMPTY)) {
+            onSynced.run();
+        } else {
+            disk.write(ManifestWriter.FILE_NAMES.get(manifestCopyIndex), 0, manifest.encode(disk), onSynced);
         }
     }
 
@@ -135,8 +146,20 @@ final class StoreLoader {
                 file.fragments = scan.fragments();
                 addFile(file, scan.fragments(), scan.endPosition());
             }
-            onScanned.run();
+            rewriteLastBatch(file, scan, content, onScanned);
         });
+    }
+
+    private void rewriteLastBatch(DataFile file, FileScan scan, ByteBuf content, Runnable onSynced) {
+        int position = scan.syncedPosition();
+        int length = scan.endPosition() - position;
+        if (length == 0) {
+            onSynced.run();
+            return;
+        }
+        int storedLength = Math.min(length, content.writerIndex() - position); // The file can end in the padding.
+        ByteBuf batch = disk.allocateBuffer(length).writeBytes(content, position, storedLength);
+        disk.write(file.name, position, batch.writeZero(length - storedLength), onSynced);
     }
 
     private void addFile(DataFile file, List<Fragment> fragments, int endPosition) {

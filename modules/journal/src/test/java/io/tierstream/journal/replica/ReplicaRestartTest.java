@@ -17,6 +17,7 @@ import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.testkit.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -52,6 +53,41 @@ class ReplicaRestartTest {
             for (long index = 0; index < range.endIndex(); index++) {
                 assertThat(((Entries) torn.readEntry(2, index)).content()).isEqualTo(createContent(index, 1_500));
             }
+        }
+    }
+
+    @Test
+    void whatIsReportedAfterAFailedSyncSurvivesAPowerLoss() {
+        for (long seed = 0; seed < 20; seed++) {
+            var failing = new ReplicaFixture(seed);
+            Session failingSession = failing.openSession(0, 1);
+            failingSession.syncEntries(0, 1, ENTRY_BYTES);
+            failSync(failing, () -> failingSession.sendEntry(1, ENTRY_BYTES));
+            failing.restart();
+            long lastIndex = getRanges(failing.fenceContainer(2)).getFirst().endIndex() - 1;
+
+            failing.restart();
+
+            assertThat(failing.fenceContainer(2).knownIncarnations()).containsExactly(1L);
+            assertThat(((Entries) failing.readEntry(2, lastIndex)).content())
+                    .isEqualTo(createContent(lastIndex, ENTRY_BYTES));
+        }
+    }
+
+    @Test
+    void aManifestSurvivesFailedSyncsInTwoIncarnationsAndAPowerLoss() {
+        for (long seed = 0; seed < 400; seed++) {
+            var failing = new ReplicaFixture(seed);
+            failing.openSession(0, 1).syncEntries(0, 1, ENTRY_BYTES);
+            int lastContainerId = 20; // The manifest then has several sectors.
+            IntStream.rangeClosed(1, lastContainerId).forEach(containerId -> failing.openSession(containerId, 1));
+            failSync(failing, () -> failing.startSession(lastContainerId, 2));
+            failing.disk.failNextSync();
+            failing.restart();
+
+            failing.restart();
+
+            assertThat(failing.fenceContainer(2).knownIncarnations()).containsExactly(1L);
         }
     }
 
@@ -210,5 +246,13 @@ class ReplicaRestartTest {
 
     private static List<IndexRange> getRanges(Inventory inventory) {
         return inventory.epochs().getFirst().ranges();
+    }
+
+    /** Fails the write that {@code trigger} causes, and kills the process, which keeps the page cache. */
+    private static void failSync(ReplicaFixture failing, Runnable trigger) {
+        failing.disk.failNextSync();
+        trigger.run();
+        failing.world.runUntil(() -> failing.outOfServiceCause != null, Duration.ofSeconds(5));
+        failing.process.kill();
     }
 }

@@ -20,7 +20,7 @@ public interface Disk {
     record Span(String fileName, long position, int length) {}
 
     /**
-     * Makes everything that an earlier process wrote durable, and lists the files in name order. Called once, first.
+     * Makes the writes of earlier processes durable, except failed ones, and lists the files in name order. Called once, first.
      *
      * @param onFailure receives the description of the first I/O error
      */
