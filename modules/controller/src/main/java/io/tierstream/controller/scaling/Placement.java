@@ -29,8 +29,6 @@ public final class Placement {
     /** The load that each segment counts for even when idle, so that idle segments are spread as well. */
     private static final double SEGMENT_BASE_LOAD = 1000;
 
-    private static final long NO_VERSION = -1;
-
     private final MetadataState state;
     private final Map<Integer, Double> loadsByContainer = new HashMap<>();
     private final CongestionTracker congestion = new CongestionTracker();
@@ -94,7 +92,7 @@ public final class Placement {
     /** Adapts the capacities of the stores to their congestion. Called once per poll interval. */
     void updateCapacities() {
         congestion.updateFactors(state.getView());
-        storesViewVersion = NO_VERSION;
+        rebuildStores();
     }
 
     boolean hasCongestedStore() {
@@ -106,24 +104,28 @@ public final class Placement {
     }
 
     List<Store> getStores() {
-        ClusterView view = state.getView();
-        if (view.version() != storesViewVersion) {
-            Map<Integer, List<Integer>> containersByNode = view.containers().stream()
-                    .collect(Collectors.groupingBy(
-                            Ownership::nodeId, Collectors.mapping(Ownership::containerId, Collectors.toList())));
-            stores = new ArrayList<>();
-            for (Member member : view.members()) {
-                List<Integer> containerIds = containersByNode.get(member.node().nodeId());
-                if (containerIds != null
-                        && member.state() == NodeState.UP
-                        && member.node().roles().contains(Role.STORE)) {
-                    double factor = congestion.getCapacityFactor(member.node().nodeId());
-                    stores.add(new Store(member.node().containerCapacity() * factor, containerIds));
-                }
-            }
-            storesViewVersion = view.version();
+        if (state.getView().version() != storesViewVersion) {
+            rebuildStores();
         }
         return stores;
+    }
+
+    private void rebuildStores() {
+        ClusterView view = state.getView();
+        Map<Integer, List<Integer>> containersByNode = view.containers().stream()
+                .collect(Collectors.groupingBy(
+                        Ownership::nodeId, Collectors.mapping(Ownership::containerId, Collectors.toList())));
+        stores = new ArrayList<>();
+        for (Member member : view.members()) {
+            List<Integer> containerIds = containersByNode.get(member.node().nodeId());
+            if (containerIds != null
+                    && member.state() == NodeState.UP
+                    && member.node().roles().contains(Role.STORE)) {
+                double factor = congestion.getCapacityFactor(member.node().nodeId());
+                stores.add(new Store(member.node().containerCapacity() * factor, containerIds));
+            }
+        }
+        storesViewVersion = view.version();
     }
 
     private double getUtilization(Store store) {
