@@ -83,7 +83,7 @@ Two more concern snapshots, and each was reproduced by a test before its fix.
 - A follower kept a conflicting log that extended beyond a received snapshot. By the source, it would later replicate those entries as a
   leader. The log is now truncated at the snapshot's index first.
 - A log that ended before the voter's own snapshot, here after one corrupt byte, made every append fail with "gap between entries 40 and 5",
-  without end. Such a log is now discarded at the start. A corrupt closed segment still stops the start, with instructions.
+  without end. Such a log is now discarded at the start.
 
 The same reading showed that one earlier correction changed nothing, and it was removed: a follower's reply to an append already names the
 index after the request's last entry. An append that races with a close is never completed. A timeout on the close hid that and leaked the
@@ -93,11 +93,23 @@ thread; now the waiting thread ends by itself.
 
 Ratis truncates a log at its first invalid entry, which is safe only with other voters to copy from. With one byte changed in the second
 of three committed entries, a single voter started with only the first. `CorruptionPolicy.EXCEPTION` is no fix: by the source, it refuses a torn
-write in the preallocated segment, and still takes a corrupt length that points beyond the file for the end of the log. `RaftLogVerifier`
-therefore reads the segments first. Two cases cannot be decided without a stored commit index, which costs a second sync for each proposal:
+write in the preallocated segment, and still takes a corrupt length that points beyond the file for the end of the log.
 
-- Damage that extends through the last entry equals a torn write, and the voter starts without those entries.
-- A write of several entries, of which a power cut persisted only a later one, equals corruption, and the voter refuses to start.
+The first fix refused a log in which a valid entry followed invalid bytes. A second reading found what that rule gets wrong:
+
+| Damage | Result of that rule |
+| --- | --- |
+| It extends through the last entry, or the last segment is zeroed, cut short or missing | Started without committed entries |
+| A power cut persisted only the later entry of one write | Refused, although neither was committed |
+| It is in a closed segment that the snapshot covers | Refused, although nothing was lost |
+
+The log alone cannot decide these. A single voter now saves each entry's index in `commit-index` before it applies the entry, at the cost of a second
+sync, and starts exactly if its files reach that index. The metadata entries of Ratis would not do: they follow the apply, and are in the damaged tail.
+
+## A corrupt file on one of several voters
+
+Ratis cannot start with a corrupt closed segment or snapshot. `RaftDirectory` moves the files aside, and the voter recovers as one with an empty disk.
+Keeping the valid prefix would make it an old disk, of which a majority goes undetected, while a majority of empty ones waits for the operator.
 
 ## Checks
 

@@ -5,64 +5,63 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
 
 /**
- * Verifies a single voter's log, read-only, before Ratis truncates it at the first invalid entry. Only the end of the open
- * segment may be invalid, which is what a torn write leaves.
+ * The valid prefix of one file of a Ratis log. The file is a header and entries, each a varint length, a
+ * {@code LogEntryProto}, and the CRC32C of both. An open segment is padded with zeros.
  *
- * <p>A segment is a header and entries, each a varint length, a {@code LogEntryProto}, and the CRC32C of both.
+ * @param endIndex follows the last valid entry
+ * @param closedEndIndex follows the last entry by the file's name, or is {@link #OPEN}
+ * @param endOffset of the last valid entry
  */
-final class RaftLogVerifier {
+record RaftSegment(
+        Path file, long firstIndex, long endIndex, long closedEndIndex, int endOffset, boolean hasInvalidBytes) {
+    static final long OPEN = Long.MAX_VALUE;
+
     private static final byte[] HEADER = "RaftLog1".getBytes(StandardCharsets.US_ASCII);
-    private static final Pattern SEGMENT_NAME = Pattern.compile("log_(?:inprogress_\\d+|(?<first>\\d+)-(?<last>\\d+))");
+    private static final Pattern NAME = Pattern.compile("log_(?:inprogress_)?(?<first>\\d+)(?:-(?<last>\\d+))?");
     private static final int TERM_FIELD_TAG = 8;
     private static final int INVALID_OFFSET = -1;
 
-    private RaftLogVerifier() {}
-
-    /** Throws if a closed segment lacks an entry, or if a valid entry follows invalid bytes in the open one. */
-    static void verifyLog(Path raftDirectory) throws IOException {
-        Path logDirectory =
-                raftDirectory.resolve(RatisConsensus.GROUP_ID.getUuid().toString(), "current");
-        if (Files.notExists(logDirectory)) {
-            return;
-        }
-        try (Stream<Path> files = Files.list(logDirectory)) {
-            for (Path file : files.toList()) {
-                Matcher name = SEGMENT_NAME.matcher(file.getFileName().toString());
-                if (name.matches()) {
-                    verifySegment(file, name);
-                }
+    /** Reads those of {@code files} that are segments, and returns them in log order. */
+    static List<RaftSegment> readSegments(List<Path> files) throws IOException {
+        List<RaftSegment> segments = new ArrayList<>();
+        for (Path file : files) {
+            Matcher name = NAME.matcher(file.getFileName().toString());
+            if (name.matches()) {
+                String lastIndex = name.group("last");
+                segments.add(readSegment(
+                        file,
+                        Long.parseLong(name.group("first")),
+                        lastIndex == null ? OPEN : Long.parseLong(lastIndex) + 1));
             }
         }
+        segments.sort(Comparator.comparingLong(RaftSegment::firstIndex));
+        return segments;
     }
 
-    private static void verifySegment(Path file, Matcher name) throws IOException {
+    private static RaftSegment readSegment(Path file, long firstIndex, long closedEndIndex) throws IOException {
         byte[] content = Files.readAllBytes(file);
-        int offset = Arrays.equals(Arrays.copyOf(content, HEADER.length), HEADER) ? HEADER.length : 0;
-        long entryCount = 0;
-        for (int end = findEntryEnd(content, offset); end != INVALID_OFFSET; end = findEntryEnd(content, offset)) {
-            offset = end;
-            entryCount++;
+        int offset = 0;
+        long endIndex = firstIndex;
+        if (Arrays.equals(Arrays.copyOf(content, HEADER.length), HEADER)) {
+            offset = HEADER.length;
+            for (int end = findEntryEnd(content, offset); end != INVALID_OFFSET; end = findEntryEnd(content, offset)) {
+                offset = end;
+                endIndex++;
+            }
         }
-        // The length of an invalid entry is unreliable, so the next one can start at any offset.
-        boolean corrupt = name.group("last") == null
-                ? IntStream.range(offset, content.length)
-                        .anyMatch(start -> findEntryEnd(content, start) != INVALID_OFFSET)
-                : Long.parseLong(name.group("first")) + entryCount <= Long.parseLong(name.group("last"));
-        if (corrupt) {
-            throw new IOException(
-                    ("the controller's log file=%s is corrupt at offset=%d, and the only voter would lose committed entries"
-                                    + " by starting. The log is unchanged; restore a new cluster from the bucket")
-                            .formatted(file, offset));
-        }
+        boolean hasInvalidBytes = IntStream.range(offset, content.length).anyMatch(index -> content[index] != 0);
+        return new RaftSegment(file, firstIndex, endIndex, closedEndIndex, offset, hasInvalidBytes);
     }
 
     /** Returns the end offset of the valid entry that starts at {@code offset}, or {@link #INVALID_OFFSET}. */

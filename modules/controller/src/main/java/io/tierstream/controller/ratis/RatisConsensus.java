@@ -70,6 +70,7 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
     /** Runs incoming calls and file writes, which block. */
     private final ExecutorService workers;
 
+    private volatile @Nullable CommitIndexFile commitIndexFile;
     private volatile @Nullable RaftServer server;
     private volatile RaftServer.@Nullable Division openDivision;
     private volatile @Nullable RaftCallHandler callHandler;
@@ -145,8 +146,11 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
     }
 
     private void startServer(LoopBridge bridge) throws IOException {
+        var directory = new RaftDirectory(config.directory());
         if (config.raftAddresses().size() == 1) {
-            RaftLogVerifier.verifyLog(config.directory());
+            commitIndexFile = directory.prepareForSingleVoter();
+        } else {
+            directory.prepareForSeveralVoters();
         }
         openServer(bridge);
         List<RaftVoter> storedVoters =
@@ -193,7 +197,7 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
                     .setOption(RaftStorage.StartupOption.RECOVER)
                     .setProperties(RatisProperties.createProperties(config))
                     .setParameters(RaftTransportType.createParameters(transport))
-                    .setStateMachine(new RatisStateMachine(bridge, workers, fatalErrorHandler))
+                    .setStateMachine(new RatisStateMachine(bridge, commitIndexFile, workers, fatalErrorHandler))
                     .build();
             server = built;
             built.start();

@@ -58,7 +58,7 @@ final class RatisProperties {
         // Metadata entries record the commit index, at the cost of a second sync for each proposal.
         Log.setLogMetadataEnabled(properties, false);
         // A torn write must not prevent a start. Voter recovery treats the shortened log as an old disk.
-        // A single voter has no other copy, so RaftLogVerifier checks its log first.
+        // A single voter has no other copy, so RaftDirectory checks its log first.
         Log.setCorruptionPolicy(properties, Log.CorruptionPolicy.WARN_AND_RETURN);
     }
 

@@ -4,11 +4,8 @@ import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -49,12 +46,19 @@ final class RatisStateMachine extends BaseStateMachine {
         }
     };
     private final LoopBridge bridge;
+    private final @Nullable CommitIndexFile commitIndexFile;
     private final Executor executor;
     private final Consumer<Throwable> fatalErrorHandler;
     private @Nullable CompletableFuture<SingleFileSnapshotInfo> snapshotWrite;
 
-    RatisStateMachine(LoopBridge bridge, Executor executor, Consumer<Throwable> fatalErrorHandler) {
+    /** {@code commitIndexFile} is null unless this is the only voter. */
+    RatisStateMachine(
+            LoopBridge bridge,
+            @Nullable CommitIndexFile commitIndexFile,
+            Executor executor,
+            Consumer<Throwable> fatalErrorHandler) {
         this.bridge = bridge;
+        this.commitIndexFile = commitIndexFile;
         this.executor = executor;
         this.fatalErrorHandler = fatalErrorHandler;
     }
@@ -89,6 +93,7 @@ final class RatisStateMachine extends BaseStateMachine {
         LogEntryProto entry = transaction.getLogEntry();
         byte[] content = entry.getStateMachineLogEntry().getLogData().toByteArray();
         if (content.length > 0) { // An empty entry is the barrier of a restarted voter.
+            saveCommitIndex(entry);
             bridge.applyEntry(entry.getIndex(), content);
         }
         updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
@@ -137,6 +142,18 @@ final class RatisStateMachine extends BaseStateMachine {
                 "cannot write the controller's log; check that its file system has free space: " + cause, cause));
     }
 
+    /** The exception stops Ratis from applying any further entry. */
+    private void saveCommitIndex(LogEntryProto entry) {
+        try {
+            if (commitIndexFile != null) {
+                commitIndexFile.saveIndex(entry.getIndex());
+            }
+        } catch (IOException exception) {
+            notifyLogFailed(exception, entry);
+            throw new UncheckedIOException(exception);
+        }
+    }
+
     private void loadSnapshot() throws IOException {
         SingleFileSnapshotInfo snapshot = storage.loadLatestSnapshot();
         if (snapshot == null) {
@@ -146,7 +163,7 @@ final class RatisStateMachine extends BaseStateMachine {
         if (snapshot.hasMd5()) {
             MD5FileUtil.verifySavedMD5(file.toFile(), MD5FileUtil.computeMd5ForFile(file.toFile()));
         }
-        syncFile(file); // Ratis does not sync a snapshot that it has received.
+        RaftDirectory.syncFile(file); // Ratis does not sync a snapshot that it has received.
         bridge.restoreSnapshot(snapshot.getIndex(), Files.readAllBytes(file));
         setLastAppliedTermIndex(snapshot.getTermIndex());
     }
@@ -158,19 +175,10 @@ final class RatisStateMachine extends BaseStateMachine {
                 output.write(bytes);
             }
             var fileInfo = new FileInfo(file.toPath(), MD5FileUtil.computeAndSaveMd5ForFile(file));
-            syncFile(file.toPath());
+            RaftDirectory.syncFile(file.toPath());
             return new SingleFileSnapshotInfo(fileInfo, position);
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
-        }
-    }
-
-    /** Makes the content and the name of {@code file} durable. */
-    private static void syncFile(Path file) throws IOException {
-        for (Path path : List.of(file, Objects.requireNonNull(file.getParent()))) {
-            try (FileChannel channel = FileChannel.open(path)) {
-                channel.force(true);
-            }
         }
     }
 }

@@ -6,8 +6,10 @@ import io.tierstream.protocol.netty.LoopbackPorts;
 import io.tierstream.protocol.netty.NettyRuntime;
 import io.tierstream.protocol.runtime.ConsensusLog;
 import io.tierstream.protocol.runtime.EventLoop;
+import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -23,6 +25,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Real Ratis voters on loopback ports, each with a state machine that lists the applied entries. */
 final class RatisCluster implements AutoCloseable {
@@ -197,6 +200,33 @@ final class RatisCluster implements AutoCloseable {
 
     void commitEntries(String... texts) {
         Arrays.stream(texts).forEach(text -> commitEntry(text, 0));
+    }
+
+    /** Commits entries until the voter has a snapshot with its checksum. */
+    void commitUntilSnapshot(int nodeId) {
+        File snapshotDirectory = getDirectory(nodeId)
+                .resolve(RatisConsensus.GROUP_ID.getUuid().toString(), "sm")
+                .toFile();
+        waitUntil("voter %d has a snapshot".formatted(nodeId), () -> {
+            commitEntries("entry-" + awaitLeader().entries.size());
+            return snapshotDirectory.list((_, name) -> name.endsWith(".md5")).length > 0;
+        });
+    }
+
+    /** Overwrites {@code text} in those files of a stopped voter whose names start with {@code namePrefix}. */
+    void corruptFiles(int nodeId, String namePrefix, String text) throws IOException {
+        boolean found = false;
+        try (Stream<Path> files = Files.walk(getDirectory(nodeId))) {
+            for (Path file : files.filter(path -> path.getFileName().toString().startsWith(namePrefix))
+                    .toList()) {
+                String content = Files.readString(file, StandardCharsets.ISO_8859_1);
+                found |= content.contains(text);
+                Files.writeString(file, content.replace(text, "?".repeat(text.length())), StandardCharsets.ISO_8859_1);
+            }
+        }
+        if (!found) {
+            throw new AssertionError("no file with namePrefix=%s contains text=%s".formatted(namePrefix, text));
+        }
     }
 
     /** Waits until every running voter has applied exactly {@code expected}. */

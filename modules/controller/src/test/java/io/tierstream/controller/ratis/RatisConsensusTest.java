@@ -19,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Most of the time here is spent waiting for timeouts, so the tests run concurrently. */
@@ -247,6 +248,27 @@ class RatisConsensusTest {
                 Files.writeString(file, Files.readString(file, ISO_8859_1).replace("entry-5", "entry-?"), ISO_8859_1);
             }
         }
+
+        cluster.startVoters(followerId);
+        cluster.commitEntries("last");
+
+        entries.add("last");
+        cluster.awaitEntries(entries);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"log_, first", "snapshot., first", "snapshot., *snapshot"})
+    void followerWithCorruptClosedSegmentOrSnapshotCatchesUp(String namePrefix, String text) throws IOException {
+        startCluster("first");
+        int followerId = cluster.getOtherIds(cluster.awaitLeader().nodeId).getFirst();
+        cluster.commitEntry("next-segment", (1 << 20) - 100);
+        if (namePrefix.equals("snapshot.")) {
+            cluster.commitUntilSnapshot(followerId);
+        }
+        List<String> entries = new ArrayList<>(cluster.awaitLeader().entries);
+        cluster.awaitEntries(entries);
+        cluster.stopVoters(followerId);
+        cluster.corruptFiles(followerId, namePrefix, text);
 
         cluster.startVoters(followerId);
         cluster.commitEntries("last");

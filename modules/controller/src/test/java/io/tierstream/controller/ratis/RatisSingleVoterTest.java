@@ -3,7 +3,7 @@ package io.tierstream.controller.ratis;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
-import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.catchIOException;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -44,7 +44,7 @@ class RatisSingleVoterTest {
     void refusesCorruptEntryBeforeIntactEntry() throws IOException {
         cluster.stopAllVoters();
         Path segment = findSegment("log_inprogress_");
-        Files.writeString(segment, Files.readString(segment, ISO_8859_1).replace("middle", "middl?"), ISO_8859_1);
+        cluster.corruptFiles(1, "log_", "middle");
 
         assertStartRefused(segment);
     }
@@ -63,11 +63,10 @@ class RatisSingleVoterTest {
 
     @Test
     void startsAfterTornLastWrite() throws IOException {
-        cluster.commitEntry("torn", 2048);
-        cluster.stopAllVoters();
+        appendUnappliedEntries();
         Path segment = findSegment("log_inprogress_");
         byte[] content = Files.readAllBytes(segment);
-        Arrays.fill(content, 512, 1024, (byte) 0); // One sector of the last entry was not written.
+        Arrays.fill(content, 512, 1024, (byte) 0); // One sector of the last write was not written.
         Files.write(segment, content);
 
         cluster.startVoters(1);
@@ -78,11 +77,11 @@ class RatisSingleVoterTest {
     }
 
     @Test
-    void detectsEveryBitFlipInHeaderAndFirstEntries() throws IOException {
+    void detectsEveryBitFlipInHeaderAndAppliedEntries() throws IOException {
         cluster.stopAllVoters();
         Path segment = findSegment("log_inprogress_");
         byte[] content = Files.readAllBytes(segment);
-        int endOffset = new String(content, ISO_8859_1).indexOf("middle");
+        int endOffset = new String(content, ISO_8859_1).indexOf("last") + "last".length();
         assertThat(endOffset).isGreaterThan(HEADER_BYTES);
         for (int bitIndex = 0; bitIndex < endOffset * Byte.SIZE; bitIndex++) {
             byte[] corruptContent = content.clone();
@@ -90,33 +89,103 @@ class RatisSingleVoterTest {
             Files.write(segment, corruptContent, StandardOpenOption.WRITE);
             assertThatIOException()
                     .as("bitIndex=%d", bitIndex)
-                    .isThrownBy(() -> RaftLogVerifier.verifyLog(cluster.getDirectory(1)));
+                    .isThrownBy(() -> new RaftDirectory(cluster.getDirectory(1)).verifyCommittedEntries());
         }
     }
 
     @Test
-    void acceptsEveryPrefixOfOpenSegmentWithAndWithoutPadding() throws IOException {
-        cluster.stopAllVoters();
+    void acceptsExactlyThePrefixesThatHoldAllAppliedEntries() throws IOException {
         Path segment = findSegment("log_inprogress_");
+        int appliedBytes = RaftSegment.readSegments(List.of(segment)).getFirst().endOffset();
+        appendUnappliedEntries();
         byte[] content = Files.readAllBytes(segment);
         for (int prefixBytes = 0; prefixBytes <= content.length; prefixBytes++) {
             for (int fileBytes : List.of(prefixBytes, content.length)) {
-                Files.write(segment, Arrays.copyOf(Arrays.copyOf(content, prefixBytes), fileBytes));
-                assertThatNoException()
+                byte[] torn = Arrays.copyOf(Arrays.copyOf(content, prefixBytes), fileBytes);
+                Files.write(segment, torn);
+                IOException refusal =
+                        catchIOException(() -> new RaftDirectory(cluster.getDirectory(1)).verifyCommittedEntries());
+                assertThat(refusal == null)
                         .as("prefixBytes=%d, fileBytes=%d", prefixBytes, fileBytes)
-                        .isThrownBy(() -> RaftLogVerifier.verifyLog(cluster.getDirectory(1)));
+                        .isEqualTo(fileBytes >= appliedBytes
+                                && Arrays.equals(torn, 0, appliedBytes, content, 0, appliedBytes));
             }
         }
     }
 
+    @Test
+    void refusesCorruptLastEntry() throws IOException {
+        cluster.stopAllVoters();
+        Path segment = findSegment("log_inprogress_");
+        cluster.corruptFiles(1, "log_", "last");
+
+        assertStartRefused(segment);
+    }
+
+    @Test
+    void refusesLogWithoutItsLastSegment() throws IOException {
+        cluster.stopAllVoters();
+        Files.delete(findSegment("log_inprogress_"));
+
+        assertStartRefused("lacks index=0");
+    }
+
+    @Test
+    void startsWithCorruptCommitIndexOnlyIfTheLogHasNoInvalidBytes() throws IOException {
+        cluster.stopAllVoters();
+        Files.write(getCommitIndexFile(), new byte[16]);
+        cluster.startVoters(1);
+        cluster.commitEntries("next");
+        cluster.awaitEntries(List.of("first", "middle", "last", "next"));
+
+        cluster.stopAllVoters();
+        Files.write(getCommitIndexFile(), new byte[16]);
+        cluster.corruptFiles(1, "log_", "next");
+
+        assertStartRefused(findSegment("log_inprogress_"));
+    }
+
+    @Test
+    void startsWithCorruptSegmentThatItsSnapshotCovers() throws IOException {
+        cluster.commitEntry("next-segment", (1 << 20) - 100);
+        Path segment = findSegment("log_0-");
+        cluster.commitUntilSnapshot(1);
+        List<String> expectedEntries = List.copyOf(cluster.getVoter(1).entries);
+        cluster.stopAllVoters();
+        Files.writeString(segment, "corrupt"); // Ratis may have purged it already.
+
+        cluster.startVoters(1);
+        cluster.commitEntries("next");
+
+        cluster.awaitEntries(
+                Stream.concat(expectedEntries.stream(), Stream.of("next")).toList());
+    }
+
+    /** Stops the voter in the state of a crash after a write of two entries, and before either was applied. */
+    private void appendUnappliedEntries() throws IOException {
+        byte[] commitIndex = Files.readAllBytes(getCommitIndexFile());
+        cluster.commitEntry("torn", 1024);
+        cluster.commitEntries("intact");
+        cluster.stopAllVoters();
+        Files.write(getCommitIndexFile(), commitIndex);
+    }
+
+    private Path getCommitIndexFile() {
+        return cluster.getDirectory(1).resolve(CommitIndexFile.NAME);
+    }
+
     private void assertStartRefused(Path segment) throws IOException {
+        assertStartRefused(segment + " is corrupt at offset=");
+    }
+
+    private void assertStartRefused(String expectedMessage) throws IOException {
         Map<Path, Integer> expectedHashes = hashFiles();
 
         cluster.startVoters(1);
         cluster.waitUntil("the start ends", () -> !cluster.fatalErrors.isEmpty() || cluster.findLeader() != null);
 
         assertThat(cluster.getVoter(1).entries).isEmpty();
-        assertThat(cluster.fatalErrors.getFirst()).hasMessageContainingAll(segment.toString(), "is corrupt at offset=");
+        assertThat(cluster.fatalErrors.getFirst()).hasMessageContaining(expectedMessage);
         cluster.stopAllVoters();
         assertThat(hashFiles()).isEqualTo(expectedHashes);
     }
