@@ -35,11 +35,35 @@ chunks and SQL would each need to understand it.
 
 Here a batch spans segments, and the greatest stored sequence says nothing about earlier ones. Accepting whatever comes first
 on a new node loses records in the case above. The listener therefore writes the producer's progress to a table before it
-acknowledges, which costs a second commit. A gap is reported only on progress that was read after the batch arrived: a stale
-`OUT_OF_ORDER_SEQUENCE_NUMBER` makes the Java client resend under a new epoch, which would store the batch twice.
+acknowledges, which costs a second commit.
+
+A segment fences only the sessions before one that has written to it. So a node with an old session stored a batch of a superseded
+producer epoch in another segment, and then answered its retry with `INVALID_PRODUCER_EPOCH`. The progress is now also read before each
+batch, which costs a third round trip to the journal; the reads are pipelined, and their latency was not measured. The read does not
+exclude an epoch that starts between it and the append. That batch is concurrent with the new epoch, and segments keep each key's order.
 
 Producer ids were first the controller's session epochs. A cluster that is restored from its bucket counts those from 0 again,
 so an id now includes a hash of the cluster id.
+
+## Gaps in a producer's sequences
+
+A gap first got `OUT_OF_ORDER_SEQUENCE_NUMBER`, as in Kafka. `KafkaFaultIT` failed once: 59 ms after a batch had timed out at a paused
+node, librdkafka 2.0.2 stopped on that error for the *next* batch. Its retry backoff is 100 ms, so it had not sent the retry. The guess that
+progress was recorded late was wrong. In librdkafka's source, the old leader's thread lowers the in-flight count before it queues the batch
+again, and the new leader's thread reads the count after it has taken the queue. From 2.3 on the error starts a new epoch instead, under
+which the timed-out batch would be stored twice.
+
+| Answer to a gap | Result |
+| --- | --- |
+| Always retryable | A producer whose state has expired, or that has abandoned a batch, stalls until its delivery timeout. Not built. |
+| `UNKNOWN_PRODUCER_ID` without state | Fatal in librdkafka for any batch that was retried. Not built. |
+| Accept any sequence without state, as Kafka does | Loses a producer's first batch if the second overtakes it. Not built. |
+| Retryable twice, then `OUT_OF_ORDER_SEQUENCE_NUMBER` | Duplicates in 7 of 100 seeds of `RandomizedProduceTest` on a partition. Any node forwards, so old copies of the abandoned batch and its successors can be stored while the producer renumbers them. |
+| Retryable twice, then skip the gap | Chosen |
+
+Producers retry in order, so a batch that returns twice with no earlier one between has no predecessor left. For a client that breaks this
+rule, the sequence after the gap is stored, and earlier ones are refused instead of acknowledged as duplicates. A partition keeps it in the
+low bits of the writer's epoch, which needed no new stored field.
 
 ## Groups
 

@@ -39,21 +39,26 @@ record RawKafkaClient(Address address) {
                 .producerId();
     }
 
-    /** Sends a batch whose keys and values are its sequences, until the answer is not a retryable error. */
+    /** Repeats {@link #produceOnce} until the answer is not a retryable error. */
     PartitionProduceResponse produce(String topic, long producerId, int epoch, int firstSequence, int recordCount) {
+        var result = new AtomicReference<PartitionProduceResponse>();
+        KafkaClients.waitUntil("an answer from " + address, () -> {
+            result.set(produceOnce(topic, producerId, epoch, firstSequence, recordCount));
+            return result.get().errorCode() != Errors.NOT_LEADER_OR_FOLLOWER.code();
+        });
+        return result.get();
+    }
+
+    /** Sends a batch whose keys and values are its sequences. */
+    PartitionProduceResponse produceOnce(String topic, long producerId, int epoch, int firstSequence, int recordCount) {
         SimpleRecord[] records = IntStream.range(firstSequence, firstSequence + recordCount)
                 .mapToObj(sequence -> String.valueOf(sequence).getBytes(UTF_8))
                 .map(text -> new SimpleRecord(text, text))
                 .toArray(SimpleRecord[]::new);
-        var result = new AtomicReference<PartitionProduceResponse>();
-        KafkaClients.waitUntil("an answer from " + address, () -> {
-            result.set(produce(
-                    topic,
-                    MemoryRecords.withIdempotentRecords(
-                            Compression.NONE, producerId, (short) epoch, firstSequence, records)));
-            return result.get().errorCode() != Errors.NOT_LEADER_OR_FOLLOWER.code();
-        });
-        return result.get();
+        return produce(
+                topic,
+                MemoryRecords.withIdempotentRecords(
+                        Compression.NONE, producerId, (short) epoch, firstSequence, records));
     }
 
     PartitionProduceResponse produce(String topic, MemoryRecords records) {

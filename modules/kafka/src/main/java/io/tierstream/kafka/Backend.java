@@ -28,8 +28,9 @@ final class Backend {
     private final LayoutCache layouts;
     private final PartitionClient partitions;
     private final WriterFactory writerFactory;
+    private final SequenceGaps sequenceGaps;
     private final Map<PartitionKey, PartitionWriter> partitionWriters = new HashMap<>();
-    private final Map<KeyedProducer.Key, KeyedProducer> keyedProducers = new HashMap<>();
+    private final Map<ProducerKey, KeyedProducer> keyedProducers = new HashMap<>();
     private Set<Long> recentStreamIds = new HashSet<>();
     private boolean revoked;
 
@@ -46,6 +47,7 @@ final class Backend {
         this.layouts = new LayoutCache(cluster);
         this.partitions = new PartitionClient(cluster, layouts);
         this.writerFactory = new WriterFactory(cluster, MAX_BATCH_DELAY);
+        this.sequenceGaps = new SequenceGaps(loop.getEventLoop());
     }
 
     KafkaLoop getLoop() {
@@ -72,6 +74,10 @@ final class Backend {
         return writerFactory;
     }
 
+    SequenceGaps getSequenceGaps() {
+        return sequenceGaps;
+    }
+
     PartitionWriter getPartitionWriter(Layout layout, int partition) {
         recentStreamIds.add(layout.stream().streamId());
         return partitionWriters.computeIfAbsent(
@@ -80,7 +86,7 @@ final class Backend {
     }
 
     KeyedProducer getKeyedProducer(StreamInfo stream, long producerId, int partition) {
-        var key = new KeyedProducer.Key(stream.streamId(), producerId, producerId < 0 ? 0 : partition);
+        var key = new ProducerKey(stream.streamId(), producerId, producerId < 0 ? 0 : partition);
         return keyedProducers.computeIfAbsent(key, _ -> new KeyedProducer(this, stream.name(), key));
     }
 
@@ -94,6 +100,7 @@ final class Backend {
                 .removeIf(entry -> entry.getValue().isIdle() && !recentStreamIds.contains(entry.getKey().streamId));
         recentStreamIds = new HashSet<>();
         keyedProducers.values().removeIf(KeyedProducer::closeIfIdle);
+        sequenceGaps.removeExpiredRefusals();
         if (revoked && keyedProducers.isEmpty()) {
             cluster.close();
             return true;

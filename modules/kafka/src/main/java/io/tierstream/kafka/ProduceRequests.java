@@ -154,10 +154,35 @@ record ProduceRequests(Backend backend) {
                 backend.getLoop().getScratchBuffer());
     }
 
+    /**
+     * A gap gets a retryable error until it is permanent, and is then skipped. Only the skipped sequences get {@code
+     * OUT_OF_ORDER_SEQUENCE_NUMBER}, on which a client stops, or renumbers batches that another node may still store.
+     */
     private CompletableFuture<Long> appendBatch(Layout layout, int partition, ProducedBatch batch) {
+        if (!batch.isIdempotent()) {
+            return writeBatch(layout, partition, batch, false);
+        }
+        var producer = new ProducerKey(layout.stream().streamId(), batch.producerId(), partition);
+        int refusalCount = backend.getSequenceGaps().recordArrival(producer, batch);
+        boolean permanentGap = refusalCount >= SequenceGaps.REFUSALS_BEFORE_PERMANENT;
+        return writeBatch(layout, partition, batch, permanentGap).exceptionallyCompose(error -> {
+            String message = Completions.unwrapFailure(error).getMessage();
+            if (Completions.hasCode(error, ErrorCode.OUT_OF_ORDER)) {
+                backend.getSequenceGaps().recordRefusal(producer, batch, refusalCount);
+                return failedFuture(permanentGap ? Errors.OUT_OF_ORDER_SEQUENCE_NUMBER.exception(message) : error);
+            }
+            // In a keyed stream, a later session is only another node's.
+            boolean fenced = layout.stream().config().isPartitioned()
+                    && Completions.hasCode(error, ErrorCode.SESSION_SUPERSEDED);
+            return failedFuture(fenced ? Errors.INVALID_PRODUCER_EPOCH.exception(message) : error);
+        });
+    }
+
+    private CompletableFuture<Long> writeBatch(
+            Layout layout, int partition, ProducedBatch batch, boolean permanentGap) {
         if (!layout.stream().config().isPartitioned()) {
             return backend.getKeyedProducer(layout.stream(), batch.producerId(), partition)
-                    .appendBatch(batch)
+                    .appendBatch(batch, permanentGap)
                     .thenApply(_ -> PartitionResult.UNKNOWN_OFFSET);
         }
         PartitionWriter writer = backend.getPartitionWriter(layout, partition);
@@ -166,16 +191,7 @@ record ProduceRequests(Backend backend) {
         }
         var session =
                 new WriterSession(PartitionMessage.WRITER_ID_PREFIX + batch.producerId(), batch.producerEpoch(), false);
-        return writer.append(session, batch.firstSequence(), batch.records()).exceptionallyCompose(error -> {
-            Errors sequenceError = Completions.hasCode(error, ErrorCode.OUT_OF_ORDER)
-                    ? Errors.OUT_OF_ORDER_SEQUENCE_NUMBER
-                    : Completions.hasCode(error, ErrorCode.SESSION_SUPERSEDED) ? Errors.INVALID_PRODUCER_EPOCH : null;
-            return failedFuture(
-                    sequenceError == null
-                            ? error
-                            : sequenceError.exception(
-                                    Failures.unwrapError(error).getMessage()));
-        });
+        return writer.append(session, batch.firstSequence(), permanentGap, batch.records());
     }
 
     private ApiError convertAppendError(String topic, Throwable error) {

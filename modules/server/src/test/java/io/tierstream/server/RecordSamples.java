@@ -35,7 +35,7 @@ final class RecordSamples {
             "journal.replica.Manifest",
             "kafka.CommittedOffsets$CommittedOffset",
             "kafka.GroupSnapshot",
-            "kafka.KeyedProducer$Progress",
+            "kafka.ProducerProgress$Progress",
             "protocol.message.SecurityMessage$TokenTableCopy",
             "protocol.model.LineageMark",
             "store.catalog.CatalogManifest",

@@ -4,15 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.client.Event;
 import io.tierstream.client.GroupStart;
-import io.tierstream.client.ReaderOptions;
 import io.tierstream.client.RestoreResult;
 import io.tierstream.client.RestoreResult.RestoredStream;
 import io.tierstream.client.WriterOptions;
 import io.tierstream.client.admin.AdminOperations;
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.group.GroupOperations;
-import io.tierstream.client.reader.EventBatch;
-import io.tierstream.client.reader.StreamReader;
 import io.tierstream.client.writer.StreamWriter;
 import io.tierstream.client.writer.WriterFactory;
 import io.tierstream.protocol.event.EventRecord;
@@ -26,7 +23,6 @@ import io.tierstream.protocol.message.SegmentMessage.FlushStream;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.StreamInfo;
-import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.simulation.cluster.ClusterConfig;
 import io.tierstream.simulation.cluster.SimulatedCluster;
 import io.tierstream.simulation.cluster.SimulatedNode;
@@ -43,7 +39,6 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -246,29 +241,7 @@ final class RestoreScenario {
     }
 
     List<Event> readEvents(String name) {
-        List<Event> events = new ArrayList<>();
-        var result = new CompletableFuture<List<Event>>();
-        StreamReader reader = awaitResult(StreamReader.open(
-                client.cluster, client.process.getWorkers(), name, ReaderOptions.DEFAULT, new StreamReader.Listener() {
-                    @Override
-                    public void onEvents(EventBatch batch) {
-                        events.addAll(batch.events());
-                        client.cluster.getLoop().execute(batch.releaseAction());
-                    }
-
-                    @Override
-                    public void onEnd() {
-                        result.complete(events);
-                    }
-
-                    @Override
-                    public void onFailure(TierstreamException error) {
-                        result.completeExceptionally(error);
-                    }
-                }));
-        awaitResult(result);
-        reader.close();
-        return events;
+        return ScriptedCluster.readEvents(world, client.cluster, client.process.getWorkers(), name);
     }
 
     <T> T awaitResult(CompletableFuture<T> future) {

@@ -2,9 +2,13 @@ package io.tierstream.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierstream.client.Event;
+import io.tierstream.client.ReaderOptions;
 import io.tierstream.client.WriterOptions;
 import io.tierstream.client.admin.AdminOperations;
 import io.tierstream.client.cluster.ClusterClient;
+import io.tierstream.client.reader.EventBatch;
+import io.tierstream.client.reader.StreamReader;
 import io.tierstream.client.writer.StreamWriter;
 import io.tierstream.client.writer.WriterFactory;
 import io.tierstream.controller.config.ControllerConfig;
@@ -14,17 +18,20 @@ import io.tierstream.protocol.event.EventRecord;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.StreamConfig;
+import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.simulation.cluster.ClusterConfig;
 import io.tierstream.simulation.cluster.SimulatedCluster;
 import io.tierstream.store.config.StoreConfig;
 import io.tierstream.testkit.SimulatedWorld;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 
 /** A simulated cluster with production timing, in which nodes 1 to 3 are voters, with one stream and one writer. */
-final class ScriptedCluster {
+public final class ScriptedCluster {
     static final String STREAM_NAME = "fleet";
     static final Address ADMIN_ADDRESS = new Address("admin", 1);
     static final Address WRITER_ADDRESS = new Address("writer", 1);
@@ -76,7 +83,33 @@ final class ScriptedCluster {
                 world.startProcess(address).createEventLoop(), cluster.getAddresses(), Duration.ofSeconds(30));
     }
 
-    static ClusterConfig createConfig(int nodeCount, StoreConfig store) {
+    public static List<Event> readEvents(SimulatedWorld world, ClusterClient client, Executor workers, String name) {
+        List<Event> events = new ArrayList<>();
+        var result = new CompletableFuture<List<Event>>();
+        CompletableFuture<StreamReader> reader =
+                StreamReader.open(client, workers, name, ReaderOptions.DEFAULT, new StreamReader.Listener() {
+                    @Override
+                    public void onEvents(EventBatch batch) {
+                        events.addAll(batch.events());
+                        client.getLoop().execute(batch.releaseAction());
+                    }
+
+                    @Override
+                    public void onEnd() {
+                        result.complete(events);
+                    }
+
+                    @Override
+                    public void onFailure(TierstreamException error) {
+                        result.completeExceptionally(error);
+                    }
+                });
+        world.runUntil(() -> result.isDone() || reader.isCompletedExceptionally(), Duration.ofSeconds(60));
+        reader.join().close();
+        return result.join();
+    }
+
+    public static ClusterConfig createConfig(int nodeCount, StoreConfig store) {
         List<Voter> voters = IntStream.rangeClosed(1, 3)
                 .mapToObj(nodeId -> new Voter(nodeId, ClusterConfig.getAddress(nodeId)))
                 .toList();

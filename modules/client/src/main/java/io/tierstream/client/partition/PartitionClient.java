@@ -28,7 +28,7 @@ public final class PartitionClient {
     private final RequestBatcher<PartitionBatch, PartitionResult> appends;
     private final RequestBatcher<SegmentInfo, SegmentTail> tails;
     private final String ownWriterId;
-    private long lastOwnEpoch;
+    private long ownSessionCount;
 
     /** A segment of a partition's chain, and its tail at some time. */
     public record Link(SegmentInfo segment, SegmentTail tail) {
@@ -99,7 +99,8 @@ public final class PartitionClient {
     }
 
     WriterSession createOwnSession() {
-        return new WriterSession(ownWriterId, ++lastOwnEpoch, false);
+        long index = ownSessionCount++;
+        return new WriterSession(ownWriterId + index / Short.MAX_VALUE, index % Short.MAX_VALUE, false);
     }
 
     CompletableFuture<PartitionResult> sendBatch(long streamId, int containerId, PartitionBatch batch) {

@@ -47,12 +47,14 @@ public final class PartitionWriter {
         final CompletableFuture<Long> result = new CompletableFuture<>();
         final WriterSession session;
         final int firstSequence;
+        final boolean skipsGap;
         final Bytes records;
         final long startNanos;
 
-        Batch(WriterSession session, int firstSequence, Bytes records, long startNanos) {
+        Batch(WriterSession session, int firstSequence, boolean skipsGap, Bytes records, long startNanos) {
             this.session = session;
             this.firstSequence = firstSequence;
+            this.skipsGap = skipsGap;
             this.records = records;
             this.startNanos = startNanos;
         }
@@ -75,8 +77,8 @@ public final class PartitionWriter {
      * Appends a {@link PartitionBatch}, and returns the partition offset of its first event, or {@code UNKNOWN_OFFSET}. It
      * fails with {@code OUT_OF_ORDER} if earlier sequences are missing, and with {@code TIMEOUT} if the outcome is unknown.
      */
-    public CompletableFuture<Long> append(WriterSession session, int firstSequence, Bytes records) {
-        var batch = new Batch(session, firstSequence, records, loop.getNanos());
+    public CompletableFuture<Long> append(WriterSession session, int firstSequence, boolean skipsGap, Bytes records) {
+        var batch = new Batch(session, firstSequence, skipsGap, records, loop.getNanos());
         batches.add(batch);
         if (refusal == null) {
             sendBatch(batch);
@@ -88,13 +90,15 @@ public final class PartitionWriter {
     public CompletableFuture<Long> appendUnsequenced(int eventCount, Bytes records) {
         int firstSequence = (int) ownSequence & Integer.MAX_VALUE;
         ownSequence += eventCount;
-        return append(ownSession, firstSequence, records);
+        return append(ownSession, firstSequence, false, records);
     }
 
     private void sendBatch(Batch batch) {
         boolean first = batch.equals(batches.peek());
         inFlightCount++;
-        var request = new PartitionBatch(segment.segmentId(), batch.session, batch.firstSequence, batch.records);
+        boolean skipsGap = batch.skipsGap || (first && batch.session.equals(ownSession));
+        var request =
+                new PartitionBatch(segment.segmentId(), batch.session, batch.firstSequence, skipsGap, batch.records);
         client.sendBatch(stream.streamId(), segment.containerId(), request).whenComplete((result, error) -> {
             inFlightCount--;
             Failure failure = error == null ? result.failure() : Failure.of(Failures.unwrapError(error));

@@ -21,9 +21,9 @@ import java.util.concurrent.CompletableFuture;
 public final class TableHandle {
     private final int containerId;
     private final String name;
-    private final Duration timeToLive;
     private final Map<String, TableEntry> waitingEntries = new LinkedHashMap<>();
     private ClusterClient cluster;
+    private Duration timeToLive;
     private CompletableFuture<Void> waitingResult = new CompletableFuture<>();
     private long version;
     private boolean updating;
@@ -39,6 +39,16 @@ public final class TableHandle {
 
     public static CompletableFuture<Table> fetchTable(ClusterClient cluster, int containerId, String name) {
         return cluster.callContainer(containerId, new GetTable(name), Table.class);
+    }
+
+    /** Reads the table, including the updates of others. The version that this handle expects does not change. */
+    public CompletableFuture<Table> fetchLatest() {
+        return fetchTable(cluster, containerId, name);
+    }
+
+    /** Applies from the next update on. */
+    public void setTimeToLive(Duration newTimeToLive) {
+        timeToLive = newTimeToLive;
     }
 
     /** Sends later updates through another client of the same loop. */

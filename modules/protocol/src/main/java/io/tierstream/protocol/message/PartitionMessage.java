@@ -26,9 +26,14 @@ public sealed interface PartitionMessage extends Message {
     /**
      * Consecutive {@code EventRecord}s for one segment.
      *
-     * @param firstSequence the low 31 bits of the first event's sequence. Each session starts at 0.
+     * @param session has an epoch in the range of Kafka's, [0, 32767]
+     * @param firstSequence the low 31 bits of the first event's sequence
+     * @param skipsGap whether to store the batch even if earlier sequences are missing, and refuse those from then on
      */
-    record PartitionBatch(long segmentId, WriterSession session, int firstSequence, Bytes records) {
+    record PartitionBatch(long segmentId, WriterSession session, int firstSequence, boolean skipsGap, Bytes records) {
+        /** The width of an unwrapped sequence, which leaves space for the epoch in the same {@code long}. */
+        public static final int SEQUENCE_BITS = 47;
+
         /** Returns the sequence nearest to {@code nextSequence} whose low 31 bits are {@code wrappedSequence}. */
         public static long unwrapSequence(int wrappedSequence, long nextSequence) {
             long sequence = nextSequence + (((wrappedSequence - (int) nextSequence) << 1) >> 1);

@@ -272,7 +272,11 @@ public final class AccessRules {
         for (PartitionMessage.PartitionBatch batch : request.batches()) {
             access.checkSegment(APPEND, batch.segmentId());
             batches.add(new PartitionMessage.PartitionBatch(
-                    batch.segmentId(), access.qualifySession(batch.session()), batch.firstSequence(), batch.records()));
+                    batch.segmentId(),
+                    access.qualifySession(batch.session()),
+                    batch.firstSequence(),
+                    batch.skipsGap(),
+                    batch.records()));
         }
         return new PartitionMessage.AppendToPartitions(request.streamId(), batches);
     }

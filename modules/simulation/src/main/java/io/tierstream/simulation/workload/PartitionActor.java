@@ -146,7 +146,7 @@ final class PartitionActor implements Actor {
         client.handleOutcome(
                 context.choices
                         .chooseOne(writers)
-                        .append(session, batch.firstSequence, Bytes.wrap(records.toByteArray())),
+                        .append(session, batch.firstSequence, false, Bytes.wrap(records.toByteArray())),
                 offset -> {
                     if (context.choices.chooseBoolean(0.1)) {
                         sendBatch(client, writers, batch); // The response was lost.

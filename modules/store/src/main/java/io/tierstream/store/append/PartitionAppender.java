@@ -76,28 +76,36 @@ public final class PartitionAppender {
                             ? null
                             : segment.getSuccessors().getFirst());
         }
+        return appendToActiveSegment(segment, batch);
+    }
+
+    private PartitionResult appendToActiveSegment(Segment segment, PartitionBatch batch) {
         ByteBuf records = Unpooled.wrappedBuffer(batch.records().getArray());
         int eventCount = validateBatch(batch, records);
-        WriterSession session = batch.session();
+        WriterSession session = createStoredSession(batch, 0);
         if (!segment.hasRoomForWriter(session)) {
             return new PartitionResult(PartitionResult.UNKNOWN_OFFSET, AppendService.TOO_MANY_WRITERS, null);
         }
         SegmentWriter writer = segment.getWriter(session);
-        if (!writer.selectSession(session)) {
+        long startSequence = writer.getSession().epoch() - session.epoch();
+        if (startSequence >>> PartitionBatch.SEQUENCE_BITS == 0) {
+            session = writer.getSession();
+        } else if (!writer.selectSession(session)) {
             return refuseBatch(
                     ErrorCode.SESSION_SUPERSEDED,
-                    "writerId=%s has a later epoch than %d".formatted(session.writerId(), session.epoch()));
+                    "writerId=%s has a later epoch than %d"
+                            .formatted(session.writerId(), batch.session().epoch()));
         }
         long nextSequence = writer.getMaxStoredSequence() + 1;
         long firstSequence = PartitionBatch.unwrapSequence(batch.firstSequence(), nextSequence);
-        if (firstSequence + eventCount <= nextSequence) {
-            return new PartitionResult(segment.findPartitionOffset(session, firstSequence), null, null);
-        }
-        if (firstSequence != nextSequence) {
+        if (firstSequence < startSequence || (firstSequence > nextSequence && !batch.skipsGap())) {
             return refuseBatch(
                     ErrorCode.OUT_OF_ORDER,
                     "writerId=%s sent sequence=%d, expected %d"
                             .formatted(session.writerId(), firstSequence, nextSequence));
+        }
+        if (firstSequence + eventCount <= nextSequence) {
+            return new PartitionResult(segment.findPartitionOffset(session, firstSequence), null, null);
         }
         if (!appendService.admitUnpacedBatch(segment, records.readableBytes())) {
             return refuseBatch(
@@ -105,7 +113,16 @@ public final class PartitionAppender {
                     "the journal has no space, or the quota is used up, for stream="
                             + segment.getStream().name());
         }
-        long offset = segment.getBaseOffset() + segment.getEndOffset();
+        if (firstSequence > nextSequence) {
+            session = createStoredSession(batch, firstSequence);
+            writer.selectSession(session);
+        }
+        int storedCount = (int) Math.max(nextSequence - firstSequence, 0); // A retry may have other batch boundaries.
+        for (int index = 0; index < storedCount; index++) {
+            records.skipBytes(EventRecord.getLength(records, records.readerIndex()));
+        }
+        long offset =
+                storedCount == 0 ? segment.getBaseOffset() + segment.getEndOffset() : PartitionResult.UNKNOWN_OFFSET;
         KeyRange ownRange = writer.getOwnRange();
         appendService.appendEvents(
                 getLoggedSession(session),
@@ -114,11 +131,19 @@ public final class PartitionAppender {
                         writer,
                         ownRange == null ? KeyRange.ofKey(segment.getRange().start()) : ownRange,
                         records,
-                        0,
+                        records.readerIndex(),
                         records.readableBytes(),
-                        eventCount,
+                        eventCount - storedCount,
                         firstSequence + eventCount - 1));
         return new PartitionResult(offset, null, null);
+    }
+
+    /** The low bits of a stored session's epoch are the sequence after its last gap, so that no missing one counts as stored. */
+    private static WriterSession createStoredSession(PartitionBatch batch, long startSequence) {
+        return new WriterSession(
+                batch.session().writerId(),
+                (batch.session().epoch() << PartitionBatch.SEQUENCE_BITS) + startSequence,
+                false);
     }
 
     /** A session that is evicted is only defined in the log once more. */
@@ -143,6 +168,12 @@ public final class PartitionAppender {
                                     PartitionMessage.WRITER_ID_PREFIX,
                                     Limits.MAX_STORED_WRITER_ID_LENGTH,
                                     batch.firstSequence()));
+        }
+        if (batch.session().epoch() < 0 || batch.session().epoch() > Short.MAX_VALUE) {
+            throw new TierstreamException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "epoch=%d is outside the range [0, %d]"
+                            .formatted(batch.session().epoch(), Short.MAX_VALUE));
         }
         int byteCount = records.readableBytes();
         if (byteCount == 0 || byteCount > Limits.MAX_APPEND_REQUEST_BYTES) {

@@ -88,7 +88,7 @@ public final class SegmentWriter {
         return candidate.epoch() == sessionEpoch;
     }
 
-    WriterSession getSession() {
+    public WriterSession getSession() {
         return session;
     }
 

@@ -1,0 +1,111 @@
+package io.tierstream.kafka;
+
+import static org.apache.kafka.common.protocol.Errors.INVALID_PRODUCER_EPOCH;
+import static org.apache.kafka.common.protocol.Errors.NONE;
+import static org.apache.kafka.common.protocol.Errors.NOT_LEADER_OR_FOLLOWER;
+import static org.apache.kafka.common.protocol.Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierstream.simulation.cluster.SimulatedNode;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The answers to one idempotent producer whose batches reach several listeners. */
+class IdempotentProduceTest {
+    private SimulatedListeners listeners;
+
+    /** librdkafka can send the next batch to a new leader before it has queued the timed-out one again. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void asksForARetryOfABatchThatOvertakesOneAtAPausedNode(boolean partitioned) {
+        listeners = new SimulatedListeners(1, partitioned);
+        assertThat(produceValues(0, 0, 0)).isEqualTo(NONE);
+        listeners.processes.getFirst().pause();
+        CompletableFuture<Errors> timedOut = listeners.sendBatch(0, 0, 1, List.of(8));
+
+        assertThat(produceValues(1, 2, 16)).isEqualTo(NOT_LEADER_OR_FOLLOWER);
+        assertThat(produceValues(1, 1, 8)).isEqualTo(NONE);
+        assertThat(produceValues(1, 2, 16)).isEqualTo(NONE);
+        listeners.processes.getFirst().resume();
+        listeners.awaitResult(timedOut);
+
+        assertThat(listeners.readValues()).containsExactly(0, 8, 16);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void countsConcurrentCopiesOfABatchAsOneAttempt(boolean partitioned) {
+        listeners = new SimulatedListeners(1, partitioned);
+        Stream.generate(() -> listeners.sendBatch(0, 0, 1, List.of(1)))
+                .limit(5)
+                .toList()
+                .forEach(listeners::awaitResult);
+
+        assertThat(produceValues(0, 1, 1)).isEqualTo(NOT_LEADER_OR_FOLLOWER);
+        assertThat(listeners.readValues()).isEmpty();
+    }
+
+    /** An expired sequence leaves no state, so it is the same as an unknown one. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void resumesAnUnknownProducerAtItsOwnSequence(boolean partitioned) {
+        listeners = new SimulatedListeners(1, partitioned);
+
+        assertThat(produceThreeTimes(Integer.MAX_VALUE, 0))
+                .containsExactly(NOT_LEADER_OR_FOLLOWER, NOT_LEADER_OR_FOLLOWER, NONE);
+        assertThat(produceValues(1, 0, 8)).isEqualTo(NONE);
+        assertThat(produceValues(2, Integer.MAX_VALUE, 0)).isEqualTo(NONE);
+        assertThat(listeners.readValues()).containsExactly(0, 8);
+    }
+
+    /** Under a new epoch, the producer would send a batch again that another node may still store. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void skipsAPermanentGapAndNeverAcknowledgesItsSequences(boolean partitioned) {
+        listeners = new SimulatedListeners(1, partitioned);
+        produceValues(0, 0, 0);
+
+        assertThat(produceThreeTimes(2, 16)).containsExactly(NOT_LEADER_OR_FOLLOWER, NOT_LEADER_OR_FOLLOWER, NONE);
+        listeners.cluster.getNodes().forEach(SimulatedNode::restart);
+        if (partitioned) {
+            listeners.awaitResult(listeners.admin.movePartitions(SimulatedListeners.TOPIC, List.of(0)));
+        }
+        assertThat(produceValues(1, 2, 16)).isEqualTo(NONE);
+        assertThat(produceThreeTimes(1, 8)).doesNotContain(NONE).endsWith(OUT_OF_ORDER_SEQUENCE_NUMBER);
+        assertThat(listeners.readValues()).containsExactly(0, 16);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void storesOnlyTheNewRecordsOfARetryWithOtherBoundaries(boolean partitioned) {
+        listeners = new SimulatedListeners(1, partitioned);
+        produceValues(0, 0, 0, 8);
+
+        assertThat(produceValues(0, 1, 8, 16)).isEqualTo(NONE);
+        assertThat(produceValues(1, 1, 8, 16, 24)).isEqualTo(NONE);
+        assertThat(listeners.readValues()).containsExactly(0, 8, 16, 24);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void refusesAnEarlierEpochInASegmentThatTheLatestHasNotReached(boolean partitioned) {
+        listeners = new SimulatedListeners(1, partitioned);
+        produceValues(0, 0, 0);
+        listeners.awaitResult(listeners.sendBatch(1, 1, 0, List.of(8)));
+
+        assertThat(produceThreeTimes(1, 7)).doesNotContain(NONE).endsWith(INVALID_PRODUCER_EPOCH);
+        assertThat(listeners.readValues()).containsExactly(0, 8);
+    }
+
+    private List<Errors> produceThreeTimes(int sequence, int value) {
+        return Stream.generate(() -> produceValues(0, sequence, value)).limit(3).toList();
+    }
+
+    private Errors produceValues(int listenerIndex, int firstSequence, Integer... values) {
+        return listeners.awaitResult(listeners.sendBatch(listenerIndex, 0, firstSequence, List.of(values)));
+    }
+}

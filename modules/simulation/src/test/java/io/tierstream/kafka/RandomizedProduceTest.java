@@ -1,0 +1,79 @@
+package io.tierstream.kafka;
+
+import static io.tierstream.kafka.SimulatedListeners.KEY_COUNT;
+import static io.tierstream.kafka.SimulatedListeners.TOPIC;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierstream.protocol.model.Bytes;
+import io.tierstream.simulation.cluster.SimulatedNode;
+import io.tierstream.testkit.SimulatedProcess;
+import io.tierstream.testkit.SimulatedWorld;
+import java.time.Duration;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Runs a {@link ModelProducer} under faults: even seeds on a partitioned stream, odd seeds on an ordered one. */
+class RandomizedProduceTest {
+    private static final int ROUND_COUNT = 300;
+    private static final Duration MAX_FAULT_DURATION = Duration.ofSeconds(2);
+
+    static LongStream listSeeds() {
+        return LongStream.range(0, Long.getLong("kafka.seeds", 20));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void storesEachAcknowledgedRecordOnceAndInKeyOrder(long seed) {
+        boolean partitioned = seed % 2 == 0;
+        var listeners = new SimulatedListeners(seed, partitioned);
+        var producer = new ModelProducer(listeners);
+        for (int round = 0; round < ROUND_COUNT; round++) {
+            injectRandomFault(listeners, partitioned);
+            producer.runRandomRound();
+        }
+        listeners.world.runFor(MAX_FAULT_DURATION);
+        producer.flushBatches();
+
+        List<Integer> values = listeners.readValues();
+        assertThat(values).doesNotHaveDuplicates().containsAll(producer.acknowledgedValues);
+        assertThat(values.stream()
+                        .collect(Collectors.groupingBy(value -> partitioned ? 0 : value % KEY_COUNT))
+                        .values())
+                .allSatisfy(valuesOfKey -> assertThat(valuesOfKey).isSorted());
+    }
+
+    private static void injectRandomFault(SimulatedListeners listeners, boolean partitioned) {
+        SimulatedWorld world = listeners.world;
+        RandomGenerator random = world.getRandom();
+        SimulatedProcess listener = listeners.processes.get(random.nextInt(listeners.processes.size()));
+        SimulatedNode node = listeners.cluster.getNodes().get(random.nextInt(3));
+        long durationNanos = random.nextLong(MAX_FAULT_DURATION.toNanos());
+        List<Bytes> boundary = List.of(Bytes.ofUtf8(String.valueOf(random.nextInt(1, KEY_COUNT))));
+        switch (random.nextInt(60)) {
+            case 0, 1, 2 -> {
+                listener.pause();
+                world.schedule(durationNanos, listener::resume);
+            }
+            case 3, 4 -> {
+                world.getNetwork().blockLink(listener.getAddress(), node.getAddress());
+                world.schedule(durationNanos, world.getNetwork()::heal);
+            }
+            case 5 -> world.getNetwork().resetConnections(listener.getAddress());
+            case 6 -> node.restart();
+            case 7, 8 -> {
+                if (partitioned) {
+                    listeners.admin.movePartitions(TOPIC, List.of(0));
+                } else if (random.nextBoolean()) {
+                    listeners.admin.scaleStream(TOPIC, boundary, List.of());
+                } else {
+                    listeners.admin.scaleStream(TOPIC, List.of(), boundary);
+                }
+            }
+            default -> {}
+        }
+    }
+}

@@ -1,0 +1,117 @@
+package io.tierstream.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tierstream.client.admin.AdminOperations;
+import io.tierstream.client.cluster.ClusterClient;
+import io.tierstream.client.reader.ReadMemory;
+import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.ClusterView;
+import io.tierstream.protocol.model.NodeInfo;
+import io.tierstream.protocol.model.StreamConfig;
+import io.tierstream.protocol.security.EdgeSecurity;
+import io.tierstream.simulation.ScriptedCluster;
+import io.tierstream.simulation.cluster.SimulatedCluster;
+import io.tierstream.store.config.StoreConfig;
+import io.tierstream.testkit.SimulatedProcess;
+import io.tierstream.testkit.SimulatedWorld;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
+import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+
+/** A simulated cluster with one topic, and Kafka listeners without sockets, each in a process of its own. */
+final class SimulatedListeners {
+    static final String TOPIC = "topic";
+    static final int LISTENER_COUNT = 3;
+    static final int KEY_COUNT = 8;
+    static final Duration TIMEOUT = Duration.ofMinutes(5);
+
+    final SimulatedWorld world;
+    final SimulatedCluster cluster;
+    final ClusterClient client;
+    final AdminOperations admin;
+    final List<SimulatedProcess> processes = new ArrayList<>();
+    private final List<KafkaLoop> loops = new ArrayList<>();
+
+    /** The topic has one partition, or is an ordered stream of three segments. */
+    SimulatedListeners(long seed, boolean partitioned) {
+        world = new SimulatedWorld(seed);
+        cluster = new SimulatedCluster(world, ScriptedCluster.createConfig(3, StoreConfig.createDefault(64 << 20)));
+        client = new ClusterClient(world.startProcess("admin").createEventLoop(), cluster.getAddresses(), TIMEOUT);
+        admin = new AdminOperations(client);
+        world.runFor(Duration.ofSeconds(20));
+        awaitResult(
+                partitioned
+                        ? admin.createStream(TOPIC, StreamConfig.DEFAULT.withPartitions(1), List.of())
+                        : admin.createStream(
+                                TOPIC, StreamConfig.DEFAULT, List.of(Bytes.ofUtf8("3"), Bytes.ofUtf8("6"))));
+        ClusterView view = awaitResult(client.fetchView(TIMEOUT));
+        for (int index = 0; index < LISTENER_COUNT; index++) {
+            SimulatedProcess process = world.startProcess("listener" + index);
+            var self = new NodeInfo(index + 1, 0, cluster.getAddresses().get(index), "", List.of(), 0);
+            var loop = new KafkaLoop(
+                    new KafkaConfig(self, "", 1, 1),
+                    process.createEventLoop(),
+                    process.getWorkers(),
+                    new ReadMemory(64 << 20));
+            loop.setView(view);
+            processes.add(process);
+            loops.add(loop);
+        }
+    }
+
+    <T> CompletableFuture<T> callListener(int listenerIndex, Function<Backend, CompletableFuture<T>> call) {
+        KafkaLoop loop = loops.get(listenerIndex);
+        return CompletableFuture.completedFuture(EdgeSecurity.DISABLED.authenticate(null))
+                .thenComposeAsync(session -> call.apply(loop.getBackend(session)), loop.getEventLoop());
+    }
+
+    /** Sends a batch of producer 0. The key of each value is its remainder by {@link #KEY_COUNT}. */
+    CompletableFuture<Errors> sendBatch(int listenerIndex, int epoch, int firstSequence, List<Integer> values) {
+        SimpleRecord[] records = values.stream()
+                .map(value -> new SimpleRecord(
+                        String.valueOf(value % KEY_COUNT).getBytes(UTF_8),
+                        value.toString().getBytes(UTF_8)))
+                .toArray(SimpleRecord[]::new);
+        var partition = new PartitionProduceData()
+                .setRecords(MemoryRecords.withIdempotentRecords(
+                        Compression.NONE, 0, (short) epoch, firstSequence, records));
+        var request = new ProduceRequestData().setAcks((short) -1);
+        request.topicData().add(new TopicProduceData().setName(TOPIC).setPartitionData(List.of(partition)));
+        return callListener(listenerIndex, backend -> {
+                    var produce = new ProduceRequests(backend);
+                    return produce.admitRequest(request)
+                            .thenCompose(layouts -> produce.appendRecords(request, layouts));
+                })
+                .thenApply(response -> Errors.forCode(((ProduceResponseData) response)
+                        .responses()
+                        .iterator()
+                        .next()
+                        .partitionResponses()
+                        .getFirst()
+                        .errorCode()));
+    }
+
+    /** Returns the values in the topic, through the native reader. */
+    List<Integer> readValues() {
+        awaitResult(admin.flushStream(TOPIC));
+        return ScriptedCluster.readEvents(world, client, client.getLoop(), TOPIC).stream()
+                .map(event -> Integer.valueOf(new String(event.value(), UTF_8)))
+                .toList();
+    }
+
+    <T> T awaitResult(CompletableFuture<T> future) {
+        world.runUntil(future::isDone, TIMEOUT);
+        return future.join();
+    }
+}
