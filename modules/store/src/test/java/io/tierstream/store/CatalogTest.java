@@ -25,6 +25,7 @@ import io.tierstream.protocol.model.Slice;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.WriterSession;
+import io.tierstream.protocol.runtime.ObjectStore;
 import io.tierstream.store.catalog.CatalogManifest;
 import io.tierstream.store.config.CatalogConfig;
 import io.tierstream.store.config.StoreConfig;
@@ -172,6 +173,37 @@ class CatalogTest extends StoreFixture {
         assertThat(getKeys("data/")).containsExactlyInAnyOrderElementsOf(expectedKeys);
         assertThat(bucket.getKeys()).doesNotContainAnyElementsOf(orphanKeys);
         assertThat(getKeys("manifest/")).hasSizeBetween(1, 2);
+    }
+
+    @Test
+    void anUndeletableOrphanDoesNotStopOrphanCollection() {
+        String refusedKey = "data/container-0/epoch-1/refused";
+        String laterKey = "index/container-0/epoch-1/late";
+        bucket.setDeletionRefusal(refusedKey::equals);
+        putObject(refusedKey);
+        putObject(laterKey);
+        world.runFor(INTERVAL.multipliedBy(100));
+        assertThat(bucket.getKeys()).contains(refusedKey).doesNotContain(laterKey);
+
+        bucket.setDeletionRefusal(_ -> false);
+        world.runFor(INTERVAL.multipliedBy(100));
+        assertThat(bucket.getKeys()).doesNotContain(refusedKey);
+    }
+
+    @Test
+    void aFullBatchOfUndeletableGarbageDoesNotStopDeletion() {
+        bucket.setDeletionRefusal(key -> key.startsWith("index/"));
+        TestConnection writer = connect().openWriter(SESSION);
+        for (int sequence = 1; getKeys("index/").size() < ObjectStore.MAX_DELETE_KEYS + 50; sequence++) {
+            assertThat(writer.append(ROOT, "a:" + sequence)).isNull();
+            flushStream();
+            long startMicros = readSlices(sequence - 1).getFirst().firstAppendTimeMicros();
+            expireStream(STREAM, new LineageMark(startMicros, List.of(ROOT_SEGMENT)));
+            world.runFor(INTERVAL);
+        }
+        world.runFor(INTERVAL.multipliedBy(10));
+
+        assertThat(getKeys("data/")).hasSize(1);
     }
 
     @Test

@@ -13,6 +13,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,7 @@ public final class SimulatedObjectStore {
     private double lostReplyProbability;
     private double lateWriteProbability;
     private Consumer<String> deletionObserver = key -> {};
+    private Predicate<String> deletionRefusal = key -> false;
     private boolean outage;
     private long putCount;
     private long getCount;
@@ -78,6 +80,11 @@ public final class SimulatedObjectStore {
         deletionObserver = observer;
     }
 
+    /** Sets the keys that every batch deletion leaves, as under a bucket policy that denies it. */
+    public void setDeletionRefusal(Predicate<String> refusal) {
+        deletionRefusal = refusal;
+    }
+
     /** Returns the keys of all objects, in order. */
     public List<String> getKeys() {
         return List.copyOf(objects.keySet());
@@ -109,7 +116,7 @@ public final class SimulatedObjectStore {
     private List<String> deleteKeys(List<String> keys) {
         List<String> failedKeys = new ArrayList<>();
         for (String key : keys) {
-            if (random.nextDouble() < errorProbability) {
+            if (random.nextDouble() < errorProbability || deletionRefusal.test(key)) {
                 failedKeys.add(key);
             } else {
                 if (objects.containsKey(key)) {

@@ -26,8 +26,8 @@ public interface ObjectStore {
     CompletableFuture<ByteBuf> getObject(String key);
 
     /**
-     * Reads exactly {@code length} bytes into a buffer that the caller owns. Fails with a {@code TierstreamException} of
-     * code {@code OBJECT_NOT_FOUND} when the object is absent.
+     * Reads exactly {@code length} bytes, at least 1, into a buffer that the caller owns. Fails with a
+     * {@code TierstreamException} of code {@code OBJECT_NOT_FOUND} when the object is absent.
      */
     CompletableFuture<ByteBuf> getRange(String key, long offset, int length);
 

@@ -24,12 +24,15 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import software.amazon.awssdk.core.async.AsyncResponseTransformer;
 import software.amazon.awssdk.core.exception.ApiCallTimeoutException;
 import software.amazon.awssdk.services.s3.S3AsyncClient;
 import software.amazon.awssdk.services.s3.model.DeletedObject;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
+import software.amazon.awssdk.services.s3.model.S3Error;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
 
@@ -41,6 +44,7 @@ import software.amazon.awssdk.services.s3.model.S3Object;
  * {@code UNAVAILABLE}. Checksums and signatures are computed on this store's threads, never on the caller's.
  */
 public final class S3ObjectStore implements ObjectStore, AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(S3ObjectStore.class);
     private static final int PRECONDITION_FAILED = 412;
     private static final int RANGE_NOT_SATISFIABLE = 416;
 
@@ -132,20 +136,10 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
     @Override
     public CompletableFuture<ByteBuf> getRange(String key, long offset, int length) {
-        if (offset < 0 || length < 0) {
+        if (offset < 0 || length < 1) {
             return CompletableFuture.failedFuture(new TierstreamException(
                     ErrorCode.INVALID_ARGUMENT,
-                    "offset=%d and length=%d must be at least 0".formatted(offset, length)));
-        }
-        if (length == 0) {
-            // HTTP cannot express an empty range.
-            return submitRequest(
-                    "HEAD",
-                    key,
-                    client -> client.headObject(
-                                    request -> request.bucket(bucket).key(key))
-                            .thenApply(_ -> Unpooled.EMPTY_BUFFER),
-                    _ -> {});
+                    "offset=%d must be at least 0, and length=%d at least 1".formatted(offset, length)));
         }
         var download = new RangeDownload(allocator, offset, length);
         return submitRequest(
@@ -181,6 +175,16 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
                 .toList();
         return client.deleteObjects(request -> request.bucket(bucket).delete(delete -> delete.objects(objects)))
                 .thenApply(response -> {
+                    if (!response.errors().isEmpty()) {
+                        S3Error error = response.errors().getFirst();
+                        LOGGER.warn(
+                                "Cannot delete {} of {} objects, among them {}: {}: {}",
+                                response.errors().size(),
+                                keys.size(),
+                                getUrl(error.key()),
+                                error.code(),
+                                error.message());
+                    }
                     Set<String> deletedKeys =
                             response.deleted().stream().map(DeletedObject::key).collect(Collectors.toSet());
                     return keys.stream()
@@ -201,10 +205,19 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
                         .prefix(prefix)
                         .startAfter(startAfter.isEmpty() ? null : startAfter)
                         .continuationToken(continuationToken.isEmpty() ? null : continuationToken))
-                .thenCompose(page -> page.contents().isEmpty() && page.nextContinuationToken() != null
-                        ? listPage(client, prefix, startAfter, page.nextContinuationToken())
-                        : CompletableFuture.completedFuture(
-                                page.contents().stream().map(S3Object::key).toList()));
+                .thenCompose(page -> {
+                    if (!page.contents().isEmpty() || !Boolean.TRUE.equals(page.isTruncated())) {
+                        return CompletableFuture.completedFuture(
+                                page.contents().stream().map(S3Object::key).toList());
+                    }
+                    String nextToken = page.nextContinuationToken();
+                    if (nextToken == null || nextToken.isEmpty() || nextToken.equals(continuationToken)) {
+                        throw new TierstreamException(
+                                ErrorCode.UNAVAILABLE,
+                                "a page with IsTruncated=true has no key and no new continuation token");
+                    }
+                    return listPage(client, prefix, startAfter, nextToken);
+                });
     }
 
     @Override

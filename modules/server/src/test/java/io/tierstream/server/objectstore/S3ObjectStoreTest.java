@@ -98,7 +98,7 @@ class S3ObjectStoreTest {
     void storesAndReadsAnEmptyObject() throws Exception {
         store.putObject("empty", createContent(0)).get();
 
-        assertThat(store.getRange("empty", 0, 0).get().readableBytes()).isZero();
+        assertThat(store.getObject("empty").get().readableBytes()).isZero();
     }
 
     @Test
@@ -119,6 +119,7 @@ class S3ObjectStoreTest {
         assertFailure(store.getRange("key", 1, 100), ErrorCode.DATA_CORRUPT);
         assertFailure(store.getRange("key", 100, 1), ErrorCode.DATA_CORRUPT);
         assertFailure(store.getRange("key", -1, 1), ErrorCode.INVALID_ARGUMENT);
+        assertFailure(store.getRange("key", 0, 0), ErrorCode.INVALID_ARGUMENT);
     }
 
     @Test
@@ -128,7 +129,6 @@ class S3ObjectStoreTest {
         assertThat(store.deleteObjects(List.of("key")).get()).isEmpty();
 
         assertFailure(store.getRange("key", 0, 1), ErrorCode.OBJECT_NOT_FOUND);
-        assertFailure(store.getRange("key", 0, 0), ErrorCode.OBJECT_NOT_FOUND);
     }
 
     @Test
@@ -313,6 +313,22 @@ class S3ObjectStoreTest {
         respondWithListing("<Contents><Key>key</Key></Contents>");
 
         assertThat(listing.get()).containsExactly("key");
+    }
+
+    @Test
+    void endsAListingWhoseLastPageHasAnEmptyToken() throws Exception {
+        CompletableFuture<List<String>> listing = createScriptedStore().listKeys("", "");
+        respondWithListing("<IsTruncated>false</IsTruncated><NextContinuationToken/>");
+
+        assertThat(listing.get()).isEmpty();
+    }
+
+    @Test
+    void doesNotTakeATruncatedPageWithoutATokenForTheEnd() throws Exception {
+        CompletableFuture<List<String>> listing = createScriptedStore().listKeys("", "");
+        respondWithListing("<IsTruncated>true</IsTruncated>");
+
+        assertFailure(listing, ErrorCode.UNAVAILABLE);
     }
 
     @Test

@@ -10,9 +10,11 @@ import io.tierstream.store.state.Window;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +41,7 @@ final class GarbageCollector {
     }
 
     CompletableFuture<Void> collectGarbage() {
-        return requestManifest().thenCompose(_ -> Tasks.repeatWhileTrue(this::deleteBatch));
+        return requestManifest().thenCompose(_ -> deleteDueObjects());
     }
 
     /** Completes when a stored manifest reflects every record so far. Writes one only if none does. */
@@ -111,22 +113,31 @@ final class GarbageCollector {
         return confirmed;
     }
 
-    /** Returns whether it deleted anything. */
-    private CompletableFuture<Boolean> deleteBatch() {
+    /** Tries each object once, so that those which the object store refuses to delete do not delay the others. */
+    private CompletableFuture<Void> deleteDueObjects() {
         long nowNanos = context.getLoop().getNanos();
-        List<String> keys = context.getCatalogState().getGarbageKeys().stream()
+        Iterator<List<String>> batches = context.getCatalogState().getGarbageKeys().stream()
                 .takeWhile(key -> releaseNanosByKey.containsKey(key)
                         && nowNanos - releaseNanosByKey.get(key)
                                 >= context.getConfig().deletionDelayNanos())
-                .limit(ObjectStore.MAX_DELETE_KEYS)
-                .toList();
+                .gather(Gatherers.windowFixed(ObjectStore.MAX_DELETE_KEYS))
+                .toList()
+                .iterator();
+        return Tasks.repeatWhileTrue(
+                () -> batches.hasNext() ? deleteBatch(batches.next()) : CompletableFuture.completedFuture(false));
+    }
+
+    /** Returns whether the journal had space to log the deletions. */
+    private CompletableFuture<Boolean> deleteBatch(List<String> keys) {
         return context.bucket().deleteObjects(keys).thenApply(remainingKeys -> {
             List<String> deletedKeys = new ArrayList<>(keys);
             deletedKeys.removeAll(new HashSet<>(remainingKeys));
-            if (deletedKeys.isEmpty() || !context.hasJournalSpace()) {
+            if (!context.hasJournalSpace()) {
                 return false;
             }
-            context.container().writer().appendRecord(new ObjectsDeleted(deletedKeys));
+            if (!deletedKeys.isEmpty()) {
+                context.container().writer().appendRecord(new ObjectsDeleted(deletedKeys));
+            }
             deletedKeys.forEach(releaseNanosByKey::remove);
             return true;
         });

@@ -70,13 +70,14 @@ final class OrphanCollector {
         });
     }
 
+    /** An orphan that the object store refuses to delete is left to the next pass. */
     private CompletableFuture<Void> deleteOrphans() {
         if (context.getState().getFirstUntieredIndex() < uploadEndIndex) {
             return CompletableFuture.completedFuture(null);
         }
         return updater.runExclusively(this::findOrphans)
                 .thenCompose(context.bucket()::deleteObjects)
-                .thenAccept(remainingKeys -> listedKeys = remainingKeys);
+                .thenAccept(_ -> listedKeys = List.of());
     }
 
     private CompletableFuture<List<String>> findOrphans() {
