@@ -8,7 +8,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelOption;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
@@ -60,6 +60,9 @@ final class Exchange {
     private boolean inputPaused;
     private boolean streaming;
     private boolean finished;
+
+    /** Whether the client would take an orderly close for the end of the response, as in HTTP/1.0. */
+    private boolean resetOnClose;
 
     Exchange(HttpLoop loop, HttpConnection connection, Channel channel, HttpRequest request) {
         this.loop = loop;
@@ -204,7 +207,10 @@ final class Exchange {
         streaming = true;
         boolean chunked = request.protocolVersion().equals(HttpVersion.HTTP_1_1);
         HttpUtil.setTransferEncodingChunked(response, chunked);
-        keepAlive &= chunked;
+        if (!chunked) {
+            keepAlive = false;
+            setResetOnClose(true);
+        }
         writeHead(HttpResponseStatus.OK, contentType);
         channel.flush();
     }
@@ -220,6 +226,9 @@ final class Exchange {
 
     void endResponse() {
         lastWrite = channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT);
+        if (resetOnClose) {
+            lastWrite.addListener(_ -> setResetOnClose(false));
+        }
         finish();
     }
 
@@ -268,7 +277,24 @@ final class Exchange {
     }
 
     void closeAfterResponse() {
-        requireNonNullElse(lastWrite, channel.newSucceededFuture()).addListener(ChannelFutureListener.CLOSE);
+        requireNonNullElse(lastWrite, channel.newSucceededFuture()).addListener(_ -> closeChannel());
+    }
+
+    /** A reset bypasses the TLS handler, which would send {@code close_notify}. */
+    void closeChannel() {
+        if (resetOnClose && channel.isOpen()) {
+            channel.pipeline().firstContext().close();
+        } else {
+            channel.close();
+        }
+    }
+
+    /** The socket option also applies if this process is killed. */
+    private void setResetOnClose(boolean enabled) {
+        resetOnClose = enabled;
+        if (channel.isOpen()) {
+            channel.config().setOption(ChannelOption.SO_LINGER, enabled ? 0 : -1);
+        }
     }
 
     void finish() {

@@ -116,7 +116,15 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         LOGGER.debug("Closing the HTTP connection of {}", channel.remoteAddress(), cause);
-        channel.close();
+        closeChannel();
+    }
+
+    private void closeChannel() {
+        if (exchange == null) {
+            channel.close();
+        } else {
+            exchange.closeChannel();
+        }
     }
 
     /** Called when the current exchange has finished or no longer pauses its input. */
@@ -184,7 +192,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         inputSecondsLeft -= awaitsClient && channel.isWritable() ? CHECK_INTERVAL_SECONDS : 0;
         outputSecondsLeft -= channel.isWritable() ? 0 : CHECK_INTERVAL_SECONDS;
         if (outputSecondsLeft < 0 || (inputSecondsLeft < 0 && (current == null || current.isFinished()))) {
-            channel.close();
+            closeChannel();
         } else if (current != null && inputSecondsLeft < 0) {
             current.sendError(
                     HttpResponseStatus.REQUEST_TIMEOUT,

@@ -1,5 +1,7 @@
 package io.tierstream.http;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.tierstream.client.GroupStart;
@@ -8,6 +10,8 @@ import io.tierstream.protocol.model.Limits;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.text.JsonText;
 import io.tierstream.text.TimeParser;
+import java.net.URLEncoder;
+import java.nio.charset.CharacterCodingException;
 import java.time.Clock;
 import java.time.Instant;
 import java.util.HashMap;
@@ -21,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class Parameters {
     private final Map<String, String> values;
 
+    /** {@code query} has one character for each byte, whether or not the client percent-encoded it. */
     Parameters(Route route, Map<String, String> pathVariables, Map<String, List<String>> query) {
         values = new HashMap<>(pathVariables);
         query.forEach((name, texts) -> {
@@ -32,8 +37,17 @@ final class Parameters {
                 throw HttpErrors.createInvalid(
                         "parameter '%s' occurs %d times; the limit is 1".formatted(name, texts.size()));
             }
-            values.put(name, texts.getFirst());
+            values.put(name, decodeUtf8(name, texts.getFirst()));
         });
+    }
+
+    private static String decodeUtf8(String name, String bytes) {
+        try {
+            return UTF_8.newDecoder().decode(ISO_8859_1.encode(bytes)).toString();
+        } catch (CharacterCodingException exception) {
+            throw HttpErrors.createInvalid(
+                    "%s='%s' is not valid UTF-8".formatted(name, URLEncoder.encode(bytes, ISO_8859_1)));
+        }
     }
 
     String getPathVariable(String name) {

@@ -1,5 +1,7 @@
 package io.tierstream.http;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
@@ -29,7 +31,10 @@ final class Router {
     }
 
     void dispatchRequest(HttpRequest request, Exchange exchange) {
-        var uri = QueryStringDecoder.builder().semicolonIsNormalChar(true).build(request.uri());
+        var uri = QueryStringDecoder.builder()
+                .charset(ISO_8859_1)
+                .semicolonIsNormalChar(true)
+                .build(request.uri());
         String[] segments = uri.rawPath().split("/", -1);
         List<String> allowedMethods = new ArrayList<>();
         for (Route route : ROUTES) {

@@ -3,6 +3,7 @@ package io.tierstream.server;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tierstream.client.Admin;
 import io.tierstream.http.Route;
@@ -13,6 +14,7 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.net.SocketException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -98,6 +100,7 @@ class HttpProtocolTest {
             GET /v1/streams/s/events?from=cut1-AA   |                     | 400 | the cut is invalid
             GET /v1/streams/s/events?limit=x        |                     | 400 | limit='x'
             GET /v1/streams/s/events?speed=NaN      |                     | 400 | speed
+            POST /v1/streams/s/events?key=m%FCn     | a                   | 400 | key='m%FCn' is not valid UTF-8
             POST /v1/streams/s/events               | a                   | 400 | key_field
             POST /v1/streams/absent/events?key=k    | a                   | 404 | stream_not_found
             PUT /v1/streams/s                       |                     | 409 | stream_exists
@@ -253,6 +256,28 @@ class HttpProtocolTest {
                     .endsWith("\"offset\":" + cut.getKey() + "}\n");
         }
         assertThat(cutsByOffset).hasSizeGreaterThan(1);
+    }
+
+    /** Curl does not percent-encode a query. The bytes 0x85 and 0xa0 are white space in ISO 8859-1. */
+    @Test
+    void decodesAQueryAsUtf8WithAndWithoutPercentEncoding() throws IOException {
+        admin.createStream("encoded", StreamConfig.DEFAULT, List.of());
+        exchangeText(formatRequest("POST /v1/streams/encoded/events?key=Åà", "raw", "close"));
+        exchangeText(formatRequest("POST /v1/streams/encoded/events?key=%C3%85%C3%A0", "escaped", "close"));
+
+        assertThat(exchangeText(formatRequest("GET /v1/streams/encoded/events?key=Åà", "", "close")))
+                .contains("\"key\":\"Åà\",\"value\":\"raw\"", "\"key\":\"Åà\",\"value\":\"escaped\"");
+    }
+
+    @Test
+    void resetsTheConnectionOfAFailedReadThatHasNoChunks() throws IOException {
+        admin.createStream("deleted", StreamConfig.DEFAULT, List.of());
+        try (Socket follower = connectSocket("GET /v1/streams/deleted/events?follow&format=value HTTP/1.0\r\n\r\n")) {
+            follower.getInputStream().skipNBytes(1);
+            admin.deleteStream("deleted");
+
+            assertThatThrownBy(follower.getInputStream()::readAllBytes).isInstanceOf(SocketException.class);
+        }
     }
 
     @Test
