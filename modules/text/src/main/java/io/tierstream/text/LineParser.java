@@ -88,7 +88,7 @@ public final class LineParser {
         }
         return new LineEvent(
                 line,
-                fixedKey != null ? fixedKey.getArray() : key.getText().getBytes(UTF_8),
+                fixedKey != null ? fixedKey.getArray() : key.encodeText(),
                 sequencePath == null ? 0 : sequence.getSequence());
     }
 
@@ -147,6 +147,14 @@ public final class LineParser {
                 throw createError("is missing");
             }
             return text;
+        }
+
+        byte[] encodeText() throws InvalidLineException {
+            byte[] bytes = getText().getBytes(UTF_8);
+            if (!new String(bytes, UTF_8).equals(text)) {
+                throw createError("has an unpaired surrogate, which UTF-8 cannot encode");
+            }
+            return bytes;
         }
 
         long getSequence() throws InvalidLineException {

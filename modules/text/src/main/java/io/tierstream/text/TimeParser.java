@@ -5,6 +5,7 @@ import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
@@ -68,8 +69,17 @@ public final class TimeParser {
     private Instant parseTimestamp(String text) {
         // ISO 8601 allows a comma before the fraction, and RFC 3339 a space in place of the T.
         TemporalAccessor fields = ISO_8601.parse(text.replace(',', '.').replaceFirst(" (?=[0-9])", "T"));
-        LocalTime time = Objects.requireNonNullElse(fields.query(TemporalQueries.localTime()), LocalTime.MIDNIGHT);
+        LocalTime time = fields.query(TemporalQueries.localTime());
         ZoneId zone = Objects.requireNonNullElse(fields.query(TemporalQueries.zone()), clock.getZone());
-        return LocalDate.from(fields).atTime(time).atZone(zone).toInstant();
+        if (time == null) {
+            return LocalDate.from(fields).atStartOfDay(zone).toInstant();
+        }
+        LocalDateTime dateTime = LocalDate.from(fields).atTime(time);
+        if (zone.getRules().getTransition(dateTime) != null) {
+            throw new IllegalArgumentException(
+                    "'%s' is skipped or repeated by a clock change in zone=%s; add an offset such as Z or -07:00"
+                            .formatted(text, zone));
+        }
+        return dateTime.atZone(zone).toInstant();
     }
 }

@@ -19,6 +19,7 @@ class LineParserTest {
             id    | {"id":1.50}                                 | 1.50
             id    | {"id":123456789012345678901234567890}       | 123456789012345678901234567890
             id    | {"\\u0069d":"caf\\u00e9"}                   | café
+            id    | {"id":"\\ud83d\\ude9a"}                     | 🚚
             a.b.c | {"c":0,"a":{"c":1,"b":{"c":"nested"}}}      | nested
             a.b   | {"a":7,"a.b":"literal"}                     | literal
             """)
@@ -35,6 +36,7 @@ class LineParserTest {
             {"a":{"b":NaN},"n":1}          | must be a string or a number
             {"a":{"b":[1]},"n":1}          | must be a string or a number
             {"a":{"b":1},"a.b":2,"n":1}    | --key-field 'a.b' occurs twice
+            {"a":{"b":"\\ud83d"},"n":1}    | --key-field 'a.b' has an unpaired surrogate
             {"a":{"b":1}}                  | --sequence-field 'n' is missing
             {"a":{"b":1},"n":1.5}          | is '1.5', and must be an integer
             {"a":{"b":1},"n":1,"speed":    | invalid JSON near column 28
