@@ -34,6 +34,14 @@ final class Converters {
         }
     }
 
+    /** Returns {@code text}, unless the JVM has replaced malformed bytes in it, which would make different keys equal. */
+    static String checkEncoding(String text) {
+        if (text.indexOf('\uFFFD') >= 0) {
+            throw new TypeConversionException("'%s' is not valid UTF-8".formatted(text));
+        }
+        return text;
+    }
+
     static Instant convertTime(String text) {
         return convertText(text, new TimeParser(Clock.system(ZoneId.systemDefault()))::parseTime);
     }

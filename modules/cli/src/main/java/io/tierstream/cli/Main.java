@@ -1,10 +1,15 @@
 package io.tierstream.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tierstream.cli.output.StandardOutput;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.text.Units;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
@@ -80,9 +85,23 @@ public final class Main {
 
     public static void main(String[] arguments) {
         CompletableFuture<Void> preloading = ClientPreloader.startPreloading(List.of(arguments));
+        var output = new StandardOutput();
+        System.setOut(new PrintStream(new BufferedOutputStream(output), true, UTF_8));
         CommandLine commandLine = createCommandLine(arguments);
         preloading.join();
-        System.exit(commandLine.execute(arguments));
+        int exitStatus = commandLine.execute(arguments);
+        try {
+            output.checkWrites(); // A PrintStream throws no exception.
+        } catch (IOException exception) {
+            System.err.println("tierstream: " + exception.getMessage());
+            exitStatus = ExitCode.SOFTWARE;
+        }
+        // A failed command may not have loaded the classes that later ones need.
+        String archiveFileName = System.getProperty(ClassArchive.FILE_PROPERTY);
+        if (exitStatus == ExitCode.OK && archiveFileName != null) {
+            ClassArchive.writeArchive(archiveFileName);
+        }
+        System.exit(exitStatus);
     }
 
     /** Builds the model of only the command that {@code arguments} name, if they name one, to shorten the start-up. */
@@ -98,7 +117,8 @@ public final class Main {
                 .setExpandAtFiles(false) // A key can start with '@'.
                 .setUsageHelpWidth(110)
                 .setUsageHelpLongOptionsMaxWidth(30)
-                .registerConverter(Bytes.class, Bytes::ofUtf8)
+                .registerConverter(String.class, Converters::checkEncoding)
+                .registerConverter(Bytes.class, text -> Bytes.ofUtf8(Converters.checkEncoding(text)))
                 .registerConverter(Duration.class, text -> Converters.convertText(text, Units::parseDuration))
                 .registerConverter(Instant.class, Converters::convertTime)
                 .setParameterExceptionHandler(Main::handleUsageError)

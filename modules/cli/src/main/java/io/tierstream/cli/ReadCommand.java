@@ -1,7 +1,7 @@
 package io.tierstream.cli;
 
+import io.tierstream.cli.output.StandardOutput;
 import io.tierstream.cli.read.GroupPrinter;
-import io.tierstream.cli.read.StandardOutput;
 import io.tierstream.client.Event;
 import io.tierstream.client.GroupOptions;
 import io.tierstream.client.GroupStart;
@@ -115,7 +115,8 @@ final class ReadCommand implements Callable<Integer> {
             throw Converters.createUsageError("--key and --key-prefix exclude each other");
         }
         GroupStart start = resolveStart();
-        var printer = new EventPrinter(new BufferedOutputStream(new StandardOutput(), OUTPUT_BUFFER_BYTES), format);
+        var output = new StandardOutput();
+        var printer = new EventPrinter(new BufferedOutputStream(output, OUTPUT_BUFFER_BYTES), format);
         try {
             if (groupName == null) {
                 readStream(start, printer);
@@ -123,10 +124,10 @@ final class ReadCommand implements Callable<Integer> {
                 readGroup(groupName, start, printer);
             }
         } catch (IOException exception) {
-            // The JDK exposes EPIPE only through the message. A consumer such as `head` has read all that it needs.
-            if (!"Broken pipe".equals(exception.getMessage())) {
-                throw new IOException("cannot write to standard output: " + exception.getMessage(), exception);
+            if (!output.hasFailed()) {
+                throw exception;
             }
+            output.checkWrites();
         }
         return ExitCode.OK;
     }

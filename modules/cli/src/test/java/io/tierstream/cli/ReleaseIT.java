@@ -33,10 +33,13 @@ class ReleaseIT {
                 """, CLUSTER.getCluster().getEndpoints());
 
         assertThat(exampleOutput).contains("2 events were already stored");
-        assertThat(runScript(
-                        "XDG_CACHE_HOME=$PWD bin/tierstream read example --endpoints \"$1\"",
-                        CLUSTER.getCluster().getEndpoints()))
-                .hasLineCount(3);
+        assertThat(runScript("""
+                export XDG_CACHE_HOME="$PWD/user cache" TIERSTREAM_ENDPOINTS=$1
+                bin/tierstream read absent || test $? = 1
+                test ! -e "$XDG_CACHE_HOME"/tierstream/*/read.jsa # It would lack the reader's classes.
+                bin/tierstream read example
+                test -s "$XDG_CACHE_HOME"/tierstream/*/read.jsa || test ! -e "$JAVA_HOME/lib/server/classes.jsa"
+                """, CLUSTER.getCluster().getEndpoints())).hasLineCount(3);
         assertThat(
                         runScript(
                                 "\"$JAVA_HOME/bin/jar\" --list --file maven-repository/io/tierstream/tierstream-client/*/*-javadoc.jar"))

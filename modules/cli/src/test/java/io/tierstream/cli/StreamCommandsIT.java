@@ -10,6 +10,7 @@ import io.tierstream.client.EventWriter;
 import io.tierstream.client.TierstreamClient;
 import io.tierstream.protocol.model.Limits;
 import java.io.BufferedReader;
+import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -48,6 +49,17 @@ class StreamCommandsIT {
         assertThat(commands.runFailingCommand(1, "stream create admin")).contains("admin");
         assertThat(commands.runFailingCommand(2, "stream create a/b")).contains("a/b");
         assertThat(commands.runFailingCommand(1, "read absent")).contains("absent");
+    }
+
+    @Test
+    void failsWhenItsResultCannotBeWritten() throws IOException {
+        Process process = commands.createProcessBuilder("stream list --json")
+                .redirectOutput(new File("/dev/full"))
+                .start();
+
+        assertThat(CommandRunner.waitForResult(process).assertStatus(1).errors())
+                .contains("cannot write to standard output")
+                .doesNotContain("SLF4J");
     }
 
     @Test

@@ -38,6 +38,8 @@ class UsageErrorTest {
             append s --key k --key-field f $ENDPOINTS            | exactly one of --key-field and --key
             append s --key k --writer-id w $ENDPOINTS            | both --writer-id and --sequence-field
             read s --from 01/02/2027 $ENDPOINTS                  | '01/02/2027' is not ISO 8601
+            append s --key m\uFFFDn $ENDPOINTS                   | is not valid UTF-8
+            append s --key-field m\uFFFDn $ENDPOINTS             | is not valid UTF-8
             read s --speed 0 $ENDPOINTS                          | --speed=0.0
             read s --key a --key-prefix b $ENDPOINTS             | exclude each other
             cluster start --nodes 0 $DIR                         | --nodes=0 is outside the range [1, 50]

@@ -1,4 +1,4 @@
-package io.tierstream.cli.read;
+package io.tierstream.cli.output;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
@@ -7,6 +7,7 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -15,7 +16,6 @@ import org.slf4j.LoggerFactory;
  * capacity, the two processes wait for each other every 64 KiB. Short outputs do not load the linker. Not thread-safe.
  */
 public final class StandardOutput extends FileOutputStream {
-    private static final Logger LOGGER = LoggerFactory.getLogger(StandardOutput.class);
     private static final int STDOUT_FILENO = 1;
     private static final int F_SETPIPE_SZ = 1031;
     private static final int DEFAULT_PIPE_BYTES = 64 << 10;
@@ -24,6 +24,8 @@ public final class StandardOutput extends FileOutputStream {
     private static final int PIPE_BYTES = 1 << 20;
 
     private boolean resizePending = "Linux".equals(System.getProperty("os.name"));
+
+    private @Nullable IOException failure;
 
     public StandardOutput() {
         super(FileDescriptor.out);
@@ -35,12 +37,31 @@ public final class StandardOutput extends FileOutputStream {
             resizePending = false;
             resizePipe();
         }
-        super.write(bytes, offset, length);
+        try {
+            super.write(bytes, offset, length);
+        } catch (IOException exception) {
+            failure = exception;
+            throw exception;
+        }
+    }
+
+    /** Throws if a write has failed, unless a consumer such as {@code head} had closed its pipe. */
+    public void checkWrites() throws IOException {
+        // The JDK exposes EPIPE only through the message.
+        if (failure != null && !"Broken pipe".equals(failure.getMessage())) {
+            throw new IOException("cannot write to standard output: " + failure.getMessage(), failure);
+        }
+    }
+
+    public boolean hasFailed() {
+        return failure != null;
     }
 
     /** The call fails without effect on a file, on a terminal, or above the user's limit on pipe memory. */
     @SuppressWarnings("restricted")
     private static void resizePipe() {
+        // A static logger would initialize SLF4J concurrently with the preloader, which prints a warning.
+        Logger logger = LoggerFactory.getLogger(StandardOutput.class);
         try {
             Linker linker = Linker.nativeLinker();
             int result = (int) linker.downcallHandle(
@@ -48,9 +69,9 @@ public final class StandardOutput extends FileOutputStream {
                             FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT),
                             Linker.Option.firstVariadicArg(2))
                     .invokeExact(STDOUT_FILENO, F_SETPIPE_SZ, PIPE_BYTES);
-            LOGGER.debug("F_SETPIPE_SZ returned result={}", result);
+            logger.debug("F_SETPIPE_SZ returned result={}", result);
         } catch (Throwable error) {
-            LOGGER.debug("Cannot call fcntl, so the pipe keeps its capacity", error);
+            logger.debug("Cannot call fcntl, so the pipe keeps its capacity", error);
         }
     }
 }
