@@ -76,6 +76,11 @@ groups, and the progress of each new keyed producer in container 0. An owner (a 
 table) now gets a fraction of the space that the others have left, and new tables are refused before existing ones. Fixed quotas
 would waste most of the space in a cluster with one principal. With security, a principal's groups and producers share its part.
 
+After a restore, a running consumer's position can be beyond the restored end. Kafka's remedy is the leader epoch, and the cluster's
+generation looked like one. It was not built: librdkafka 2.6.1 ignores a new leader unless the epoch has grown, and the nodes here choose
+leaders without agreeing. A jump in the offsets would show as a huge lag. Instead a member id ends with the cluster's id, and a restored
+cluster removes other members, which then fetch the corrected offset.
+
 ## Memory
 
 The first listener counted fetched events only after they were decoded, and let each connection start one produce request

@@ -12,6 +12,7 @@ import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.Priority;
 import io.tierstream.protocol.model.Routing;
 import io.tierstream.protocol.model.StreamConfig;
+import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -33,6 +34,7 @@ import org.apache.kafka.common.GroupState;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.errors.GroupNotEmptyException;
+import org.apache.kafka.common.errors.InvalidTopicException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownMemberIdException;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
@@ -204,6 +206,34 @@ class KafkaIT {
                 .containsExactlyInAnyOrder("0", "1", "2", "0", "3", "4", "5", "0");
     }
 
+    /** The new stream has no state of the producer, as after its expiry. */
+    @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void librdkafkaContinuesAfterItsSequenceIsForgotten(boolean partitioned) throws Exception {
+        String topic = "forgotten-" + partitioned;
+        StreamConfig config = partitioned ? StreamConfig.DEFAULT.withPartitions(1) : StreamConfig.DEFAULT;
+        var streams = CLUSTER.getClient().getAdmin();
+        streams.createStream(topic, config, List.of());
+        Process producer = kafka.createKcat("-P -p 0 -X enable.idempotence=true -t " + topic)
+                .start();
+        String longValue = "x".repeat(1 << 16); // Fills kcat's input buffer, so that it sends the first line.
+        try (var input = new PrintStream(producer.getOutputStream(), true, UTF_8)) {
+            input.print("first\n" + longValue);
+            KafkaClients.waitUntil(
+                    "the first record", () -> streams.describeStream(topic).eventCount() == 1);
+            streams.flushStream(topic);
+            streams.deleteStream(topic);
+            streams.createStream(topic, config, List.of());
+            input.print("\nlast\n");
+        }
+        CommandRunner.waitForResult(producer).assertStatus(0);
+
+        assertThat(KafkaClients.readStream(CLUSTER.getClient(), topic))
+                .extracting(event -> new String(event.value(), UTF_8))
+                .doesNotHaveDuplicates()
+                .endsWith(longValue, "last");
+    }
+
     @Test
     void managesGroupsAndTheirOffsets() throws Exception {
         createTopic("grouped", 1);
@@ -351,7 +381,10 @@ class KafkaIT {
                             .get()
                             .offset())
                     .isZero();
+            assertThatThrownBy(() -> consumer.partitionsFor("a b")).isInstanceOf(InvalidTopicException.class);
             consumer.assign(List.of(new TopicPartition("keyed", 0)));
+            assertThat(consumer.endOffsets(consumer.assignment()))
+                    .isNotEqualTo(consumer.beginningOffsets(consumer.assignment()));
 
             assertThatThrownBy(() -> pollRecords(consumer, 1)).hasMessageContaining("keyed");
         }

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.tierstream.client.cluster.Failures;
 import io.tierstream.client.cluster.Futures;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
+import io.tierstream.protocol.message.TableMessage.Table;
 import io.tierstream.protocol.message.TableMessage.TableEntry;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Generations;
@@ -51,6 +52,7 @@ record CommittedOffsets(Backend backend, GroupCoordinator coordinator) {
         return waitForLayouts(layouts)
                 .thenCompose(_ -> coordinator.useGroup(request.groupId(), group -> {
                     group.membership.checkCommit(request);
+                    group.removeObsoleteOffsets(this::findKeysOfDeletedTopics);
                     var response = new OffsetCommitResponseData();
                     List<TableEntry> entries = new ArrayList<>();
                     for (OffsetCommitRequestTopic topic : request.topics()) {
@@ -81,10 +83,7 @@ record CommittedOffsets(Backend backend, GroupCoordinator coordinator) {
     /** Any failure is that of the whole request, since "no offset" would reset the consumer's position. */
     CompletableFuture<OffsetFetchResponseData> fetchOffsets(OffsetFetchRequestData request) {
         return coordinator.fetchTable(request.groupId()).thenCompose(table -> {
-            List<CommittedOffset> offsets = table.entries().stream()
-                    .filter(entry -> !entry.key().equals(GroupSnapshot.TABLE_KEY))
-                    .map(entry -> TableCodec.decode(CommittedOffset.class, entry))
-                    .toList();
+            List<CommittedOffset> offsets = decodeOffsets(table);
             Map<String, CompletableFuture<Layout>> layouts =
                     fetchLayouts(offsets.stream().map(CommittedOffset::topic));
             return waitForLayouts(layouts)
@@ -112,6 +111,41 @@ record CommittedOffsets(Backend backend, GroupCoordinator coordinator) {
                         return response;
                     });
         });
+    }
+
+    private static List<CommittedOffset> decodeOffsets(Table table) {
+        return table.entries().stream()
+                .filter(entry -> !entry.key().equals(GroupSnapshot.TABLE_KEY))
+                .map(entry -> TableCodec.decode(CommittedOffset.class, entry))
+                .toList();
+    }
+
+    private static String formatKey(String topic, int partition) {
+        return topic + "/" + partition;
+    }
+
+    /** Offsets of an earlier generation are kept, since a restore may not have created their topics yet. */
+    private CompletableFuture<List<String>> findKeysOfDeletedTopics(Table table) {
+        long generation = Generations.getGeneration(backend.getCluster()
+                .getViewTracker()
+                .getView()
+                .containers()
+                .getFirst()
+                .epoch());
+        Map<String, List<String>> keysByTopic = decodeOffsets(table).stream()
+                .filter(offset -> offset.generation == generation)
+                .collect(Collectors.groupingBy(
+                        CommittedOffset::topic,
+                        Collectors.mapping(offset -> formatKey(offset.topic, offset.partition), Collectors.toList())));
+        return Futures.collectResults(keysByTopic.entrySet().stream()
+                        .map(topic -> backend.getCluster()
+                                .fetchLayout(topic.getKey(), false)
+                                .handle((_, error) ->
+                                        error != null && Completions.hasCode(error, ErrorCode.STREAM_NOT_FOUND)
+                                                ? topic.getValue()
+                                                : List.<String>of()))
+                        .toList())
+                .thenApply(keys -> keys.stream().flatMap(List::stream).toList());
     }
 
     /** After a restore, new records reuse the offsets of lost ones, which an earlier commit must not skip. */
@@ -158,7 +192,7 @@ record CommittedOffsets(Backend backend, GroupCoordinator coordinator) {
             throw Errors.OFFSET_METADATA_TOO_LARGE.exception();
         }
         return TableCodec.encode(
-                stream.name() + "/" + partition.partitionIndex(),
+                formatKey(stream.name(), partition.partitionIndex()),
                 CommittedOffset.class,
                 new CommittedOffset(
                         stream.name(),

@@ -8,11 +8,12 @@ import io.tierstream.kafka.GroupSnapshot.MemberSnapshot;
 import io.tierstream.kafka.GroupSnapshot.Protocol;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.runtime.EventLoop;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -48,6 +49,7 @@ final class ConsumerGroup {
     private static final long INITIAL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private final EventLoop loop;
+    private final String clusterId;
     private final Function<GroupSnapshot, CompletableFuture<Void>> store;
     private final Map<String, Member> members = new LinkedHashMap<>();
 
@@ -96,8 +98,13 @@ final class ConsumerGroup {
         }
     }
 
-    ConsumerGroup(EventLoop loop, GroupSnapshot snapshot, Function<GroupSnapshot, CompletableFuture<Void>> store) {
+    ConsumerGroup(
+            EventLoop loop,
+            String clusterId,
+            GroupSnapshot snapshot,
+            Function<GroupSnapshot, CompletableFuture<Void>> store) {
         this.loop = loop;
+        this.clusterId = clusterId;
         this.store = store;
         this.generation = snapshot.generation();
         this.protocolType = snapshot.protocolType();
@@ -127,11 +134,8 @@ final class ConsumerGroup {
             if (members.size() + offeredIds.size() >= MAX_MEMBER_COUNT) {
                 throw Errors.GROUP_MAX_SIZE_REACHED.exception();
             }
-            memberId = "%.100s-%016x%016x"
-                    .formatted(
-                            settings.clientId(),
-                            loop.getRandom().nextLong(),
-                            loop.getRandom().nextLong());
+            memberId = "%.100s-%016x-%s"
+                    .formatted(settings.clientId(), loop.getRandom().nextLong(), clusterId);
             Member replaced = findInstance(settings.instanceId());
             if (replaced == null && settings.instanceId() == null && offerId) {
                 offeredIds.put(
@@ -225,6 +229,11 @@ final class ConsumerGroup {
         }
     }
 
+    /** After a restore, a running member's position can be beyond the restored end. This makes it fetch the committed one. */
+    void removeMembersOfOtherClusters() {
+        removeMembers(member -> !member.id.endsWith(clusterId));
+    }
+
     /** Applies the timeouts. */
     void handleTick() {
         long nowNanos = loop.getNanos();
@@ -243,9 +252,8 @@ final class ConsumerGroup {
         completeJoinIfReady();
     }
 
-    /** Sends the waiting members to look for the coordinator again. */
-    void close() {
-        members.values().forEach(member -> member.failRequests(Errors.NOT_COORDINATOR));
+    void failWaitingMembers(Errors error) {
+        members.values().forEach(member -> member.failRequests(error));
     }
 
     GroupSnapshot createSnapshot() {
@@ -266,19 +274,31 @@ final class ConsumerGroup {
         }
         if (request.protocolType().isEmpty()
                 || (!members.isEmpty() && !request.protocolType().equals(protocolType))
-                || findCommonProtocol(settings, request.memberId()).isEmpty()) {
+                || listCommonProtocols(settings, request.memberId()).isEmpty()) {
             throw Errors.INCONSISTENT_GROUP_PROTOCOL.exception();
         }
     }
 
-    /** Returns the first protocol of {@code settings} that all members except {@code excludedId} support. */
-    private Optional<String> findCommonProtocol(MemberSettings settings, String excludedId) {
+    /** Returns the protocols of {@code settings} that all members except {@code excludedId} support. */
+    private List<String> listCommonProtocols(MemberSettings settings, String excludedId) {
         return settings.protocols().stream()
                 .map(Protocol::name)
                 .filter(name -> members.values().stream()
                         .allMatch(member -> member.id.equals(excludedId)
                                 || member.settings.findProtocol(name).isPresent()))
-                .findFirst();
+                .toList();
+    }
+
+    /** Each member votes for its first protocol that all support. The leader's order decides a tie. */
+    private String electProtocol(Member leader) {
+        List<String> candidates = listCommonProtocols(leader.settings, leader.id);
+        List<String> votes = members.values().stream()
+                .flatMap(member -> member.settings.protocols().stream()
+                        .map(Protocol::name)
+                        .filter(candidates::contains)
+                        .limit(1))
+                .toList();
+        return Collections.max(candidates, Comparator.comparingInt(name -> Collections.frequency(votes, name)));
     }
 
     /** A restarted static member keeps its assignment. It is not told that it leads, so that it computes no new one. */
@@ -365,7 +385,7 @@ final class ConsumerGroup {
         Member leader =
                 members.getOrDefault(leaderId, members.values().iterator().next());
         leaderId = leader.id;
-        protocolName = findCommonProtocol(leader.settings, leaderId).orElseThrow();
+        protocolName = electProtocol(leader);
         for (Member member : members.values()) {
             member.contactNanos = phaseStartNanos;
             requireNonNull(member.join).complete(createJoinResponse(member));

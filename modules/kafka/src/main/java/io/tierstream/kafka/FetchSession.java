@@ -178,18 +178,11 @@ final class FetchSession {
                 data.setErrorCode(cursor.error.error().code());
                 reader.dropCursor(item.partition);
             }
+            data.setHighWatermark(cursor.getHighWatermark()).setLastStableOffset(data.highWatermark());
             BaseRecords records = cursor.takeRecords(
                     Math.min(item.request.partitionMaxBytes(), maxBytes - byteCount), byteCount == 0);
             byteCount += records.sizeInBytes();
-            if (cursor.getBufferedBytes() > 0) {
-                reader.refreshWatermark(cursor);
-            }
-            response.responses()
-                    .getLast()
-                    .partitions()
-                    .add(data.setHighWatermark(cursor.highWatermark)
-                            .setLastStableOffset(cursor.highWatermark)
-                            .setRecords(records));
+            response.responses().getLast().partitions().add(data.setRecords(records));
         }
         return response;
     }

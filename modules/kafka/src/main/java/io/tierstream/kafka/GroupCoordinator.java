@@ -40,6 +40,8 @@ final class GroupCoordinator {
     private static final long RENEWAL_INTERVAL_NANOS = TimeUnit.HOURS.toNanos(1);
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long UNLOAD_DELAY_NANOS = TimeUnit.SECONDS.toNanos(60);
+    private static final Set<Errors> MEMBERSHIP_ERRORS =
+            Set.of(Errors.UNKNOWN_MEMBER_ID, Errors.ILLEGAL_GENERATION, Errors.FENCED_INSTANCE_ID);
 
     private final Map<String, CompletableFuture<LoadedGroup>> groups = new HashMap<>();
     private Backend backend;
@@ -51,7 +53,9 @@ final class GroupCoordinator {
         private final String groupId;
         private final TableHandle table;
         private final Set<String> offsetKeys = new HashSet<>();
+        private final Set<String> keysStoredDuringCleanup = new HashSet<>();
         private long updateNanos = getNanos() - RENEWAL_INTERVAL_NANOS;
+        private long cleanupNanos = updateNanos;
         private long requestNanos = getNanos();
         private boolean closed;
 
@@ -67,7 +71,12 @@ final class GroupCoordinator {
                     offsetKeys.add(entry.key());
                 }
             }
-            this.membership = new ConsumerGroup(backend.getLoop().getEventLoop(), snapshot, this::storeSnapshot);
+            this.membership = new ConsumerGroup(
+                    backend.getLoop().getEventLoop(),
+                    backend.getLoop().getBrokers().view().clusterId(),
+                    snapshot,
+                    this::storeSnapshot);
+            membership.removeMembersOfOtherClusters();
         }
 
         boolean exists() {
@@ -75,8 +84,41 @@ final class GroupCoordinator {
         }
 
         CompletableFuture<Void> storeOffsets(List<TableEntry> offsets) {
-            offsets.forEach(entry -> offsetKeys.add(entry.key()));
+            for (TableEntry entry : offsets) {
+                offsetKeys.add(entry.key());
+                keysStoredDuringCleanup.add(entry.key());
+            }
             return updateTable(offsets);
+        }
+
+        /** At most once an hour, removes the keys that {@code search} finds, unless they are stored again meanwhile. */
+        void removeObsoleteOffsets(Function<Table, CompletableFuture<List<String>>> search) {
+            if (getNanos() - cleanupNanos < RENEWAL_INTERVAL_NANOS) {
+                return;
+            }
+            cleanupNanos = getNanos();
+            keysStoredDuringCleanup.clear();
+            table.fetchLatest().thenCompose(search).thenAccept(keys -> {
+                for (String key : keys) {
+                    if (!closed && !keysStoredDuringCleanup.contains(key) && offsetKeys.remove(key)) {
+                        updateTable(List.of(new TableEntry(key, null)));
+                    }
+                }
+            });
+        }
+
+        /** An error that expels a member is valid only if no other node has coordinated the group since it was loaded. */
+        private <T> CompletableFuture<T> confirmError(Throwable error) {
+            if (!MEMBERSHIP_ERRORS.contains(Errors.forException(error))) {
+                return failedFuture(error);
+            }
+            table.setCluster(backend.getCluster());
+            return table.detectForeignUpdate().thenCompose(stale -> {
+                if (stale) {
+                    close();
+                }
+                return failedFuture(closed ? Errors.NOT_COORDINATOR.exception() : error);
+            });
         }
 
         CompletableFuture<Void> deleteGroup() {
@@ -104,6 +146,9 @@ final class GroupCoordinator {
                                 "Cannot store the Kafka group '{}'; delete unused groups: {}",
                                 groupId,
                                 error.getMessage());
+                        if (entries.getFirst().key().equals(GroupSnapshot.TABLE_KEY)) {
+                            membership.failWaitingMembers(Errors.GROUP_MAX_SIZE_REACHED);
+                        }
                     }
                     close();
                 }
@@ -125,7 +170,7 @@ final class GroupCoordinator {
             if (!closed) {
                 closed = true;
                 groups.remove(groupId);
-                membership.close();
+                membership.failWaitingMembers(Errors.NOT_COORDINATOR);
             }
         }
     }
@@ -152,7 +197,9 @@ final class GroupCoordinator {
         scheduleTick();
         return group.thenCompose(loaded -> {
             loaded.requestNanos = getNanos();
-            return action.apply(loaded);
+            return CompletableFuture.completedFuture(loaded)
+                    .thenCompose(action)
+                    .exceptionallyCompose(loaded::confirmError);
         });
     }
 

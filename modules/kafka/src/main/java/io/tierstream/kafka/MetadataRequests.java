@@ -92,9 +92,12 @@ record MetadataRequests(Backend backend) {
                 return describePartitions(layout.stream(), layout.segments());
             }
             Errors code = KafkaErrors.convertTopicError(error).error();
-            return new MetadataResponseTopic()
-                    .setName(name)
-                    .setErrorCode((code == Errors.NOT_LEADER_OR_FOLLOWER ? Errors.LEADER_NOT_AVAILABLE : code).code());
+            Errors topicCode = switch (code) {
+                case NOT_LEADER_OR_FOLLOWER -> Errors.LEADER_NOT_AVAILABLE;
+                case INVALID_REQUEST -> Errors.INVALID_TOPIC_EXCEPTION;
+                default -> code;
+            };
+            return new MetadataResponseTopic().setName(name).setErrorCode(topicCode.code());
         });
     }
 

@@ -89,7 +89,9 @@ record OffsetQueries(Backend backend) {
             Layout layout, int partition, long timestamp, CompletableFuture<?> turn) {
         if (!layout.stream().config().isPartitioned()) {
             // Consumers retry an error here without end. This lets them fetch, and that error reaches the application.
-            return completedFuture(new Match(0, RecordBatch.NO_TIMESTAMP));
+            // The range is not empty, since a bounded reader would then end without a fetch.
+            return completedFuture(
+                    new Match(timestamp == ListOffsetsRequest.LATEST_TIMESTAMP ? 1 : 0, RecordBatch.NO_TIMESTAMP));
         }
         return findEnd(layout, partition).thenCompose(end -> {
             if (timestamp == ListOffsetsRequest.LATEST_TIMESTAMP) {

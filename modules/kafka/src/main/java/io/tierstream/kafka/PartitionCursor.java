@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.record.internal.BaseRecords;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -15,6 +16,10 @@ import org.jspecify.annotations.Nullable;
 
 /** One consumer's position in one partition, and the events that have been read ahead of it. */
 final class PartitionCursor {
+    static final long WATERMARK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private static final long UNKNOWN_WATERMARK = -1;
+
     private final Deque<BufferedEvents> buffer = new ArrayDeque<>();
     private long nextOffset;
     private long receivedOffset;
@@ -31,10 +36,13 @@ final class PartitionCursor {
     @Nullable
     Layout layout;
 
-    /** A lower bound on the partition's end, or -1 before the first is known. */
-    long highWatermark = -1;
+    /** A lower bound on the partition's end. */
+    private long highWatermark = UNKNOWN_WATERMARK;
 
+    /** When the owner last reported the partition's end. */
     long watermarkNanos;
+
+    boolean refreshing;
     long requestNanos;
 
     /** The reason why the cursor cannot continue, which follows its buffered events. */
@@ -70,6 +78,18 @@ final class PartitionCursor {
 
     long getBufferedBytes() {
         return bufferedBytes;
+    }
+
+    /** Clients take a watermark at their position for the partition's end, so a stale one is reported as unknown. */
+    long getHighWatermark() {
+        boolean stale = requestNanos - watermarkNanos > 2 * WATERMARK_INTERVAL_NANOS;
+        return stale && highWatermark == nextOffset ? UNKNOWN_WATERMARK : highWatermark;
+    }
+
+    void confirmWatermark(long endOffset, long nowNanos) {
+        highWatermark = Math.max(highWatermark, endOffset);
+        watermarkNanos = nowNanos;
+        refreshing = false;
     }
 
     /** Buffers the next events of {@link #segment}. */

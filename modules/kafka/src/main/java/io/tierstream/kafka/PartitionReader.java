@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.apache.kafka.common.TopicPartition;
@@ -34,7 +33,6 @@ import org.slf4j.LoggerFactory;
 final class PartitionReader implements SegmentReader.Listener {
     private static final Logger LOGGER = LoggerFactory.getLogger(PartitionReader.class);
     private static final long BUFFER_BYTES = 32 << 20;
-    private static final long WATERMARK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final Backend backend;
     private final EventLoop loop;
@@ -73,6 +71,7 @@ final class PartitionReader implements SegmentReader.Listener {
             locateCursor(partition, cursor);
         }
         cursor.requestNanos = loop.getNanos();
+        refreshWatermark(cursor);
         return cursor;
     }
 
@@ -95,14 +94,23 @@ final class PartitionReader implements SegmentReader.Listener {
                 .forEach(this::dropCursor);
     }
 
-    /** Updates the high watermark of a consumer that lags. That of one at the tail follows from its events. */
-    void refreshWatermark(PartitionCursor cursor) {
-        if (cursor.segment != null && loop.getNanos() - cursor.watermarkNanos > WATERMARK_INTERVAL_NANOS) {
-            cursor.watermarkNanos = loop.getNanos();
-            backend.getPartitions()
-                    .findLink(requireNonNull(cursor.layout).stream(), cursor.segment, Long.MAX_VALUE)
-                    .thenAccept(last -> cursor.highWatermark = Math.max(cursor.highWatermark, last.getEndOffset()));
+    /** Asks the owner for the partition's end. The absence of events does not tell it, since they may be delayed. */
+    private void refreshWatermark(PartitionCursor cursor) {
+        if (cursor.segment == null
+                || cursor.refreshing
+                || cursor.requestNanos - cursor.watermarkNanos < PartitionCursor.WATERMARK_INTERVAL_NANOS) {
+            return;
         }
+        cursor.refreshing = true;
+        backend.getPartitions()
+                .findLink(requireNonNull(cursor.layout).stream(), cursor.segment, Long.MAX_VALUE)
+                .whenComplete((last, error) -> {
+                    if (error == null) {
+                        cursor.confirmWatermark(last.getEndOffset(), loop.getNanos());
+                    } else {
+                        failCursor(cursor, error); // The consumer then looks for another leader.
+                    }
+                });
     }
 
     @Override
@@ -171,8 +179,7 @@ final class PartitionReader implements SegmentReader.Listener {
                         return;
                     }
                     cursor.layout = location.layout();
-                    cursor.highWatermark = location.endOffset();
-                    cursor.watermarkNanos = loop.getNanos();
+                    cursor.confirmWatermark(location.endOffset(), loop.getNanos());
                     startSegment(
                             cursor, location.link().segment(), location.link().getBaseOffset());
                 });

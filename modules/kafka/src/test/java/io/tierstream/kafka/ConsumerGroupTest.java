@@ -11,6 +11,7 @@ import io.tierstream.testkit.SimulatedWorld;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.apache.kafka.common.GroupState;
 import org.apache.kafka.common.errors.FencedInstanceIdException;
 import org.apache.kafka.common.errors.IllegalGenerationException;
@@ -106,8 +107,18 @@ class ConsumerGroupTest {
                 .isInstanceOf(FencedInstanceIdException.class);
     }
 
+    @Test
+    void electsTheProtocolThatMostMembersPrefer() {
+        CompletableFuture<JoinGroupResponseData> leader = join("", null, "range", "sticky");
+        join("", null, "other", "sticky", "range");
+        join("", null, "sticky", "range");
+        advanceMillis(1000);
+
+        assertThat(leader.resultNow().protocolName()).isEqualTo("sticky");
+    }
+
     private ConsumerGroup loadGroup() {
-        return new ConsumerGroup(loop, stored, snapshot -> {
+        return new ConsumerGroup(loop, "cluster", stored, snapshot -> {
             stored = TableCodec.decode(GroupSnapshot.class, TableCodec.encode("", GroupSnapshot.class, snapshot));
             return storeResult;
         });
@@ -119,14 +130,16 @@ class ConsumerGroupTest {
         return response.resultNow();
     }
 
-    private CompletableFuture<JoinGroupResponseData> join(String memberId, String instanceId, String protocol) {
+    private CompletableFuture<JoinGroupResponseData> join(String memberId, String instanceId, String... protocols) {
         var settings = new MemberSettings(
                 instanceId,
                 "client",
                 "host",
                 SESSION_MILLIS,
                 REBALANCE_MILLIS,
-                List.of(new Protocol(protocol, Bytes.EMPTY)));
+                Stream.of(protocols)
+                        .map(name -> new Protocol(name, Bytes.EMPTY))
+                        .toList());
         return group.join(
                 new JoinGroupRequestData().setMemberId(memberId).setProtocolType("consumer"), settings, false);
     }

@@ -7,6 +7,7 @@ import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.reader.ReadMemory;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ClusterView;
+import io.tierstream.protocol.model.ClusterView.Member;
 import io.tierstream.protocol.model.NodeInfo;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.security.EdgeSecurity;
@@ -41,7 +42,7 @@ final class SimulatedListeners {
     final ClusterClient client;
     final AdminOperations admin;
     final List<SimulatedProcess> processes = new ArrayList<>();
-    private final List<KafkaLoop> loops = new ArrayList<>();
+    final List<KafkaLoop> loops = new ArrayList<>();
 
     /** The topic has one partition, or is an ordered stream of three segments. */
     SimulatedListeners(long seed, boolean partitioned) {
@@ -58,13 +59,17 @@ final class SimulatedListeners {
         ClusterView view = awaitResult(client.fetchView(TIMEOUT));
         for (int index = 0; index < LISTENER_COUNT; index++) {
             SimulatedProcess process = world.startProcess("listener" + index);
-            var self = new NodeInfo(index + 1, 0, cluster.getAddresses().get(index), "", List.of(), 0);
+            var self = new NodeInfo(index + 1, 0, cluster.getAddresses().get(index), "", List.of(), 0, 9092, null);
             var loop = new KafkaLoop(
                     new KafkaConfig(self, "", 1, 1),
                     process.createEventLoop(),
                     process.getWorkers(),
                     new ReadMemory(64 << 20));
-            loop.setView(view);
+            // Each listener sees itself as the only broker.
+            List<Member> members = new ArrayList<>(view.members());
+            members.replaceAll(
+                    member -> member.node().nodeId() == self.nodeId() ? new Member(self, member.state()) : member);
+            loop.setView(new ClusterView(view.clusterId(), view.version(), view.voters(), members, view.containers()));
             processes.add(process);
             loops.add(loop);
         }

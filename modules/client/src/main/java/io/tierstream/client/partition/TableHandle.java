@@ -46,6 +46,12 @@ public final class TableHandle {
         return fetchTable(cluster, containerId, name);
     }
 
+    /** Returns true if somebody else has updated the table, unless an update of this handle is about to tell. */
+    public CompletableFuture<Boolean> detectForeignUpdate() {
+        long startVersion = version;
+        return fetchLatest().thenApply(table -> !updating && version == startVersion && table.version() != version);
+    }
+
     /** Applies from the next update on. */
     public void setTimeToLive(Duration newTimeToLive) {
         timeToLive = newTimeToLive;

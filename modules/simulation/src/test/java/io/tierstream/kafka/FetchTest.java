@@ -1,0 +1,56 @@
+package io.tierstream.kafka;
+
+import static io.tierstream.kafka.SimulatedListeners.TOPIC;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
+import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+
+class FetchTest {
+    private final SimulatedListeners listeners = new SimulatedListeners(1, true);
+    private final FetchSession session =
+            listeners.awaitResult(listeners.callListener(0, backend -> completedFuture(new FetchSession(backend))));
+
+    @Test
+    void keepsReportingTheEndOfAnIdlePartition() {
+        for (int index = 0; index < 20; index++) {
+            assertThat(fetchRecords(0).highWatermark()).isZero();
+        }
+    }
+
+    @Test
+    void isolatedNodeReportsNoStaleEndAndThenAnError() {
+        assertThat(fetchRecords(0).highWatermark()).isZero();
+        listeners
+                .world
+                .getNetwork()
+                .partition(List.of(listeners.processes.getFirst().getAddress()), listeners.cluster.getAddresses());
+        listeners.awaitResult(listeners.sendBatch(1, 0, 0, List.of(0)));
+        listeners.world.runFor(Duration.ofSeconds(2));
+
+        assertThat(fetchRecords(0).highWatermark()).isEqualTo(-1);
+        listeners.world.runFor(Backend.REQUEST_TIMEOUT.plusSeconds(5));
+        assertThat(fetchRecords(0).errorCode()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
+    }
+
+    private PartitionData fetchRecords(long offset) {
+        var partition = new FetchPartition().setFetchOffset(offset).setPartitionMaxBytes(1 << 20);
+        var request = new FetchRequestData()
+                .setMinBytes(1)
+                .setMaxWaitMs(500)
+                .setTopics(List.of(new FetchTopic().setTopic(TOPIC).setPartitions(List.of(partition))));
+        return listeners
+                .awaitResult(listeners.callListener(0, _ -> session.fetchRecords(request)))
+                .responses()
+                .getFirst()
+                .partitions()
+                .getFirst();
+    }
+}

@@ -1,0 +1,141 @@
+package io.tierstream.kafka;
+
+import static io.tierstream.kafka.SimulatedListeners.TOPIC;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierstream.client.partition.TableHandle;
+import io.tierstream.protocol.message.TableMessage.TableEntry;
+import io.tierstream.protocol.model.ClusterView;
+import io.tierstream.protocol.model.StreamConfig;
+import io.tierstream.protocol.security.EdgeSecurity;
+import java.time.Duration;
+import java.util.List;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.message.SyncGroupRequestData.SyncGroupRequestAssignment;
+import org.apache.kafka.common.message.SyncGroupResponseData;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.JoinGroupRequest;
+import org.apache.kafka.common.requests.OffsetCommitRequest;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.requests.SyncGroupRequest;
+import org.junit.jupiter.api.Test;
+
+/** One static member, and listeners that each act as the coordinator of its group. */
+class GroupCoordinatorTest {
+    private static final String GROUP_ID = "readers";
+    private static final String INSTANCE_ID = "instance";
+
+    private final SimulatedListeners listeners = new SimulatedListeners(1, true);
+    private final List<GroupRequests> coordinators =
+            listeners.loops.stream().map(GroupRequests::new).toList();
+
+    @Test
+    void formerCoordinatorLoadsTheGroupAgainInsteadOfFencingItsMember() {
+        syncGroup(0, joinGroup(0), 1);
+        JoinGroupResponseData restarted = joinGroup(1);
+
+        assertThat(commitOffset(0, restarted, TOPIC)).isEqualTo(Errors.NOT_COORDINATOR);
+        assertThat(commitOffset(0, restarted, TOPIC)).isEqualTo(Errors.NONE);
+    }
+
+    @Test
+    void currentCoordinatorFencesAReplacedMember() {
+        JoinGroupResponseData replaced = joinGroup(0);
+        syncGroup(0, replaced, 1);
+        joinGroup(0);
+
+        assertThat(commitOffset(0, replaced, TOPIC)).isEqualTo(Errors.FENCED_INSTANCE_ID);
+    }
+
+    @Test
+    void restoredClusterRefusesThePositionOfAMemberThatKeptRunning() {
+        JoinGroupResponseData member = joinGroup(0);
+        syncGroup(0, member, 1);
+        KafkaLoop restored = listeners.loops.get(1);
+        listeners.awaitResult(listeners.sendBatch(1, 0, 0, List.of(0))); // Its clients keep the real cluster's id.
+        ClusterView view = restored.getBrokers().view();
+        restored.setView(new ClusterView("restored", view.version(), view.voters(), view.members(), view.containers()));
+
+        assertThat(commitOffset(1, member, TOPIC)).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+    }
+
+    @Test
+    void reportsAGenerationThatIsTooLargeToStore() {
+        assertThat(syncGroup(0, joinGroup(0), 8 << 20)).isEqualTo(Errors.GROUP_MAX_SIZE_REACHED);
+    }
+
+    @Test
+    void removesTheOffsetsOfDeletedTopics() {
+        listeners.awaitResult(
+                listeners.admin.createStream("deleted", StreamConfig.DEFAULT.withPartitions(1), List.of()));
+        JoinGroupResponseData member = joinGroup(0);
+        syncGroup(0, member, 1);
+        commitOffset(0, member, TOPIC);
+        assertThat(commitOffset(0, member, "deleted")).isEqualTo(Errors.NONE);
+        listeners.awaitResult(listeners.admin.deleteStream("deleted"));
+
+        assertThat(commitOffset(1, member, "deleted")).isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION);
+        listeners.world.runFor(Duration.ofSeconds(1));
+
+        assertThat(listeners
+                        .awaitResult(TableHandle.fetchTable(listeners.client, 0, "kafka-group/" + GROUP_ID))
+                        .entries())
+                .extracting(TableEntry::key)
+                .containsExactly(GroupSnapshot.TABLE_KEY, TOPIC + "/0");
+    }
+
+    private JoinGroupResponseData joinGroup(int listenerIndex) {
+        var request = new JoinGroupRequestData()
+                .setGroupId(GROUP_ID)
+                .setGroupInstanceId(INSTANCE_ID)
+                .setSessionTimeoutMs(45_000)
+                .setProtocolType("consumer");
+        request.protocols().add(new JoinGroupRequestProtocol().setName("range"));
+        return (JoinGroupResponseData) sendRequest(listenerIndex, new JoinGroupRequest(request, (short) 5));
+    }
+
+    private Errors syncGroup(int listenerIndex, JoinGroupResponseData member, int assignmentBytes) {
+        var assignment = new SyncGroupRequestAssignment()
+                .setMemberId(member.memberId())
+                .setAssignment(new byte[assignmentBytes]);
+        var request = new SyncGroupRequestData()
+                .setGroupId(GROUP_ID)
+                .setMemberId(member.memberId())
+                .setGenerationId(member.generationId())
+                .setAssignments(List.of(assignment));
+        var response = (SyncGroupResponseData) sendRequest(listenerIndex, new SyncGroupRequest(request, (short) 3));
+        return Errors.forCode(response.errorCode());
+    }
+
+    private Errors commitOffset(int listenerIndex, JoinGroupResponseData member, String topic) {
+        var offsets = new OffsetCommitRequestTopic()
+                .setName(topic)
+                .setPartitions(List.of(new OffsetCommitRequestPartition()));
+        var request = new OffsetCommitRequestData()
+                .setTopics(List.of(offsets))
+                .setGroupId(GROUP_ID)
+                .setGroupInstanceId(INSTANCE_ID)
+                .setMemberId(member.memberId())
+                .setGenerationIdOrMemberEpoch(member.generationId());
+        var response =
+                (OffsetCommitResponseData) sendRequest(listenerIndex, new OffsetCommitRequest(request, (short) 7));
+        return Errors.forCode(
+                response.topics().getFirst().partitions().getFirst().errorCode());
+    }
+
+    private ApiMessage sendRequest(int listenerIndex, AbstractRequest request) {
+        var header = new RequestHeader(request.apiKey(), request.version(), "client", 0);
+        return listeners.awaitResult(coordinators
+                .get(listenerIndex)
+                .submitRequest(EdgeSecurity.DISABLED.authenticate(null), header, "host", request));
+    }
+}
