@@ -2,9 +2,11 @@ package io.tierstream.cli.cluster;
 
 import java.io.IOException;
 import java.io.StringWriter;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Properties;
@@ -45,9 +47,22 @@ public final class Directories {
         writeAtomically(file, text.toString());
     }
 
-    /** Replaces {@code file} atomically with {@code text} in UTF-8. */
+    /** Replaces {@code file}, or the file that it links to, with {@code text} in UTF-8. This is atomic also in a power loss. */
     public static void writeAtomically(Path file, String text) throws IOException {
-        Path temporaryFile = Files.writeString(file.resolveSibling(file.getFileName() + ".tmp"), text);
-        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+        Path target = file;
+        if (Files.exists(file)) {
+            if (!Files.isRegularFile(file)) {
+                throw new FileSystemException(file.toString(), null, "not a regular file");
+            }
+            target = file.toRealPath();
+        }
+        Path temporaryFile = target.resolveSibling(target.getFileName() + ".tmp");
+        Files.writeString(
+                temporaryFile,
+                text,
+                StandardOpenOption.CREATE,
+                StandardOpenOption.TRUNCATE_EXISTING,
+                StandardOpenOption.SYNC);
+        Files.move(temporaryFile, target, StandardCopyOption.ATOMIC_MOVE);
     }
 }
