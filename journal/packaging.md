@@ -54,6 +54,14 @@ Seven alternating runs of `stream list`, on 16 reserved cores of a machine at a 
 
 The four changes of the middle row were not timed apart. The first list of client jars lacked `jspecify` and `fastutil`; `jdeps` misses the former.
 
+### When the class archive is written
+
+`-XX:ArchiveClassesAtExit` writes at every exit. A first run that failed before it connected therefore left an archive without the client's
+classes, which cost each later start 0.15 to 0.3 s. A killed first run left its claim directory, and so no archive at all. The launcher cannot
+examine the exit status, because it must `exec` the JVM for signals to arrive. Now the JVM only records (`-XX:+RecordDynamicDumpInfo`), and
+`ClassArchive` requests the dump after a success, under a file lock that ends with the process. In one series on a busy machine, a failed `read` took
+1.2 s, the first successful one 2.5 s, and the next three 0.78 to 0.83 s.
+
 ## Input variants
 
 `append --key-field` on 49 generated variants of a JSON lines file misread none. Five were refused with their line and cause: CR as
