@@ -12,6 +12,7 @@ import io.tierstream.protocol.netty.NettyRuntime;
 import io.tierstream.protocol.runtime.Completions;
 import io.tierstream.protocol.runtime.ObjectStore;
 import java.io.IOException;
+import java.security.cert.CertificateException;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -281,7 +282,17 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     private TierstreamException translateFailure(String description, Throwable failure) {
         Throwable cause = Completions.unwrapFailure(failure);
         ErrorCode code = workers.isShutdown() ? ErrorCode.CLOSED : getErrorCode(cause);
-        return new TierstreamException(code, description + " failed: " + cause.getMessage(), cause);
+        return new TierstreamException(code, description + " failed: " + describeCause(cause), cause);
+    }
+
+    /** The message of a failed TLS handshake does not say what is wrong with the certificate. */
+    private static String describeCause(Throwable failure) {
+        for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+            if (cause instanceof CertificateException) {
+                return "the certificate of the endpoint is refused: " + cause.getMessage();
+            }
+        }
+        return String.valueOf(failure.getMessage());
     }
 
     private static ErrorCode getErrorCode(Throwable failure) {

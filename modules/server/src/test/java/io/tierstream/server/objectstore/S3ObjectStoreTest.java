@@ -2,12 +2,16 @@ package io.tierstream.server.objectstore;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.s3emulator.S3Emulator;
@@ -32,6 +36,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -329,6 +334,26 @@ class S3ObjectStoreTest {
         respondWithListing("<IsTruncated>true</IsTruncated>");
 
         assertFailure(listing, ErrorCode.UNAVAILABLE);
+    }
+
+    @Test
+    @SuppressWarnings("deprecation") // The replacement of SelfSignedCertificate is another dependency.
+    void refusesAnUntrustedCertificateAndSaysSo() throws Exception {
+        var certificate = new io.netty.handler.ssl.util.SelfSignedCertificate("localhost", "EC", 256);
+        certificate.delete();
+        var context = (JdkSslContext) SslContextBuilder.forServer(certificate.key(), certificate.cert())
+                .sslProvider(SslProvider.JDK)
+                .build();
+        URI endpoint = URI.create("https://127.0.0.1:" + scriptedServer.getLocalPort());
+        try (var tlsStore = new S3ObjectStore(new S3Settings(endpoint, "us-east-1", BUCKET, "access", "secret"))) {
+            CompletableFuture<List<String>> listing = tlsStore.listKeys("", "");
+            try (var socket = (SSLSocket)
+                    context.context().getSocketFactory().createSocket(scriptedServer.accept(), null, true)) {
+                assertThatIOException().isThrownBy(socket::startHandshake);
+                assertThat(listing.handle((_, failure) -> failure).join())
+                        .hasMessageContaining("the certificate of the endpoint is refused");
+            }
+        }
     }
 
     @Test
