@@ -9,6 +9,7 @@ import io.tierstream.controller.state.StreamState;
 import io.tierstream.controller.state.Validation;
 import io.tierstream.protocol.message.ControllerMessage.ScaleStream;
 import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.Limits;
 import io.tierstream.protocol.model.SegmentInfo;
 import java.util.ArrayList;
 import java.util.List;
@@ -100,13 +101,13 @@ public final class ManualScalePlanner {
 
     private static @Nullable StartEpoch planMoves(
             ScaleStream request, StreamState stream, StreamCatalog catalog, Placement placement) {
-        Validation.checkRange(
+        Limits.checkRange(
                 "the count of splits and merges in a move",
                 request.splitBoundaries().size()
                         + (long) request.mergeBoundaries().size(),
                 0,
                 0);
-        Validation.checkRange(
+        Limits.checkRange(
                 "the count of moves", request.movedBoundaries().size(), 1, Validation.MAX_BOUNDARIES_PER_REQUEST);
         List<Segment> parents = request.movedBoundaries().stream()
                 .map(stream::getSegmentAt)

@@ -14,6 +14,7 @@ import io.tierstream.protocol.model.ContainerStatus;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Extent;
 import io.tierstream.protocol.model.Generations;
+import io.tierstream.protocol.model.Limits;
 import io.tierstream.protocol.model.NodeInfo.Role;
 import io.tierstream.protocol.model.TierstreamException;
 import java.util.ArrayList;
@@ -152,7 +153,7 @@ public final class ClusterState {
         for (Assignment assignment : command.assignments()) {
             int containerId = assignment.containerId();
             int nodeId = assignment.nodeId();
-            Validation.checkRange("containerId", containerId, 0, containers.size());
+            Limits.checkRange("containerId", containerId, 0, containers.size());
             Member owner = members.get(nodeId);
             if (owner == null) {
                 throw Validation.createError("nodeId=%d is not a member".formatted(nodeId));

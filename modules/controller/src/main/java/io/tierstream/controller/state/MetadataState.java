@@ -10,6 +10,7 @@ import io.tierstream.protocol.message.SecurityMessage.Tokens;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.Generations;
+import io.tierstream.protocol.model.Limits;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.model.TokenTable;
 import java.util.List;
@@ -120,8 +121,8 @@ public final class MetadataState {
     }
 
     private void enterGeneration(BeginRestore request) {
-        Validation.checkRange("generation", request.generation(), 1, Generations.getGeneration(Long.MAX_VALUE) - 1);
-        Validation.checkRange("containerCount", request.containerCount(), 0, 1 << 20);
+        Limits.checkRange("generation", request.generation(), 1, Generations.getGeneration(Long.MAX_VALUE) - 1);
+        Limits.checkRange("containerCount", request.containerCount(), 0, 1 << 20);
         if (request.generation() > cluster.getGeneration()) {
             if (getView().containers().isEmpty()) {
                 throw Validation.createConflict("the cluster has no containers yet");

@@ -14,6 +14,7 @@ import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Generations;
 import io.tierstream.protocol.model.KeyRange;
+import io.tierstream.protocol.model.Limits;
 import io.tierstream.protocol.model.LineageMark;
 import io.tierstream.protocol.model.Priority;
 import io.tierstream.protocol.model.SegmentInfo;
@@ -210,14 +211,14 @@ public final class StreamCatalog {
                 command.segmentTargetBytesPerSecond(), info.config().segmentTargetBytesPerSecond());
         long retentionMillis = Objects.requireNonNullElse(
                 command.retentionMillis(), info.config().retentionMillis());
-        Validation.checkRange("segmentTargetBytesPerSecond", target, 1, Long.MAX_VALUE);
-        Validation.checkRange("retentionMillis", retentionMillis, 0, Long.MAX_VALUE);
+        Limits.checkRange("segmentTargetBytesPerSecond", target, 1, Long.MAX_VALUE);
+        Limits.checkRange("retentionMillis", retentionMillis, 0, Long.MAX_VALUE);
         long retentionBytes = Objects.requireNonNullElse(
                 command.retentionBytes(), info.config().retentionBytes());
-        Validation.checkRange("retentionBytes", retentionBytes, 0, Long.MAX_VALUE);
+        Limits.checkRange("retentionBytes", retentionBytes, 0, Long.MAX_VALUE);
         long quota = Objects.requireNonNullElse(
                 command.quotaBytesPerSecond(), info.config().quotaBytesPerSecond());
-        Validation.checkRange("quotaBytesPerSecond", quota, 0, Long.MAX_VALUE);
+        Limits.checkRange("quotaBytesPerSecond", quota, 0, Long.MAX_VALUE);
         Priority priority =
                 Objects.requireNonNullElse(command.priority(), info.config().priority());
 
@@ -274,7 +275,7 @@ public final class StreamCatalog {
             return;
         }
         Validation.checkStreamName(info.name());
-        Validation.checkRange(
+        Limits.checkRange(
                 "streamId", info.streamId(), 1, Generations.getFirstId(Generations.getGeneration(nextStreamId)) - 1);
         if (streamsByName.containsKey(info.name())) {
             throw new TierstreamException(
@@ -421,7 +422,7 @@ public final class StreamCatalog {
         int segmentCount = stream.getSegmentCount();
         Set<Long> parentIds = new HashSet<>();
         for (Replacement replacement : command.replacements()) {
-            Validation.checkRange("the parent count", replacement.parentIds().size(), 1, stream.getSegmentCount());
+            Limits.checkRange("the parent count", replacement.parentIds().size(), 1, stream.getSegmentCount());
             KeyRange range = null;
             for (long parentId : replacement.parentIds()) {
                 Segment parent = segmentsById.get(parentId);
@@ -450,14 +451,14 @@ public final class StreamCatalog {
             segmentCount +=
                     replacement.successors().size() - replacement.parentIds().size();
         }
-        Validation.checkRange("the stream's segment count", segmentCount, 1, Validation.MAX_SEGMENTS_PER_STREAM);
+        Limits.checkRange("the stream's segment count", segmentCount, 1, Validation.MAX_SEGMENTS_PER_STREAM);
     }
 
     private static void checkSuccessors(List<NewSegment> successors, KeyRange range, int containerCount) {
-        Validation.checkRange("the successor count", successors.size(), 1, Validation.MAX_SEGMENTS_PER_STREAM);
+        Limits.checkRange("the successor count", successors.size(), 1, Validation.MAX_SEGMENTS_PER_STREAM);
         Bytes previousStart = null;
         for (NewSegment successor : successors) {
-            Validation.checkRange("containerId", successor.containerId(), 0, containerCount - 1);
+            Limits.checkRange("containerId", successor.containerId(), 0, containerCount - 1);
             Bytes start = successor.start();
             boolean ordered = previousStart == null ? start.equals(range.start()) : start.compareTo(previousStart) > 0;
             if (!ordered || !range.contains(start)) {

@@ -28,7 +28,7 @@ public final class Validation {
     private Validation() {}
 
     public static void checkStreamName(String name) {
-        checkRange("the length of the stream name", name.length(), 1, Limits.MAX_STREAM_NAME_LENGTH);
+        Limits.checkRange("the length of the stream name", name.length(), 1, Limits.MAX_STREAM_NAME_LENGTH);
         if (!STREAM_NAME.matcher(name).matches() || name.equals(".") || name.equals("..")) {
             throw createError(
                     "stream name='%s' must consist of [A-Za-z0-9._-], and must not be '.' or '..'".formatted(name));
@@ -37,29 +37,23 @@ public final class Validation {
 
     /** Checks {@code boundaries}, and returns them sorted and without duplicates. */
     public static NavigableSet<Bytes> normalizeBoundaries(List<Bytes> boundaries) {
-        checkRange("the boundary count", boundaries.size(), 0, MAX_BOUNDARIES_PER_REQUEST);
+        Limits.checkRange("the boundary count", boundaries.size(), 0, MAX_BOUNDARIES_PER_REQUEST);
         long byteCount = 0;
         for (Bytes boundary : boundaries) {
-            checkRange("the length of a boundary", boundary.getLength(), 1, MAX_BOUNDARY_BYTES);
+            Limits.checkRange("the length of a boundary", boundary.getLength(), 1, MAX_BOUNDARY_BYTES);
             byteCount += boundary.getLength();
         }
-        checkRange("the total length of the boundaries", byteCount, 0, MAX_BOUNDARY_BYTES_PER_REQUEST);
+        Limits.checkRange("the total length of the boundaries", byteCount, 0, MAX_BOUNDARY_BYTES_PER_REQUEST);
         return new TreeSet<>(boundaries);
     }
 
     public static void checkNode(NodeInfo node) {
-        checkRange("nodeId", node.nodeId(), 0, Integer.MAX_VALUE);
+        Limits.checkRange("nodeId", node.nodeId(), 0, Integer.MAX_VALUE);
         int minCapacity = node.roles().contains(Role.STORE) ? 1 : 0;
-        checkRange("containerCapacity", node.containerCapacity(), minCapacity, MAX_CONTAINER_CAPACITY);
-        checkRange("the role count", node.roles().size(), 0, Role.values().length);
-        checkRange("the length of zone", node.zone().length(), 0, MAX_LABEL_LENGTH);
-        checkRange("the length of host", node.address().host().length(), 1, MAX_LABEL_LENGTH);
-    }
-
-    public static void checkRange(String name, long value, long min, long max) {
-        if (value < min || value > max) {
-            throw createError("%s is %d, outside the range [%d, %d]".formatted(name, value, min, max));
-        }
+        Limits.checkRange("containerCapacity", node.containerCapacity(), minCapacity, MAX_CONTAINER_CAPACITY);
+        Limits.checkRange("the role count", node.roles().size(), 0, Role.values().length);
+        Limits.checkRange("the length of zone", node.zone().length(), 0, MAX_LABEL_LENGTH);
+        Limits.checkRange("the length of host", node.address().host().length(), 1, MAX_LABEL_LENGTH);
     }
 
     public static TierstreamException createError(String message) {

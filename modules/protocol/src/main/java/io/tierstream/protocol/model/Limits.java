@@ -47,4 +47,13 @@ public final class Limits {
     public static final Duration DEDUPLICATION_WINDOW = Duration.ofDays(7);
 
     private Limits() {}
+
+    /** Throws {@code INVALID_ARGUMENT} unless {@code value} is in the closed range. */
+    public static void checkRange(String name, long value, long min, long max) {
+        if (value < min || value > max) {
+            throw new TierstreamException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "%s is %d, outside the range [%d, %d]".formatted(name, value, min, max));
+        }
+    }
 }

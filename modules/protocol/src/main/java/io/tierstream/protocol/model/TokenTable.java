@@ -54,13 +54,13 @@ public record TokenTable(long version, List<Entry> entries) {
     /** Returns the table with the token, or this one if it has the token already. */
     public TokenTable addToken(String principal, List<Permission> permissions, Bytes secretHash) {
         checkName("principal", principal, 1, Limits.MAX_PRINCIPAL_LENGTH);
-        checkRange("the permission count", permissions.size(), 1, MAX_PERMISSION_COUNT);
+        Limits.checkRange("the permission count", permissions.size(), 1, MAX_PERMISSION_COUNT);
         permissions.forEach(permission -> checkName("prefix", permission.prefix(), 0, Limits.MAX_STREAM_NAME_LENGTH));
-        checkRange("the length of secretHash", secretHash.getLength(), HASH_BYTES, HASH_BYTES);
+        Limits.checkRange("the length of secretHash", secretHash.getLength(), HASH_BYTES, HASH_BYTES);
         if (findByHash(secretHash) != null) {
             return this;
         }
-        checkRange("the token count", entries.size() + 1, 1, MAX_TOKEN_COUNT);
+        Limits.checkRange("the token count", entries.size() + 1, 1, MAX_TOKEN_COUNT);
         var added = new Entry(new TokenInfo(version + 1, principal, permissions), secretHash);
         return new TokenTable(
                 version + 1, Stream.concat(entries.stream(), Stream.of(added)).toList());
@@ -83,15 +83,9 @@ public record TokenTable(long version, List<Entry> entries) {
     }
 
     private static void checkName(String parameter, String name, int minLength, int maxLength) {
-        checkRange("the length of " + parameter, name.length(), minLength, maxLength);
+        Limits.checkRange("the length of " + parameter, name.length(), minLength, maxLength);
         if (!NAME_CHARACTERS.matcher(name).matches()) {
             throw createError("%s='%s' must consist of [A-Za-z0-9._-]".formatted(parameter, name));
-        }
-    }
-
-    private static void checkRange(String parameter, int value, int min, int max) {
-        if (value < min || value > max) {
-            throw createError("%s is %d, outside the range [%d, %d]".formatted(parameter, value, min, max));
         }
     }
 

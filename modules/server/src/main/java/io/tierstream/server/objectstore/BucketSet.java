@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.util.ReferenceCountUtil;
+import io.tierstream.client.cluster.Futures;
 import io.tierstream.protocol.runtime.Completions;
 import io.tierstream.protocol.runtime.ObjectStore;
 import java.util.Collection;
@@ -54,7 +55,7 @@ public final class BucketSet implements ObjectStore {
         var keysByIndex = keys.stream().collect(Collectors.groupingBy(this::getBucketIndex));
         return sendVerified(
                 null,
-                () -> joinAll(keysByIndex.entrySet().stream()
+                () -> Futures.collectResults(keysByIndex.entrySet().stream()
                                 .map(group -> buckets.get(group.getKey()).deleteObjects(group.getValue()))
                                 .toList())
                         .thenApply(failedKeys ->
@@ -66,7 +67,7 @@ public final class BucketSet implements ObjectStore {
         boolean spread = prefix.startsWith(SPREAD_PREFIX) || SPREAD_PREFIX.startsWith(prefix);
         return sendVerified(
                 null,
-                () -> joinAll(buckets.stream()
+                () -> Futures.collectResults(buckets.stream()
                                 .limit(spread ? buckets.size() : 1)
                                 .map(bucket -> bucket.listKeys(prefix, startAfter))
                                 .toList())
@@ -91,11 +92,6 @@ public final class BucketSet implements ObjectStore {
                 .distinct()
                 .sorted()
                 .toList();
-    }
-
-    private static <T> CompletableFuture<List<T>> joinAll(List<CompletableFuture<T>> futures) {
-        return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
-                .thenApply(_ -> futures.stream().map(CompletableFuture::join).toList());
     }
 
     private ObjectStore getBucket(String key) {

@@ -90,7 +90,7 @@ final class GroupCoordinator {
                 throw createExpiredException(member);
             }
             GroupValidation.checkMember(member);
-            GroupValidation.checkRange("the member count", sessions.size() + 1L, 1, Limits.MAX_MEMBERS_PER_GROUP);
+            Limits.checkRange("the member count", sessions.size() + 1L, 1, Limits.MAX_MEMBERS_PER_GROUP);
             log.appendRecord(key, new MemberJoined(member));
             session = new Session(member, tickCount);
             sessions.put(member.memberId(), session);

@@ -191,7 +191,7 @@ public final class GroupService {
                     ErrorCode.SEGMENT_NOT_READY, "streamId=%d is not in this container yet".formatted(key.streamId()));
         }
         if (catalog.findGroup(key) == null) {
-            GroupValidation.checkRange(
+            Limits.checkRange(
                     "the stream's group count",
                     catalog.getGroups(key.streamId()).size() + 1L,
                     1,

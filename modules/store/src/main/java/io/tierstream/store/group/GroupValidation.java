@@ -28,15 +28,15 @@ final class GroupValidation {
     static void checkGroupName(String storedName) {
         int nameIndex = storedName.indexOf(TokenInfo.OWNER_SEPARATOR) + 1; // A secured cluster prepends the principal.
         String name = storedName.substring(nameIndex <= Limits.MAX_PRINCIPAL_LENGTH + 1 ? nameIndex : 0);
-        checkRange("the length of the group name", name.length(), 1, Limits.MAX_GROUP_NAME_LENGTH);
+        Limits.checkRange("the length of the group name", name.length(), 1, Limits.MAX_GROUP_NAME_LENGTH);
         if (!GROUP_NAME.matcher(name).matches()) {
             throw createError("group name='%s' must consist of [A-Za-z0-9._-]".formatted(name));
         }
     }
 
     static void checkMember(MemberInfo member) {
-        checkRange("the length of the member name", member.name().length(), 0, Limits.MAX_GROUP_NAME_LENGTH);
-        checkRange(
+        Limits.checkRange("the length of the member name", member.name().length(), 0, Limits.MAX_GROUP_NAME_LENGTH);
+        Limits.checkRange(
                 "sessionTimeoutMillis",
                 member.sessionTimeoutMillis(),
                 Limits.MIN_SESSION_TIMEOUT.toMillis(),
@@ -86,12 +86,6 @@ final class GroupValidation {
                     throw createError("successor=%s differs from the known %s".formatted(successor, expected));
                 }
             }
-        }
-    }
-
-    static void checkRange(String name, long value, long minValue, long maxValue) {
-        if (value < minValue || value > maxValue) {
-            throw createError("%s is %d, outside the range [%d, %d]".formatted(name, value, minValue, maxValue));
         }
     }
 
