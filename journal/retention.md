@@ -73,6 +73,17 @@ A restored reader group could be ahead of the restored events, and a Kafka group
 offsets. Groups now move back to the frontier. A Kafka commit stores its generation, and is limited when it is fetched; leaving a gap
 in the offsets instead would have made every consumer's lag meaningless.
 
+## A restore revived deleted events
+
+A deletion or truncation reached the bucket with the next periodic manifests, and a restore before those undid it. The client now waits for the
+manifests. Waiting in the controller's phase instead would have blocked the reuse of a name during an outage of the object store.
+
+## Expired events were readable until they were dropped
+
+Only readers from `start` applied the start time. A cut or a group position got expired events from the journal, from slices that awaited the next
+catalog pass, and for ever from the slice that straddles the start. Containers now refuse blocks and whole slices. They cannot decide the
+straddling slice without reading it, so they send the start time with it, and the reader checks its first event.
+
 ## Drained stores stopped the clock
 
 Seeds 13101 and 75549 at 5e4434f drained four of seven stores and switched three off. Those counted as down, so no majority of clocks

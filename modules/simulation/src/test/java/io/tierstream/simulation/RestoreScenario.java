@@ -17,6 +17,8 @@ import io.tierstream.protocol.message.Message.Request;
 import io.tierstream.protocol.message.Message.Success;
 import io.tierstream.protocol.message.RestoreMessage;
 import io.tierstream.protocol.message.RestoreMessage.FinishRestore;
+import io.tierstream.protocol.message.RetentionMessage.DeleteStream;
+import io.tierstream.protocol.message.RetentionMessage.TruncateStream;
 import io.tierstream.protocol.message.SegmentMessage.AwaitTiered;
 import io.tierstream.protocol.message.SegmentMessage.FlushStarted;
 import io.tierstream.protocol.message.SegmentMessage.FlushStream;
@@ -130,8 +132,10 @@ final class RestoreScenario {
                 getAdmin().scaleStream(name, keys.getOrDefault(false, List.of()), keys.getOrDefault(true, List.of())));
     }
 
+    /** Does not wait for manifests, like a client that fails before the confirmation. */
     void truncateStream(String name) {
-        awaitResult(getAdmin().truncateStream(name, getWallTime()));
+        var request = new TruncateStream(name, client.cluster.getLoop().getWallTimeMicros());
+        awaitResult(client.cluster.callController(request, Success.class));
     }
 
     void moveGroupToTail(String name) {
@@ -144,9 +148,11 @@ final class RestoreScenario {
                 .lagEventCount();
     }
 
+    /** Does not wait for manifests either. */
     void deleteStream(String name) {
         deletedNames.add(name);
-        awaitResult(getAdmin().deleteStream(name));
+        long streamId = awaitResult(getAdmin().getLayout(name)).stream().streamId();
+        awaitResult(client.cluster.callController(new DeleteStream(name, streamId), Success.class));
     }
 
     /** Tiers one container's events of a stream and stores its manifest, which is then newer than the others. */
@@ -281,7 +287,7 @@ final class RestoreScenario {
         return new GroupOperations(client.cluster, client.process.getWorkers());
     }
 
-    private Instant getWallTime() {
+    Instant getWallTime() {
         return Instant.EPOCH.plus(client.cluster.getLoop().getWallTimeMicros(), ChronoUnit.MICROS);
     }
 

@@ -108,6 +108,27 @@ class RestoreTest {
     }
 
     @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void doesNotUndoAConfirmedDeletionOrTruncation(boolean deleted) {
+        var scenario = new RestoreScenario(6, LONG_INTERVAL, 4);
+        scenario.createStream(STREAM_NAME, 6);
+        scenario.appendEvents(STREAM_NAME);
+        scenario.awaitResult(scenario.getAdmin().flushStream(STREAM_NAME));
+        scenario.awaitResult(
+                deleted
+                        ? scenario.getAdmin().deleteStream(STREAM_NAME)
+                        : scenario.getAdmin().truncateStream(STREAM_NAME, scenario.getWallTime()));
+        scenario.replaceCluster(3);
+
+        scenario.checkResult(scenario.restoreCluster());
+
+        assertThat(scenario.listStreams())
+                .hasSize(deleted ? 0 : 1)
+                .flatMap(scenario::readEvents)
+                .isEmpty();
+    }
+
+    @ParameterizedTest
     @MethodSource("listSeeds")
     void keepsAGapFreePrefixThroughRepeatedLossesAndInterruptedRestores(long seed) {
         var scenario = new RestoreScenario(seed, Duration.ofSeconds(1 + seed % 4), (int) (3 + seed % 3));

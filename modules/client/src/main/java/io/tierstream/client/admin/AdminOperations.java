@@ -5,6 +5,7 @@ import io.tierstream.client.RestoreResult;
 import io.tierstream.client.StreamDescription;
 import io.tierstream.client.StreamUpdate;
 import io.tierstream.client.cluster.ClusterClient;
+import io.tierstream.client.cluster.Failures;
 import io.tierstream.client.cluster.Futures;
 import io.tierstream.client.cluster.StreamStarts;
 import io.tierstream.client.cluster.TimeBounds;
@@ -75,14 +76,14 @@ public final class AdminOperations {
     }
 
     public CompletableFuture<Void> truncateStream(String name, Instant beforeTime) {
-        return sendCommand(
-                new TruncateStream(name, TimeBounds.of(beforeTime, null).fromMicros()));
+        var request = new TruncateStream(name, TimeBounds.of(beforeTime, null).fromMicros());
+        return getLayout(name).thenCompose(layout -> removeEvents(layout, request));
     }
 
     public CompletableFuture<Void> deleteStream(String name) {
         return getLayout(name)
-                .thenCompose(layout ->
-                        sendCommand(new DeleteStream(name, layout.stream().streamId())));
+                .thenCompose(layout -> removeEvents(
+                        layout, new DeleteStream(name, layout.stream().streamId())));
     }
 
     public CompletableFuture<List<StreamInfo>> listStreams() {
@@ -244,6 +245,21 @@ public final class AdminOperations {
         return Futures.collectResults(layout.containerIds().stream()
                 .map(containerId -> cluster.callContainer(containerId, request, resultType))
                 .toList());
+    }
+
+    /** Sends a truncation or deletion, and waits for the manifests, without which a restore would undo it. */
+    private CompletableFuture<Void> removeEvents(Layout layout, Message request) {
+        return cluster.callController(request, Success.class)
+                .thenCompose(ignored -> callContainers(layout, new AwaitTiered(0), Success.class)
+                        .exceptionally(error -> {
+                            TierstreamException cause = Failures.unwrapError(error);
+                            throw new TierstreamException(
+                                    cause.getCode(),
+                                    "the change to stream='%s' has taken effect, but the bucket does not record it yet: %s"
+                                            .formatted(layout.stream().name(), cause.getMessage()),
+                                    cause);
+                        }))
+                .thenRun(() -> {});
     }
 
     private CompletableFuture<Success> flushContainer(int containerId, long streamId) {
