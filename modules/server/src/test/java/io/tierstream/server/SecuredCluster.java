@@ -59,11 +59,15 @@ final class SecuredCluster implements AutoCloseable {
 
     /** Returns a client of node 1, which is closed with the cluster. */
     TierstreamClient connectClient(Token token) {
+        return connectClient(token, Duration.ofSeconds(60));
+    }
+
+    TierstreamClient connectClient(Token token, Duration connectTimeout) {
         return clients.addResource(TierstreamClient.connect(
                 HOST + ":" + cluster.getPort(1),
                 ClientOptions.DEFAULT
                         .withThreadCount(1)
-                        .withConnectTimeout(Duration.ofSeconds(60))
+                        .withConnectTimeout(connectTimeout)
                         .withCredentials(new Credentials(authority.getCaFile(), token))));
     }
 

@@ -2,6 +2,7 @@ package io.tierstream.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tierstream.client.Admin;
 import io.tierstream.client.ClientOptions;
@@ -33,6 +34,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -150,7 +152,12 @@ class SecuredClusterTest {
 
             other.startNode(2); // It renews the lease. Two restarted voters have no quorum without the third.
             assertFailure(ErrorCode.UNAUTHENTICATED, () -> other.connectClient(revoked));
-            other.connectClient(valid).close();
+            // Without a view, a connection succeeds only at the end of its timeout.
+            assertThat(IntStream.rangeClosed(1, 10)
+                            .anyMatch(seconds ->
+                                    catchThrowable(() -> other.connectClient(valid, Duration.ofSeconds(seconds)))
+                                            == null))
+                    .isTrue();
         }
     }
 
