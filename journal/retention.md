@@ -60,10 +60,15 @@ had these cases:
 | Case | Change |
 | --- | --- |
 | A start segment is newer than its manifest | It is recreated empty, in a new container if need be |
-| Only some manifests have the stream's creation | Every container gets all first segments, so this is the same case |
+| Only some manifests have the stream's creation | Every container gets a layout of the first segments, so this is the same case |
 | A failover between a truncation's three records left removed segments without the new start | One record |
 | A new container had a chunk but no manifest yet, and the restore refused the bucket | The first upload waits for a manifest |
 | A repeated restore reported the manifests' time for streams that were complete only to an earlier one | That time is logged before the stream is added |
+
+That layout was at first complete, so a creation sent and logged segments times containers. Sending it to only a few containers would have made the
+restore depend on their manifests. `PartialLayouts` gives each container its own segments, their neighbours and one segment of every container: at most
+2 S + C² in all. A segment that no manifest names has no restorable event, so its neighbour can take its range. A truncation still sends its
+whole start to each container, because starts of different times cannot be merged.
 
 Delaying each truncation until all manifests have the new segments would have made `truncate` depend on the object store, and would
 not have covered creation. `RestoreTest` replaces simulated clusters of three to five nodes three times in a row, and interrupts the

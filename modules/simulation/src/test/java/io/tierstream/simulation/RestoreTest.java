@@ -4,13 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.client.Event;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
+import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.LineageMark;
+import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.simulation.swarm.Choices;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,6 +48,25 @@ class RestoreTest {
         scenario.createStream(STREAM_NAME, 6);
 
         assertFirstKeySurvivesWithOneCurrentManifest(scenario);
+    }
+
+    @Test
+    void keepsAStreamOfWhoseFirstSegmentsTheManifestsNameOnlySome() {
+        var scenario = new RestoreScenario(2, LONG_INTERVAL, 4);
+        List<Bytes> boundaries = IntStream.range(0, 60)
+                .mapToObj(index -> Bytes.ofUtf8("%c%d".formatted('a' + index / 10, index)))
+                .toList();
+        scenario.awaitResult(scenario.getAdmin().createStream(STREAM_NAME, StreamConfig.DEFAULT, boundaries));
+
+        scenario.moveGroupToTail(STREAM_NAME);
+
+        assertFirstKeySurvivesWithOneCurrentManifest(scenario);
+        assertThat(scenario.fetchGroupLag(STREAM_NAME))
+                .isEqualTo(scenario.readEvents(STREAM_NAME).size());
+
+        scenario.replaceCluster(4);
+        scenario.checkResult(scenario.restoreWithInterruptions());
+        scenario.checkOperation();
     }
 
     @Test

@@ -24,6 +24,7 @@ import io.tierstream.protocol.message.RestoreMessage.RewindGroups;
 import io.tierstream.protocol.message.RestoreMessage.SegmentIds;
 import io.tierstream.protocol.model.Generations;
 import io.tierstream.protocol.model.LineageMark;
+import io.tierstream.protocol.model.PartialLayouts;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.StreamInfo;
 import java.time.Instant;
@@ -128,11 +129,8 @@ final class RestoreOperation {
                     new RestoredStream(stream.name(), convertTime(Collections.min(timesByContainer.values()))));
             return CompletableFuture.completedFuture(null);
         }
-        LineageMark start = parts.values().stream()
-                .map(ManifestStream::start)
-                .max(Comparator.comparingLong(LineageMark::timeMicros)
-                        .thenComparingLong(LineageMark::getSegmentIdLimit))
-                .orElseThrow();
+        LineageMark start = findStart(
+                stream, parts.values().stream().map(ManifestStream::start).toList());
         if (start.segments().isEmpty()) { // The stream is newer than the manifests of all its first segments.
             omittedNames.add(stream.name());
             return dropStream(stream, parts.keySet());
@@ -141,6 +139,20 @@ final class RestoreOperation {
         return search.findFrontier()
                 .thenCompose(
                         found -> found ? addStream(stream, parts, start, search) : dropStream(stream, parts.keySet()));
+    }
+
+    /** Returns the latest truncation, or else the first segments as far as {@code starts} name them. */
+    private static LineageMark findStart(StreamInfo stream, List<LineageMark> starts) {
+        LineageMark latest = Collections.max(
+                starts,
+                Comparator.comparingLong(LineageMark::timeMicros).thenComparingLong(LineageMark::getSegmentIdLimit));
+        if (latest.timeMicros() != Long.MIN_VALUE) {
+            return latest;
+        }
+        List<List<SegmentInfo>> parts =
+                starts.stream().map(LineageMark::segments).toList();
+        return new LineageMark(
+                Long.MIN_VALUE, PartialLayouts.mergeParts(parts, stream.config().partitionCount()));
     }
 
     private CompletableFuture<Void> addStream(

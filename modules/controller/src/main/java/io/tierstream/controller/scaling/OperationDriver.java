@@ -20,6 +20,7 @@ import io.tierstream.protocol.message.SegmentMessage.UpdateStream;
 import io.tierstream.protocol.model.Handoff;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.LineageMark;
+import io.tierstream.protocol.model.PartialLayouts;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.WriterEntry;
@@ -152,13 +153,13 @@ public final class OperationDriver {
     }
 
     private static List<Step> getCreationSteps(Operation operation, StreamInfo stream) {
-        Map<Integer, List<SegmentInfo>> segmentsByContainer = operation.successors().stream()
-                .collect(Collectors.groupingBy(SegmentInfo::containerId, TreeMap::new, Collectors.toList()));
         boolean active = operation.parents().isEmpty();
+        Map<Integer, List<SegmentInfo>> segmentsByContainer = active
+                ? PartialLayouts.splitLayout(operation.successors())
+                : operation.successors().stream()
+                        .collect(Collectors.groupingBy(SegmentInfo::containerId, TreeMap::new, Collectors.toList()));
         return segmentsByContainer.entrySet().stream()
-                .map(entry -> new Step(
-                        entry.getKey(),
-                        new CreateSegments(stream, active ? operation.successors() : entry.getValue(), active)))
+                .map(entry -> new Step(entry.getKey(), new CreateSegments(stream, entry.getValue(), active)))
                 .toList();
     }
 

@@ -37,7 +37,10 @@ public sealed interface RestoreMessage extends Message {
     record ManifestStreams(@Nullable Long completeBeforeMicros, List<ManifestStream> streams)
             implements RestoreMessage {}
 
-    /** {@code start} has no segments if the container joined the stream after its creation and its last truncation. */
+    /**
+     * {@code start} has no segments if the container joined the stream after its creation and its last truncation. Before the
+     * first truncation, it is a part of {@code PartialLayouts}.
+     */
     record ManifestStream(StreamInfo stream, LineageMark start, boolean hasGroups, boolean deleted) {}
 
     /** Asks a container for the ids of its segments of a stream. The result is {@link SegmentIds}. */

@@ -20,8 +20,8 @@ public sealed interface SegmentMessage extends Message {
      * Creates those of {@code segments} that belong to the container and do not exist yet.
      * The result is {@code Success}.
      *
-     * @param active true for the first segments of a stream, which each container gets in full so that any manifest names
-     *     them; successors are pending until {@link ActivateSegment}
+     * @param active true for the first segments of a stream, as the container's part of {@code PartialLayouts};
+     *     successors are pending until {@link ActivateSegment}
      */
     @TypeId(70)
     record CreateSegments(StreamInfo stream, List<SegmentInfo> segments, boolean active) implements SegmentMessage {}

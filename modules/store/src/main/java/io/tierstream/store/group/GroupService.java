@@ -116,13 +116,21 @@ public final class GroupService {
     /** Moves the groups of a restored stream back to {@code ends} wherever they had read events that are lost. */
     public void rewindGroups(long streamId, List<SegmentPosition> ends) {
         for (GroupState group : List.copyOf(catalog.getGroups(streamId))) {
-            Map<SegmentInfo, Long> offsets = Stream.concat(
+            // The restore may have given a lost segment another range or container, so that of ends applies.
+            Map<Long, SegmentPosition> positionsById = Stream.concat(
                             ends.stream(), group.getSegments().stream().map(SegmentState::position))
                     .collect(Collectors.toMap(
-                            SegmentPosition::segment, SegmentPosition::offset, Math::min, LinkedHashMap::new));
-            List<SegmentPosition> positions = new SegmentFrontier(KeyRange.ALL, List.copyOf(offsets.keySet()))
+                            SegmentPosition::getSegmentId,
+                            position -> position,
+                            (end, position) ->
+                                    new SegmentPosition(end.segment(), Math.min(end.offset(), position.offset())),
+                            LinkedHashMap::new));
+            List<SegmentInfo> segments = positionsById.values().stream()
+                    .map(SegmentPosition::segment)
+                    .toList();
+            List<SegmentPosition> positions = new SegmentFrontier(KeyRange.ALL, segments)
                     .getSegments().stream()
-                            .map(segment -> new SegmentPosition(segment, Objects.requireNonNull(offsets.get(segment))))
+                            .map(segment -> Objects.requireNonNull(positionsById.get(segment.segmentId())))
                             .toList();
             log.appendRecord(group.getKey(), new GroupStarted(true, positions));
         }
