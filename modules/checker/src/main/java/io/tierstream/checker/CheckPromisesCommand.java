@@ -11,6 +11,7 @@ import io.tierstream.checker.history.History;
 import io.tierstream.checker.history.Promise;
 import io.tierstream.checker.history.RunClock;
 import io.tierstream.checker.workload.Workload;
+import io.tierstream.client.Credentials;
 import io.tierstream.protocol.model.TierstreamException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -56,7 +57,12 @@ public final class CheckPromisesCommand implements Callable<Integer> {
     @Option(names = "--nodes", description = "The size of the local cluster, at least 3.")
     private int nodeCount = 3;
 
-    @Option(names = "--base-port", description = "The local cluster uses ten ports for each node, from this one.")
+    @Option(names = "--secure", description = "Give the local cluster TLS and tokens, and check rights and revocation.")
+    private boolean isSecure;
+
+    @Option(
+            names = "--base-port",
+            description = "The local cluster uses ten ports for each node and a spare, from this one.")
     private int basePort = 8000;
 
     @Option(names = "--set", description = "A setting of the local nodes. An empty value selects the default.")
@@ -90,16 +96,20 @@ public final class CheckPromisesCommand implements Callable<Integer> {
                     durationSeconds, eventsPerSecond, progressSeconds, nodeCount);
             return CommandLine.ExitCode.USAGE;
         }
+        if (!Launcher.isInstalled("kcat")) {
+            System.err.println("kcat is not on PATH; install the package kcat");
+            return CommandLine.ExitCode.USAGE;
+        }
         System.out.println("seed: " + seed);
         if (endpoints != null) {
-            Workload workload = startWorkload(endpoints);
+            Workload workload = startWorkload(endpoints, null);
             RunClock.sleepMillis(durationSeconds * 1_000L);
             workload.finishClients();
             return checkHistory();
         }
         Path directory = Files.createTempDirectory("check-promises");
         System.out.println("directory, kept after a violation: " + directory);
-        try (var cluster = new LocalCluster(directory, basePort, nodeCount, settings, history)) {
+        try (var cluster = new LocalCluster(directory, basePort, nodeCount, isSecure, settings, history)) {
             runLocalCluster(cluster);
         } catch (TierstreamException exception) {
             history.recordObservation(Promise.PROGRESS, "administration of a healthy cluster", "success", exception);
@@ -118,7 +128,7 @@ public final class CheckPromisesCommand implements Callable<Integer> {
         if (!injector.waitUntilHealthy()) {
             return;
         }
-        Workload workload = startWorkload(cluster.getNativeEndpoints());
+        Workload workload = startWorkload(cluster.getNativeEndpoints(), cluster.findCredentials());
         workload.startSqlClients(cluster.getObjectDirectory());
         if (!injector.injectFaults(faults, Duration.ofSeconds(durationSeconds), workload::hasAppendedSince)
                 || !workload.finishClients()) {
@@ -138,10 +148,10 @@ public final class CheckPromisesCommand implements Callable<Integer> {
         }
     }
 
-    private Workload startWorkload(String nativeEndpoints) throws IOException {
+    private Workload startWorkload(String nativeEndpoints, @Nullable Credentials credentials) throws IOException {
         var workload = new Workload(
                 history,
-                Endpoints.discoverEndpoints(nativeEndpoints),
+                Endpoints.discoverEndpoints(nativeEndpoints, credentials),
                 seed,
                 eventsPerSecond,
                 Duration.ofSeconds(progressSeconds));

@@ -6,30 +6,23 @@ import io.tierstream.checker.history.Position;
 import io.tierstream.checker.history.ReadHistory;
 import io.tierstream.checker.history.Selection;
 import io.tierstream.checker.history.StreamHistory;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which events a read must return. Events that were concurrent with its start or end are optional. */
 final class ReadBounds {
-    /** How far the stores' clocks may be ahead of the checker's. It applies only to retention by age. */
-    private static final long CLOCK_TOLERANCE_MICROS = 2_000_000;
 
     private final Selection selection;
     private final Interval start;
     private final @Nullable Interval end;
     // The stream's start time was in [minStartMicros, maxStartMicros] when the read began.
     private long minStartMicros = Long.MIN_VALUE;
-    private long maxStartMicros = Long.MIN_VALUE;
+    private long maxStartMicros;
 
     ReadBounds(StreamHistory stream, ReadHistory read) {
         selection = read.getSelection();
         start = read.getStart();
         end = read.findEnd();
-        if (!stream.getRetention().isZero()) {
-            maxStartMicros = start.responseMicros()
-                    - TimeUnit.MICROSECONDS.convert(stream.getRetention())
-                    + CLOCK_TOLERANCE_MICROS;
-        }
+        maxStartMicros = stream.getRetention().getMaxStartMicros(start.responseMicros());
         for (StreamHistory.Truncation truncation : stream.getTruncations()) {
             if (truncation.interval().responseMicros() < start.requestMicros()) {
                 minStartMicros = Math.max(minStartMicros, truncation.beforeMicros());

@@ -26,6 +26,14 @@ public enum Fault {
     KILL_ALL_WITH_EMPTY_DISK,
     /** Another node lags; then all are killed, and the victim returns with an old disk. */
     KILL_ALL_WITH_OLD_DISK,
+    /** The victim returns with flipped bits in its journal and Raft files. */
+    CORRUPT_DISK,
+    /** Another node lags; then all are killed, and the victim returns with a corrupt disk. */
+    KILL_ALL_WITH_CORRUPT_DISK,
+    /** A new node takes the victim's vote. The victim is drained and removed. A random node restarts meanwhile. */
+    REPLACE_NODE,
+    /** The victim is killed, declared lost and removed. A new node takes its vote. */
+    REPLACE_DEAD_NODE,
     /** The object store is slow and fails some requests, while the victim is paused. */
     SLOW_OBJECT_STORE,
     /** The object store is killed until the journals are full; then the victim is killed too. */

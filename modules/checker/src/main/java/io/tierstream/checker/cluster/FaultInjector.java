@@ -4,6 +4,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.tierstream.checker.history.History;
 import io.tierstream.checker.history.Promise;
 import io.tierstream.checker.history.RunClock;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -11,7 +13,9 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,6 +25,7 @@ public final class FaultInjector {
 
     private final LocalCluster cluster;
     private final ProxyNetwork network;
+    private final MembershipChanges membership;
     private final History history;
     private final Random random;
     private final Duration progressTimeout;
@@ -28,6 +33,7 @@ public final class FaultInjector {
     public FaultInjector(LocalCluster cluster, History history, long seed, Duration progressTimeout) {
         this.cluster = cluster;
         this.network = cluster.getNetwork();
+        this.membership = new MembershipChanges(cluster, progressTimeout);
         this.history = history;
         this.random = new Random(seed);
         this.progressTimeout = progressTimeout;
@@ -69,9 +75,7 @@ public final class FaultInjector {
 
     /** Waits for the state in which docs/guarantees.md permits the loss of the next disk, and records the outcome. */
     public boolean waitUntilHealthy() {
-        boolean isHealthy = RunClock.waitUntil(
-                () -> cluster.getNodeIds().stream().map(cluster::fetchStatus).allMatch(this::isHealthy),
-                progressTimeout);
+        boolean isHealthy = RunClock.waitUntil(this::isClusterHealthy, progressTimeout);
         history.recordObservation(
                 Promise.PROGRESS,
                 "cluster status at " + Instant.now(),
@@ -82,6 +86,10 @@ public final class FaultInjector {
                                 .map(cluster::fetchStatus)
                                 .toList());
         return isHealthy;
+    }
+
+    private boolean isClusterHealthy() {
+        return cluster.getNodeIds().stream().map(cluster::fetchStatus).allMatch(this::isHealthy);
     }
 
     private boolean isHealthy(JsonNode status) {
@@ -128,7 +136,11 @@ public final class FaultInjector {
             case ROTATING_PARTITION -> {
                 for (int step = 0; step < 6; step++) {
                     network.healPartitions();
-                    isolateNode((victimId + step) % cluster.getNodeIds().size() + 1, 2_500);
+                    isolateNode(
+                            cluster.getNodeIds()
+                                    .get((victimId + step)
+                                            % cluster.getNodeIds().size()),
+                            2_500);
                 }
             }
             case LOST_RESPONSES -> discardResponses(victimId);
@@ -141,8 +153,7 @@ public final class FaultInjector {
             case KILL_ALL -> cluster.killNodes(cluster.getNodeIds());
             case REPEATED_KILLS -> {
                 for (int step = 0; step < 4; step++) {
-                    cluster.killNodes(List.of(chooseNode(cluster.getNodeIds())));
-                    cluster.startProcesses();
+                    restartRandomNode();
                     sleepBetween(500, 5_000);
                 }
             }
@@ -156,6 +167,21 @@ public final class FaultInjector {
                 cluster.deleteDisk(victimId);
             }
             case KILL_ALL_WITH_OLD_DISK -> revertDisk(victimId, () -> killAllWithLaggingNode(chooseNode(otherIds)));
+            case CORRUPT_DISK -> {
+                cluster.killNodes(List.of(victimId));
+                corruptDisk(victimId);
+            }
+            case KILL_ALL_WITH_CORRUPT_DISK -> {
+                killAllWithLaggingNode(chooseNode(otherIds));
+                corruptDisk(victimId);
+            }
+            case REPLACE_NODE -> replaceNode(victimId);
+            case REPLACE_DEAD_NODE -> {
+                cluster.killNodes(List.of(victimId));
+                membership.replaceVoter(victimId, cluster.startReplacement(victimId, random.nextBoolean()));
+                membership.declareNodeLost(victimId);
+                membership.removeNode(victimId);
+            }
             case SLOW_OBJECT_STORE -> {
                 setObjectStoreFaults("put_latency_ms=300&get_latency_ms=100&write_bytes_per_s=1000000&error_rate=0.2");
                 sleepBetween(5_000, 10_000);
@@ -168,6 +194,36 @@ public final class FaultInjector {
             }
         }
         sleepBetween(0, 3_000);
+    }
+
+    private void restartRandomNode() {
+        cluster.killNodes(List.of(chooseNode(cluster.getNodeIds())));
+        cluster.startProcesses();
+    }
+
+    private void replaceNode(int oldId) {
+        int newId = cluster.startReplacement(oldId, random.nextBoolean());
+        if (!waitUntilHealthy()) {
+            return;
+        }
+        CompletableFuture<Void> restart = CompletableFuture.runAsync(() -> {
+            sleepBetween(0, 2_000);
+            restartRandomNode();
+        });
+        membership.replaceVoter(oldId, newId);
+        membership.drainNode(oldId);
+        restart.join();
+        membership.drainNode(oldId); // A drained node takes extents again while a majority needs it.
+        cluster.killNodes(List.of(oldId));
+        membership.removeNode(oldId);
+    }
+
+    private void corruptDisk(int nodeId) {
+        var fileRandom = new Random(random.nextLong());
+        Stream.of("raft", "journal")
+                .map(name -> Path.of(cluster.getDataDirectory(nodeId), name))
+                .filter(Files::exists)
+                .forEach(directory -> DiskCorruption.corruptFiles(directory, fileRandom));
     }
 
     private void pauseNode(int nodeId) {

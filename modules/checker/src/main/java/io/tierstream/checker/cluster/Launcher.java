@@ -2,12 +2,15 @@ package io.tierstream.checker.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tierstream.client.Credentials;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Runs {@code bin/tierstream}, which the system property {@code tierstream.launcher} names. */
 public final class Launcher {
@@ -20,7 +23,10 @@ public final class Launcher {
 
     static void setHostsFile(ProcessBuilder builder, String hostsFile) {
         builder.environment()
-                .merge("TIERSTREAM_JAVA_OPTS", " -D" + HOSTS_FILE_PROPERTY + "=" + hostsFile, String::concat);
+                .merge(
+                        "TIERSTREAM_JAVA_OPTS",
+                        " -Djdk.net.allowAmbiguousIPAddressLiterals=true -D" + HOSTS_FILE_PROPERTY + "=" + hostsFile,
+                        String::concat);
     }
 
     static ProcessBuilder createBuilder(List<String> arguments) {
@@ -30,7 +36,8 @@ public final class Launcher {
     }
 
     /** Runs a client command until it exits. */
-    public static Result runCommand(String endpoints, List<String> arguments, byte[] input) {
+    public static Result runCommand(
+            String endpoints, @Nullable Credentials credentials, List<String> arguments, byte[] input) {
         try {
             Path inputFile = Files.write(Files.createTempFile("check-promises", ".input"), input);
             Path errorFile = Files.createTempFile("check-promises", ".error");
@@ -39,6 +46,7 @@ public final class Launcher {
                         .redirectInput(inputFile.toFile())
                         .redirectError(errorFile.toFile());
                 builder.environment().put("TIERSTREAM_ENDPOINTS", endpoints);
+                builder.environment().putAll(Security.getCommandEnvironment(credentials));
                 String hostsFile = System.getProperty(HOSTS_FILE_PROPERTY);
                 if (hostsFile != null) {
                     setHostsFile(builder, hostsFile);
@@ -53,6 +61,11 @@ public final class Launcher {
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
+    }
+
+    public static boolean isInstalled(String program) {
+        return Arrays.stream(System.getenv("PATH").split(":"))
+                .anyMatch(directory -> Files.isExecutable(Path.of(directory, program)));
     }
 
     /** Runs a program of the operating system, and throws unless it succeeds. */

@@ -2,15 +2,19 @@ package io.tierstream.checker.cluster;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tierstream.checker.history.History;
+import io.tierstream.client.Credentials;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
+import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
@@ -19,8 +23,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** The processes, disks and network of a cluster on this machine. The first three nodes are the controller voters. */
+/**
+ * The processes, disks and network of a cluster on this machine. The first three nodes are its first controller voters. One
+ * further node is a stopped spare; a member that it replaces becomes the next spare.
+ */
 public final class LocalCluster implements AutoCloseable {
     public static final Duration DELETION_DELAY = Duration.ofSeconds(10);
 
@@ -39,18 +47,30 @@ public final class LocalCluster implements AutoCloseable {
 
     private final Path directory;
     private final int basePort;
-    private final List<Integer> nodeIds;
+    private final int nodeCount;
+    /** The members, in the order in which they joined. */
+    private final List<Integer> nodeIds = new ArrayList<>();
+
+    private final List<Integer> voterIds = new ArrayList<>();
+    private final @Nullable Credentials credentials;
     private final Map<String, String> settings = new TreeMap<>(ACCELERATED_SETTINGS);
     private final ProxyNetwork network = new ProxyNetwork();
     private final List<ServerProcess> nodes = new ArrayList<>();
     private final ServerProcess objectStore;
 
     /** Must be called before this process resolves any host name, because it replaces the resolver's hosts file. */
-    public LocalCluster(Path directory, int basePort, int nodeCount, Map<String, String> extraSettings, History history)
+    public LocalCluster(
+            Path directory,
+            int basePort,
+            int nodeCount,
+            boolean isSecure,
+            Map<String, String> extraSettings,
+            History history)
             throws IOException {
         this.directory = directory;
         this.basePort = basePort;
-        nodeIds = IntStream.rangeClosed(1, nodeCount).boxed().toList();
+        this.nodeCount = nodeCount;
+        credentials = isSecure ? createSecrets() : null;
         settings.putAll(extraSettings);
         Files.createDirectories(getBucketDirectory());
         System.setProperty(
@@ -59,17 +79,58 @@ public final class LocalCluster implements AutoCloseable {
         List<String> arguments = List.of(
                 "object-store", "serve", "--port=" + getObjectStorePort(), "--data-dir=" + getObjectDirectory());
         objectStore = new ServerProcess("object-store", Launcher.createBuilder(arguments), directory, history);
-        for (int nodeId : nodeIds) {
-            ProcessBuilder builder = Launcher.createBuilder(List.of("node", "--config=" + writeConfigFile(nodeId)));
+        resetMembership();
+        for (int nodeId : getAllIds()) {
+            ProcessBuilder builder = Launcher.createBuilder(List.of("node", "--config=" + getConfigFile(nodeId)));
             Launcher.setHostsFile(builder, writeHostsFile(nodeId).toString());
             nodes.add(new ServerProcess("node-" + nodeId, builder, directory, history));
             startProxies(nodeId);
         }
     }
 
+    private Credentials createSecrets() {
+        Path secrets = directory.resolve("secrets");
+        String hostNames = getAllIds().stream().map(LocalCluster::getHostName).collect(Collectors.joining(","));
+        Launcher.runCommand(
+                "", null, List.of("security", "init", secrets.toString(), "--host", hostNames), new byte[0]);
+        return Credentials.readFiles(secrets.resolve("ca.pem"), secrets.resolve("admin.token"));
+    }
+
+    private void resetMembership() {
+        nodeIds.clear();
+        nodeIds.addAll(getAllIds().subList(0, nodeCount));
+        voterIds.clear();
+        voterIds.addAll(nodeIds.subList(0, VOTER_COUNT));
+        nodeIds.forEach(nodeId -> writeConfigFile(nodeId, voterIds));
+    }
+
+    /** Starts the spare node, as a standby if {@code oldId} is a voter, and returns its id. */
+    int startReplacement(int oldId, boolean hasEmptyDisk) {
+        int newId = getAllIds().stream()
+                .filter(id -> !nodeIds.contains(id))
+                .findFirst()
+                .orElseThrow();
+        if (hasEmptyDisk) {
+            deleteDisk(newId);
+        }
+        nodeIds.add(newId);
+        writeConfigFile(
+                newId,
+                nodeIds.stream().filter(id -> isVoter(id == newId ? oldId : id)).toList());
+        getNode(newId).startProcess();
+        return newId;
+    }
+
+    /** Makes the removed node {@code oldId} the spare, and updates the voters in the settings of the members. */
+    void finishReplacement(int oldId) {
+        nodeIds.removeIf(id -> id == oldId);
+        voterIds.replaceAll(id -> id == oldId ? nodeIds.getLast() : id);
+        nodeIds.forEach(nodeId -> writeConfigFile(nodeId, voterIds));
+    }
+
     private void startProxies(int nodeId) throws IOException {
         network.startProxy(nodeId, ProxyNetwork.OBJECT_STORE_ID, getObjectStorePort());
-        for (int sourceId = ProxyNetwork.CLIENT_ID; sourceId <= nodeIds.size(); sourceId++) {
+        for (int sourceId = ProxyNetwork.CLIENT_ID; sourceId <= getAllIds().getLast(); sourceId++) {
             // The native, Raft, Kafka and HTTP ports are consecutive.
             for (int portIndex = 0; portIndex < 4 && sourceId != nodeId; portIndex++) {
                 network.startProxy(sourceId, nodeId, getPort(nodeId) + portIndex);
@@ -79,17 +140,17 @@ public final class LocalCluster implements AutoCloseable {
 
     private Path writeHostsFile(int sourceId) throws IOException {
         List<String> lines = new ArrayList<>(List.of(ProxyNetwork.LISTEN_HOST + " localhost"));
-        nodeIds.forEach(nodeId -> lines.add(ProxyNetwork.getProxyHost(sourceId, nodeId) + " " + getHostName(nodeId)));
+        getAllIds()
+                .forEach(nodeId -> lines.add(ProxyNetwork.getProxyHost(sourceId, nodeId) + " " + getHostName(nodeId)));
         return Files.write(directory.resolve("hosts-" + sourceId), lines);
     }
 
-    private Path writeConfigFile(int nodeId) throws IOException {
+    private void writeConfigFile(int nodeId, List<Integer> listedVoterIds) {
         Map<String, Object> values = new TreeMap<>(settings);
         values.put("node.id", nodeId);
         values.put(
                 "controller.voters",
-                nodeIds.stream()
-                        .limit(VOTER_COUNT)
+                listedVoterIds.stream()
                         .map(id -> "%d@%s:%d".formatted(id, getAddress(id), getPort(id) + 1))
                         .collect(Collectors.joining(",")));
         values.put("listen.host", ProxyNetwork.LISTEN_HOST);
@@ -106,17 +167,26 @@ public final class LocalCluster implements AutoCloseable {
         values.put("object-store.bucket", BUCKET);
         values.put("object-store.access-key-id", "local");
         values.put("object-store.secret-access-key", "local");
-        return Files.write(
-                directory.resolve("node-" + nodeId + ".properties"),
-                values.entrySet().stream()
-                        .map(entry -> entry.getKey() + "=" + entry.getValue())
-                        .toList());
+        if (credentials != null) {
+            values.put(
+                    "security.directory",
+                    credentials.caFile().resolveSibling("nodes").resolve(getHostName(nodeId)));
+        }
+        try {
+            Files.write(
+                    getConfigFile(nodeId),
+                    values.entrySet().stream()
+                            .map(entry -> entry.getKey() + "=" + entry.getValue())
+                            .toList());
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
     }
 
-    /** Starts every process that is not running. */
+    /** Starts the object store and every member that is not running. */
     public void startProcesses() {
         objectStore.startProcess();
-        nodes.forEach(ServerProcess::startProcess);
+        nodeIds.forEach(nodeId -> getNode(nodeId).startProcess());
     }
 
     void killNodes(List<Integer> killedIds) {
@@ -141,10 +211,8 @@ public final class LocalCluster implements AutoCloseable {
             owner.load(content);
         }
         settings.put("restore.cluster-id", owner.getProperty("cluster_id"));
-        for (int nodeId : nodeIds) {
-            deleteDisk(nodeId);
-            writeConfigFile(nodeId);
-        }
+        getAllIds().forEach(this::deleteDisk);
+        resetMembership();
         startProcesses();
     }
 
@@ -166,6 +234,7 @@ public final class LocalCluster implements AutoCloseable {
     boolean setObjectStoreFaults(String query) {
         HttpURLConnection connection = Endpoints.createConnection(
                 "http://%s:%d/_admin/faults?%s".formatted(ProxyNetwork.LISTEN_HOST, getObjectStorePort(), query),
+                null,
                 5_000);
         try {
             connection.setRequestMethod(query.isEmpty() ? "DELETE" : "PUT");
@@ -178,7 +247,7 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     JsonNode fetchStatus(int nodeId) {
-        return Endpoints.fetchStatus("http://%s:%d".formatted(ProxyNetwork.LISTEN_HOST, getPort(nodeId) + 3));
+        return Endpoints.fetchStatus(getHostName(nodeId) + ":" + (getPort(nodeId) + 3), credentials);
     }
 
     /** Returns the names of the chunks in the bucket. */
@@ -198,12 +267,25 @@ public final class LocalCluster implements AutoCloseable {
         return nodeIds.stream().map(this::getAddress).collect(Collectors.joining(","));
     }
 
+    /** Returns those of the administrator, or null if the cluster is not secured. */
+    public @Nullable Credentials findCredentials() {
+        return credentials;
+    }
+
     public Path getObjectDirectory() {
         return directory.resolve("objects");
     }
 
     List<Integer> getNodeIds() {
-        return nodeIds;
+        return List.copyOf(nodeIds);
+    }
+
+    private List<Integer> getAllIds() {
+        return IntStream.rangeClosed(1, nodeCount + 1).boxed().toList();
+    }
+
+    boolean isVoter(int nodeId) {
+        return voterIds.contains(nodeId);
     }
 
     ServerProcess getNode(int nodeId) {
@@ -222,12 +304,20 @@ public final class LocalCluster implements AutoCloseable {
         return getObjectDirectory().resolve(BUCKET);
     }
 
-    private String getDataDirectory(int nodeId) {
+    private Path getConfigFile(int nodeId) {
+        return directory.resolve("node-" + nodeId + ".properties");
+    }
+
+    String getDataDirectory(int nodeId) {
         return directory.resolve("node-" + nodeId).toString();
     }
 
+    /** A JVM finds this name in its hosts file. kcat has none, and parses it as the address of the clients' proxy. */
     private static String getHostName(int nodeId) {
-        return "node-" + nodeId + ".test";
+        return "0x"
+                + HexFormat.of()
+                        .formatHex(InetAddress.ofLiteral(ProxyNetwork.getProxyHost(ProxyNetwork.CLIENT_ID, nodeId))
+                                .getAddress());
     }
 
     private String getAddress(int nodeId) {

@@ -1,6 +1,5 @@
 package io.tierstream.checker.history;
 
-import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -18,7 +17,7 @@ public final class History {
     private final Queue<Failure> failures = new ConcurrentLinkedQueue<>();
     private final Queue<Observation> observations = new ConcurrentLinkedQueue<>();
 
-    public StreamHistory addStream(String name, Duration retention) {
+    public StreamHistory addStream(String name, Retention retention) {
         var stream = new StreamHistory(name, retention);
         streams.add(stream);
         return stream;

@@ -16,6 +16,7 @@ public enum Promise {
     GROUP_DELIVERY,
     EXPIRY,
     METADATA,
+    ACCESS,
     RETRYABLE_ERRORS,
     PROGRESS;
 

@@ -23,6 +23,11 @@ public final class RunClock {
         return getMicros() + TimeUnit.MICROSECONDS.convert(duration);
     }
 
+    /** Returns whether {@code micros}, from this machine's wall clock, is between the start of the run and now. */
+    public static boolean isWithinRun(long micros) {
+        return micros >= START_MICROS && micros <= toMicros(Instant.now());
+    }
+
     public static Interval getIntervalSince(long requestMicros) {
         return new Interval(requestMicros, getMicros());
     }

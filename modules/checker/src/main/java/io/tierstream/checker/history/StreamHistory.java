@@ -1,6 +1,5 @@
 package io.tierstream.checker.history;
 
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -14,19 +13,24 @@ public final class StreamHistory {
     public record Truncation(long beforeMicros, Interval interval) {}
 
     private final String name;
-    private final Duration retention;
+    private final Retention retention;
     private final Map<String, KeyHistory> keys = new ConcurrentHashMap<>();
     private final Queue<ReadHistory> reads = new ConcurrentLinkedQueue<>();
     private final Queue<Truncation> truncations = new ConcurrentLinkedQueue<>();
     private final Map<Long, Long> sealMicrosBySegmentId = new ConcurrentHashMap<>();
 
-    StreamHistory(String name, Duration retention) {
+    StreamHistory(String name, Retention retention) {
         this.name = name;
         this.retention = retention;
     }
 
     public KeyHistory getOrAddKey(String key) {
         return keys.computeIfAbsent(key, KeyHistory::new);
+    }
+
+    /** Adds {@code key}, and returns false if another writer has done so. */
+    public boolean claimKey(String key) {
+        return keys.putIfAbsent(key, new KeyHistory(key)) == null;
     }
 
     /** Adds a read whose start position was determined within {@code start}. */
@@ -48,13 +52,12 @@ public final class StreamHistory {
         return name;
     }
 
-    /** Returns zero if events do not expire by age. */
-    public Duration getRetention() {
+    public Retention getRetention() {
         return retention;
     }
 
     public boolean canExpire() {
-        return !retention.isZero() || !truncations.isEmpty();
+        return retention.hasLimit() || !truncations.isEmpty();
     }
 
     public @Nullable KeyHistory findKey(String key) {

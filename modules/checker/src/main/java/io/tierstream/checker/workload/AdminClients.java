@@ -2,6 +2,7 @@ package io.tierstream.checker.workload;
 
 import io.tierstream.checker.history.Interval;
 import io.tierstream.checker.history.Promise;
+import io.tierstream.checker.history.Retention;
 import io.tierstream.checker.history.RunClock;
 import io.tierstream.checker.history.StreamHistory;
 import io.tierstream.client.Admin;
@@ -9,7 +10,6 @@ import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.TierstreamException;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.Consumer;
@@ -64,7 +64,7 @@ final class AdminClients {
     /** Creates a stream under the name of a deleted one, runs {@code operation} on it, and deletes it. */
     static void recreateStream(ClientContext parent, Consumer<ClientContext> operation) {
         String name = parent.getStreamName();
-        StreamHistory stream = parent.history().addStream(name, Duration.ZERO);
+        StreamHistory stream = parent.history().addStream(name, Retention.NONE);
         var context = parent.withStream(stream);
         Admin admin = context.client().getAdmin();
         changeExistence(context, true, () -> admin.createStream(name));
@@ -112,17 +112,13 @@ final class AdminClients {
         }
     }
 
-    /** Waits until retention has expired the events that are now older than the limit, and records that start time. */
+    /** Waits until retention has expired the events that it may expire now, and records that. It needs running writers. */
     static void awaitRetention(ClientContext context) {
         long requestMicros = RunClock.getMicros();
-        long beforeMicros =
-                RunClock.getMicrosAfter(context.stream().getRetention().negated());
-        while (context.isRunning()) {
-            if (context.client().getAdmin().getLayout(context.getStreamName()).startTimeMicros() >= beforeMicros) {
-                context.stream().recordTruncation(beforeMicros, RunClock.getIntervalSince(requestMicros));
-                return;
-            }
+        long beforeMicros = context.stream().getRetention().getMaxStartMicros(requestMicros);
+        while (context.client().getAdmin().getLayout(context.getStreamName()).startTimeMicros() < beforeMicros) {
             RunClock.sleepMillis(500);
         }
+        context.stream().recordTruncation(beforeMicros, RunClock.getIntervalSince(requestMicros));
     }
 }

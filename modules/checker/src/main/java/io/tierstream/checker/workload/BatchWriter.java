@@ -13,7 +13,7 @@ final class BatchWriter {
     private BatchWriter() {}
 
     static void runWriter(ClientContext context, Sender sender, double eventsPerSecond, long intervalMillis) {
-        var source = new EventSource(context.stream(), context.random(), eventsPerSecond, false);
+        var source = new EventSource(context.stream(), context.random(), eventsPerSecond, EventCodec.MetadataKind.NONE);
         List<EventSource.SentEvent> previousEvents = List.of();
         while (context.isRunning()) {
             List<EventSource.SentEvent> events = source.awaitEvents(intervalMillis);

@@ -54,8 +54,9 @@ record ClientContext(
     void runWithNewClient(Consumer<ClientContext> operation) {
         List<String> addresses = Arrays.asList(endpoints.nativeEndpoints().split(","));
         Collections.shuffle(addresses, random);
-        try (var newClient =
-                TierstreamClient.connect(String.join(",", addresses), ClientOptions.DEFAULT.withThreadCount(1))) {
+        try (var newClient = TierstreamClient.connect(
+                String.join(",", addresses),
+                ClientOptions.DEFAULT.withThreadCount(1).withCredentials(endpoints.credentials()))) {
             operation.accept(new ClientContext(name, history, stream, endpoints, newClient, random, stopSignal));
         }
     }

@@ -22,8 +22,11 @@ final class CommandClients {
                 EventCodec.SEQUENCE_FIELD,
                 "--writer-id",
                 writerId);
-        checkStatus(
-                Launcher.runCommand(context.endpoints().nativeEndpoints(), arguments, JsonLines.encodeEvents(events)));
+        checkStatus(Launcher.runCommand(
+                context.endpoints().nativeEndpoints(),
+                context.endpoints().credentials(),
+                arguments,
+                JsonLines.encodeEvents(events)));
     }
 
     static void readRandomSelection(ClientContext context) {
@@ -35,7 +38,8 @@ final class CommandClients {
         JsonLines.encodeSelection(selection)
                 .forEach((name, value) -> arguments.add("--" + name.replace('_', '-') + "=" + value));
         long requestMicros = RunClock.getMicros();
-        Launcher.Result result = Launcher.runCommand(context.endpoints().nativeEndpoints(), arguments, new byte[0]);
+        Launcher.Result result = Launcher.runCommand(
+                context.endpoints().nativeEndpoints(), context.endpoints().credentials(), arguments, new byte[0]);
         Interval interval = RunClock.getIntervalSince(requestMicros);
         ReadHistory read = context.stream().addRead(context.name(), ReadHistory.Kind.READER, selection, interval);
         result.output()

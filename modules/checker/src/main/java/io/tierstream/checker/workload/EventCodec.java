@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tierstream.checker.history.Delivery;
 import io.tierstream.checker.history.Position;
+import io.tierstream.checker.history.RunClock;
 import io.tierstream.client.Event;
 import io.tierstream.client.EventWriter;
 import io.tierstream.protocol.event.Header;
@@ -21,10 +22,8 @@ final class EventCodec {
     record Metadata(long eventTimeMicros, List<Map.Entry<String, String>> headers) {
         static final Metadata NONE = new Metadata(EventWriter.NO_EVENT_TIME, List.of());
 
-        /** The time is in whole milliseconds, which Kafka preserves. */
-        static Metadata ofSequence(long sequence) {
-            return new Metadata(
-                    (1_700_000_000_000L + sequence) * 1_000, List.of(Map.entry("sequence", Long.toString(sequence))));
+        boolean hasOnlyCurrentTime() {
+            return headers.isEmpty() && eventTimeMicros % 1_000 == 0 && RunClock.isWithinRun(eventTimeMicros);
         }
 
         List<Header> toNativeHeaders() {
@@ -34,11 +33,27 @@ final class EventCodec {
         }
     }
 
+    /** The metadata that a writer sends. */
+    enum MetadataKind {
+        NONE,
+        /** A header and a generated event time. */
+        FULL,
+        /** Only the time that a Kafka producer takes from its own clock. */
+        TIME
+    }
+
+    /** The parts of an event other than its key. */
+    record Content(byte @Nullable [] value, Metadata metadata) {}
+
+    /** The text of a null key or header value. */
+    static final String NULL_TEXT = "null";
+
     static final String KEY_FIELD = "k";
     static final String SEQUENCE_FIELD = "n";
 
-    private static final Pattern PREFIX = Pattern.compile("\\{\"n\":(\\d{1,18}),\"i\":(\\d{1,9}),\"m\":(true|false),");
-    private static final int MAX_PREFIX_LENGTH = 56;
+    private static final Pattern PREFIX =
+            Pattern.compile("\\{\"n\":(\\d{1,18}),\"i\":(\\d{1,9}),\"m\":\"(NONE|FULL|TIME)\",");
+    private static final int MAX_PREFIX_LENGTH = 64;
     private static final int MAX_PADDING_LENGTH = 1 << 20;
     private static final byte[] RANDOM_PADDING = createPadding(2 * MAX_PADDING_LENGTH);
     private static final byte[] COMPRESSIBLE_PADDING = createPadding(97);
@@ -54,10 +69,24 @@ final class EventCodec {
         return padding;
     }
 
-    /** Returns one line of JSON. Most are under 600 bytes, 1 in 100 has up to 16 KiB, and 1 in 10,000 up to 1 MiB. */
-    static byte[] encodeValue(String streamName, String key, long sequence, int index, boolean hasMetadata) {
+    /** With full metadata, a header repeats the start of the value, and 2 in 50 values are null or empty. */
+    static Content createContent(String streamName, String key, long sequence, int index, MetadataKind kind) {
         String prefix =
-                "{\"n\":" + sequence + ",\"i\":" + index + ",\"m\":" + hasMetadata + ",\"k\":\"" + key + "\",\"p\":\"";
+                "{\"n\":" + sequence + ",\"i\":" + index + ",\"m\":\"" + kind + "\",\"k\":\"" + key + "\",\"p\":\"";
+        if (kind != MetadataKind.FULL) {
+            return new Content(encodeValue(streamName, key, prefix), Metadata.NONE);
+        }
+        // The time is in whole milliseconds, which Kafka preserves.
+        var metadata = new Metadata((1_700_000_000_000L + sequence) * 1_000, List.of(Map.entry("prefix", prefix)));
+        return switch ((int) (sequence % 50)) {
+            case 0 -> new Content(null, metadata);
+            case 1 -> new Content(new byte[0], metadata);
+            default -> new Content(encodeValue(streamName, key, prefix), metadata);
+        };
+    }
+
+    /** Returns one line of JSON. Most are under 600 bytes, 1 in 100 has up to 16 KiB, and 1 in 10,000 up to 1 MiB. */
+    private static byte[] encodeValue(String streamName, String key, String prefix) {
         var random = new SplittableRandom(((long) streamName.hashCode() << 32) + prefix.hashCode());
         int sizeClass = random.nextInt(10_000);
         int paddingLength = random.nextInt(8, sizeClass == 0 ? MAX_PADDING_LENGTH : sizeClass <= 100 ? 16_384 : 512);
@@ -75,15 +104,24 @@ final class EventCodec {
     static Delivery decodeDelivery(
             String streamName, String key, byte @Nullable [] value, Metadata metadata, Position position) {
         var matcher = PREFIX.matcher(
-                value == null ? "" : new String(value, 0, Math.min(value.length, MAX_PREFIX_LENGTH), UTF_8));
+                metadata.headers().isEmpty()
+                        ? decodeText(value == null ? null : Arrays.copyOf(value, MAX_PREFIX_LENGTH))
+                        : metadata.headers().getFirst().getValue());
         if (!matcher.lookingAt()) {
             return new Delivery(key, Delivery.CORRUPT, position);
         }
         long sequence = Long.parseLong(matcher.group(1));
         int index = Integer.parseInt(matcher.group(2));
-        boolean hasMetadata = Boolean.parseBoolean(matcher.group(3));
-        boolean isIntact = metadata.equals(hasMetadata ? Metadata.ofSequence(sequence) : Metadata.NONE)
-                && Arrays.equals(value, encodeValue(streamName, key, sequence, index, hasMetadata));
+        var kind = MetadataKind.valueOf(matcher.group(3));
+        Content expected = createContent(streamName, key, sequence, index, kind);
+        // Kafka's clients get the append time of an event without an event time.
+        boolean hasIntactMetadata = switch (kind) {
+            case NONE ->
+                position instanceof Position.Kafka ? metadata.headers().isEmpty() : metadata.equals(Metadata.NONE);
+            case FULL -> metadata.equals(expected.metadata());
+            case TIME -> metadata.hasOnlyCurrentTime();
+        };
+        boolean isIntact = hasIntactMetadata && Arrays.equals(value, expected.value());
         return new Delivery(key, isIntact ? index : Delivery.CORRUPT, position);
     }
 
@@ -98,6 +136,6 @@ final class EventCodec {
     }
 
     static String decodeText(byte @Nullable [] bytes) {
-        return bytes == null ? "" : new String(bytes, UTF_8);
+        return bytes == null ? NULL_TEXT : new String(bytes, UTF_8);
     }
 }

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Generates the events of one writer, on keys that no other source has, and records them as sent. Half of them go to a hot
@@ -16,15 +17,29 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 final class EventSource {
     /** A generated event, which is the one at {@code index} of its key. */
-    record SentEvent(KeyHistory key, int index, long sequence, byte[] value, EventCodec.Metadata metadata) {
-        byte[] getKeyBytes() {
-            return key.getKey().getBytes(UTF_8);
+    record SentEvent(
+            KeyHistory key,
+            int index,
+            long sequence,
+            byte @Nullable [] value,
+            EventCodec.Metadata metadata,
+            Runnable acknowledgement) {
+        byte @Nullable [] getKeyBytes() {
+            return key.getKey().equals(EventCodec.NULL_TEXT)
+                    ? null
+                    : key.getKey().getBytes(UTF_8);
         }
 
         void recordAcknowledgement() {
-            key.recordConfirmation(index, RunClock.getMicros());
+            acknowledgement.run();
         }
     }
+
+    /** The null and the empty key. They belong to the first source of a stream that has full metadata. */
+    static final List<String> SPECIAL_KEYS = List.of(EventCodec.NULL_TEXT, "");
+
+    /** With the length of its value, this exceeds the mean stored size of an event. */
+    private static final int MAX_OVERHEAD_BYTES = 64;
 
     private static final int REGION_COUNT = 10;
     private static final int KEYS_PER_REGION = 24;
@@ -36,17 +51,19 @@ final class EventSource {
     private final StreamHistory stream;
     private final Random random;
     private final double eventsPerSecond;
-    private final boolean hasMetadata;
+    private final EventCodec.MetadataKind metadataKind;
+    private final boolean hasSpecialKeys;
     private final String writerId = "writer-" + NEXT_SOURCE_ID.getAndIncrement();
     private long previousMicros = RunClock.getMicros();
     private double dueCount;
     private long nextSequence;
 
-    EventSource(StreamHistory stream, Random random, double eventsPerSecond, boolean hasMetadata) {
+    EventSource(StreamHistory stream, Random random, double eventsPerSecond, EventCodec.MetadataKind metadataKind) {
         this.stream = stream;
         this.random = random;
         this.eventsPerSecond = eventsPerSecond;
-        this.hasMetadata = hasMetadata;
+        this.metadataKind = metadataKind;
+        hasSpecialKeys = metadataKind == EventCodec.MetadataKind.FULL && stream.claimKey(EventCodec.NULL_TEXT);
     }
 
     static String chooseRegionPrefix(Random random) {
@@ -88,14 +105,19 @@ final class EventSource {
         String regionPrefix = random.nextBoolean()
                 ? getRegionPrefix(nowMicros / HOT_REGION_PERIOD_MICROS * 3 % REGION_COUNT)
                 : chooseRegionPrefix(random);
-        KeyHistory key = stream.getOrAddKey(regionPrefix + chooseTruck(random) + writerId);
+        KeyHistory key = stream.getOrAddKey(
+                hasSpecialKeys && random.nextInt(20) == 0
+                        ? SPECIAL_KEYS.get(random.nextInt(SPECIAL_KEYS.size()))
+                        : regionPrefix + chooseTruck(random) + writerId);
         int index = key.recordSend(nowMicros);
         long sequence = nextSequence++;
-        return new SentEvent(
-                key,
-                index,
-                sequence,
-                EventCodec.encodeValue(stream.getName(), key.getKey(), sequence, index, hasMetadata),
-                hasMetadata ? EventCodec.Metadata.ofSequence(sequence) : EventCodec.Metadata.NONE);
+        var content = EventCodec.createContent(stream.getName(), key.getKey(), sequence, index, metadataKind);
+        byte[] value = content.value();
+        int byteCount = MAX_OVERHEAD_BYTES + (value == null ? 0 : value.length);
+        stream.getRetention().recordSend(nowMicros, byteCount);
+        return new SentEvent(key, index, sequence, value, content.metadata(), () -> {
+            key.recordConfirmation(index, RunClock.getMicros());
+            stream.getRetention().recordAcknowledgement(RunClock.getMicros(), byteCount);
+        });
     }
 }

@@ -47,7 +47,8 @@ final class HttpClients {
 
     /** Sends one event without a writer id, and returns its key, which is new. */
     static String sendAnonymousEvent(ClientContext context) {
-        var event = new EventSource(context.stream(), context.random(), 1, false).createEvent(RunClock.getMicros());
+        var event = new EventSource(context.stream(), context.random(), 1, EventCodec.MetadataKind.NONE)
+                .createEvent(RunClock.getMicros());
         postEvents(context, Map.of("key_field", EventCodec.KEY_FIELD), List.of(event));
         event.recordAcknowledgement();
         return event.key().getKey();
@@ -129,7 +130,7 @@ final class HttpClients {
                 .collect(Collectors.joining("&"));
         String url = "%s/v1/streams/%s/events?%s"
                 .formatted(context.chooseElement(context.endpoints().httpUrls()), context.getStreamName(), query);
-        return Endpoints.createConnection(url, TIMEOUT_MILLIS);
+        return Endpoints.createConnection(url, context.endpoints().credentials(), TIMEOUT_MILLIS);
     }
 
     private static InputStream openResponse(HttpURLConnection connection) throws IOException {

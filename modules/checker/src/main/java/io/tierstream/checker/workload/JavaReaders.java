@@ -116,7 +116,8 @@ final class JavaReaders {
                         && (context.stream().canExpire() || read.hasReachedTail())) {
                     return read;
                 }
-                if (hasEvents && RunClock.getMicros() > resumeMicros) {
+                // A paced reader that is reopened this often can be slower than the writers were.
+                if (hasEvents && context.isRunning() && RunClock.getMicros() > resumeMicros) {
                     GroupStart.Cut cut =
                             GroupStart.Cut.decodeText(reader.getCut().encodeText());
                     reader.close();

@@ -25,7 +25,7 @@ final class JavaWriters {
                     context.stream(),
                     context.random(),
                     eventsPerSecond,
-                    context.random().nextBoolean());
+                    context.random().nextBoolean() ? EventCodec.MetadataKind.FULL : EventCodec.MetadataKind.NONE);
             while (context.isRunning()) {
                 source.awaitEvents(10).forEach(event -> appendEvent(context, writer, event));
             }

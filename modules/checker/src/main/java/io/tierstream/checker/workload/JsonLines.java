@@ -68,8 +68,8 @@ final class JsonLines {
                 line.path("segment_id").asLong(), line.path("offset").asLong(), parseMicros(line.path("append_time")));
         return EventCodec.decodeDelivery(
                 streamName,
-                line.path("key").asText(),
-                line.path("value").asText().getBytes(UTF_8),
+                line.path("key").asText(EventCodec.NULL_TEXT),
+                line.path("value").isNull() ? null : line.path("value").asText().getBytes(UTF_8),
                 metadata,
                 position);
     }

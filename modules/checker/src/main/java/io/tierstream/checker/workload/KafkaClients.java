@@ -1,10 +1,13 @@
 package io.tierstream.checker.workload;
 
+import io.tierstream.checker.cluster.Security;
 import io.tierstream.checker.history.Delivery;
 import io.tierstream.checker.history.Position;
+import io.tierstream.checker.history.Promise;
 import io.tierstream.checker.history.ReadHistory;
 import io.tierstream.checker.history.RunClock;
 import io.tierstream.checker.history.Selection;
+import io.tierstream.protocol.model.ErrorCode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,6 +20,7 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -26,28 +30,21 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /** Produces and consumes with Apache Kafka's Java client. */
 final class KafkaClients {
-    private static final int REQUEST_TIMEOUT_MILLIS = 5_000;
+    static final int REQUEST_TIMEOUT_MILLIS = 5_000;
+    static final int MAX_REQUEST_BYTES = 2 << 20;
+    static final List<String> COMPRESSION_TYPES = List.of("none", "gzip", "snappy", "lz4", "zstd");
 
     private KafkaClients() {}
 
     /** Runs an idempotent producer. It retries without limit, because Kafka permits a gap after an expired batch. */
     static void runProducer(ClientContext context, double eventsPerSecond) {
-        Map<String, Object> settings = Map.of(
-                "bootstrap.servers",
-                context.endpoints().kafkaEndpoints(),
-                "enable.idempotence",
-                true,
-                "compression.type",
-                context.chooseElement(List.of("none", "gzip", "snappy", "lz4", "zstd")),
-                "max.request.size",
-                2 << 20,
-                "request.timeout.ms",
-                REQUEST_TIMEOUT_MILLIS,
-                "max.block.ms",
-                Integer.MAX_VALUE,
-                "delivery.timeout.ms",
-                Integer.MAX_VALUE);
-        var source = new EventSource(context.stream(), context.random(), eventsPerSecond, true);
+        Map<String, Object> settings = createSettings(context);
+        settings.put("enable.idempotence", true);
+        settings.put("compression.type", context.chooseElement(COMPRESSION_TYPES));
+        settings.put("max.request.size", MAX_REQUEST_BYTES);
+        settings.put("max.block.ms", Integer.MAX_VALUE);
+        settings.put("delivery.timeout.ms", Integer.MAX_VALUE);
+        var source = new EventSource(context.stream(), context.random(), eventsPerSecond, EventCodec.MetadataKind.FULL);
         try (var producer = new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer())) {
             while (context.isRunning()) {
                 source.awaitEvents(10).forEach(event -> sendEvent(context, producer, event));
@@ -59,7 +56,7 @@ final class KafkaClients {
             ClientContext context, KafkaProducer<byte[], byte[]> producer, EventSource.SentEvent event) {
         var record = new ProducerRecord<>(
                 context.getStreamName(),
-                null,
+                event.getKeyBytes() == null ? Integer.valueOf(0) : null, // Otherwise it is random, and has no order.
                 event.metadata().eventTimeMicros() / 1_000,
                 event.getKeyBytes(),
                 event.value());
@@ -119,31 +116,65 @@ final class KafkaClients {
                     .toList();
             consumer.assign(partitions);
             long requestMicros = RunClock.getMicros();
-            (isFromTail ? consumer.endOffsets(partitions) : consumer.beginningOffsets(partitions))
-                    .forEach(consumer::seek);
+            Map<TopicPartition, Long> startOffsets =
+                    isFromTail ? consumer.endOffsets(partitions) : consumer.beginningOffsets(partitions);
+            startOffsets.forEach(consumer::seek);
             ReadHistory read = context.stream()
                     .addRead(
                             context.name(),
                             ReadHistory.Kind.READER,
                             isFromTail ? Selection.ALL.withFromTail() : Selection.ALL,
                             RunClock.getIntervalSince(requestMicros));
-            RunClock.sleepMillis(1_000);
+            RunClock.sleepMillis(isFromTail ? 1_000 : 0);
             requestMicros = RunClock.getMicros();
             Map<TopicPartition, Long> endOffsets = consumer.endOffsets(partitions);
-            while (endOffsets.entrySet().stream().anyMatch(end -> consumer.position(end.getKey()) < end.getValue())) {
-                pollRecords(context, consumer, read, endOffsets);
-            }
+            pollToOffsets(context, consumer, read, endOffsets);
+            context.history()
+                    .recordObservation(
+                            Promise.SAME_POSITION,
+                            "record count from offsets=%s to offsets=%s".formatted(startOffsets, endOffsets),
+                            partitions.stream()
+                                    .mapToLong(partition -> endOffsets.getOrDefault(partition, 0L)
+                                            - startOffsets.getOrDefault(partition, 0L))
+                                    .sum(),
+                            read.getDeliveryCount());
             read.recordEnd(RunClock.getIntervalSince(requestMicros));
             return read;
         }
     }
 
+    private static void pollToOffsets(
+            ClientContext context,
+            KafkaConsumer<byte[], byte[]> consumer,
+            ReadHistory read,
+            Map<TopicPartition, Long> endOffsets) {
+        try {
+            while (endOffsets.entrySet().stream().anyMatch(end -> consumer.position(end.getKey()) < end.getValue())) {
+                pollRecords(context, consumer, read, endOffsets);
+            }
+        } catch (OffsetOutOfRangeException exception) {
+            Map<TopicPartition, Long> startOffsets = consumer.beginningOffsets(exception.partitions());
+            boolean haveExpired = exception.offsetOutOfRangePartitions().entrySet().stream()
+                    .allMatch(offset -> offset.getValue() < startOffsets.getOrDefault(offset.getKey(), 0L));
+            throw haveExpired
+                    ? new RequestException(ErrorCode.DATA_EXPIRED.name(), false, exception.toString())
+                    : exception;
+        }
+    }
+
+    private static Map<String, Object> createSettings(ClientContext context) {
+        Map<String, Object> settings =
+                new HashMap<>(Security.getKafkaSettings(context.endpoints().credentials()));
+        settings.put("bootstrap.servers", context.endpoints().kafkaEndpoints());
+        settings.put("request.timeout.ms", REQUEST_TIMEOUT_MILLIS);
+        return settings;
+    }
+
     private static KafkaConsumer<byte[], byte[]> createConsumer(
             ClientContext context, Map<String, Object> extraSettings) {
-        Map<String, Object> settings = new HashMap<>(extraSettings);
-        settings.put("bootstrap.servers", context.endpoints().kafkaEndpoints());
+        Map<String, Object> settings = createSettings(context);
+        settings.putAll(extraSettings);
         settings.put("enable.auto.commit", false);
-        settings.put("request.timeout.ms", REQUEST_TIMEOUT_MILLIS);
         return new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer());
     }
 
@@ -169,10 +200,7 @@ final class KafkaClients {
         List<Map.Entry<String, String>> headers = Arrays.stream(record.headers().toArray())
                 .map(header -> Map.entry(header.key(), EventCodec.decodeText(header.value())))
                 .toList();
-        // An event without metadata shows its append time as the timestamp.
-        var metadata = headers.isEmpty()
-                ? EventCodec.Metadata.NONE
-                : new EventCodec.Metadata(record.timestamp() * 1_000, headers);
+        var metadata = new EventCodec.Metadata(record.timestamp() * 1_000, headers);
         return EventCodec.decodeDelivery(
                 context.getStreamName(),
                 EventCodec.decodeText(record.key()),

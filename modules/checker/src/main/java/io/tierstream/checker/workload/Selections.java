@@ -12,7 +12,9 @@ final class Selections {
 
     /** Returns all keys, a prefix or one key. */
     static Selection chooseKeys(ClientContext context) {
-        List<KeyHistory> keys = context.stream().getKeys();
+        List<KeyHistory> keys = context.stream().getKeys().stream()
+                .filter(key -> !EventSource.SPECIAL_KEYS.contains(key.getKey()))
+                .toList();
         return switch (keys.isEmpty() ? 0 : context.random().nextInt(4)) {
             case 0 -> Selection.ALL;
             case 1 -> Selection.ALL.withKeys(EventSource.chooseRegionPrefix(context.random()), false);

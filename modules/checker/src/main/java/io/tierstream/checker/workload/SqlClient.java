@@ -8,6 +8,7 @@ import io.tierstream.checker.history.ReadHistory;
 import io.tierstream.checker.history.RunClock;
 import io.tierstream.checker.history.Selection;
 import io.tierstream.client.Admin;
+import io.tierstream.client.EventWriter;
 import io.tierstream.protocol.model.Bytes;
 import java.nio.file.Path;
 import java.sql.DriverManager;
@@ -15,6 +16,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** Flushes a stream, and queries its SQL view with DuckDB, which reads the bucket's files without any node. */
 final class SqlClient {
@@ -30,7 +32,8 @@ final class SqlClient {
         admin.flushStream(context.getStreamName());
         RunClock.sleepMillis(context.random().nextInt(3_000));
         Selection selection = Selection.ALL
-                .withKeys(EventSource.chooseRegionPrefix(context.random()), false)
+                .withKeys(
+                        context.random().nextInt(4) == 0 ? "" : EventSource.chooseRegionPrefix(context.random()), false)
                 .withTimes(flushMicros - 30_000_000, Long.MAX_VALUE);
         long requestMicros = RunClock.getMicros();
         String view = admin.createSqlView(
@@ -60,12 +63,12 @@ final class SqlClient {
     }
 
     private static Delivery decodeRow(String streamName, ResultSet row) throws SQLException {
-        var metadata = row.getString(7) == null
-                ? EventCodec.Metadata.NONE
-                : new EventCodec.Metadata(row.getLong(6), List.of(Map.entry(row.getString(7), row.getString(8))));
+        var metadata = new EventCodec.Metadata(
+                row.getObject(6) == null ? EventWriter.NO_EVENT_TIME : row.getLong(6),
+                row.getString(7) == null ? List.of() : List.of(Map.entry(row.getString(7), row.getString(8))));
         return EventCodec.decodeDelivery(
                 streamName,
-                row.getString(1),
+                Objects.requireNonNullElse(row.getString(1), EventCodec.NULL_TEXT),
                 row.getBytes(2),
                 metadata,
                 new Position.Native(row.getLong(3), row.getLong(4), row.getLong(5)));

@@ -5,10 +5,12 @@ import io.tierstream.checker.history.History;
 import io.tierstream.checker.history.Interval;
 import io.tierstream.checker.history.Promise;
 import io.tierstream.checker.history.ReadHistory;
+import io.tierstream.checker.history.Retention;
 import io.tierstream.checker.history.RunClock;
 import io.tierstream.checker.history.Selection;
 import io.tierstream.checker.history.StreamHistory;
 import io.tierstream.client.ClientOptions;
+import io.tierstream.client.Credentials;
 import io.tierstream.client.EventWriter;
 import io.tierstream.client.TierstreamClient;
 import io.tierstream.client.WriterOptions;
@@ -17,7 +19,6 @@ import io.tierstream.protocol.model.Routing;
 import io.tierstream.protocol.model.StreamConfig;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -48,6 +49,8 @@ public final class Workload {
     private final ClientThreads load;
     /** Readers that must reach the final tail. */
     private final ClientThreads followers;
+    /** Waits for retention, which must end before the writers do. */
+    private final ClientThreads expiries;
 
     private final List<ReadHistory> groups = new ArrayList<>();
     private final StreamHistory ordered;
@@ -55,6 +58,7 @@ public final class Workload {
     private final StreamHistory partitioned;
     private final StreamHistory truncated;
     private final StreamHistory retained;
+    private final StreamHistory sized;
     private Interval flush = new Interval(startMicros, Interval.NEVER);
 
     /** Creates the streams. Their segment targets are low, so that the load splits and merges them. */
@@ -64,9 +68,10 @@ public final class Workload {
         this.random = new Random(seed);
         this.eventsPerSecond = eventsPerSecond;
         this.progressTimeout = progressTimeout;
-        client = TierstreamClient.connect(endpoints.nativeEndpoints(), CLIENT_OPTIONS);
+        client = endpoints.connectClient(CLIENT_OPTIONS);
         load = new ClientThreads(history, endpoints, client, random);
         followers = new ClientThreads(history, endpoints, client, random);
+        expiries = new ClientThreads(history, endpoints, client, random);
         long targetBytesPerSecond = 15L * eventsPerSecond;
         var config = new StreamConfig(Routing.ORDERED, targetBytesPerSecond, 0, Priority.NORMAL);
         ordered = createStream("ordered", config);
@@ -74,36 +79,48 @@ public final class Workload {
         partitioned = createStream("partitioned", StreamConfig.DEFAULT.withPartitions(PARTITION_COUNT));
         truncated = createStream("truncated", new StreamConfig(Routing.ORDERED, targetBytesPerSecond, 0, Priority.LOW));
         retained = createStream("retained", config.withRetention(RETENTION.toMillis(), 0));
+        sized = createStream(
+                "sized", StreamConfig.DEFAULT.withPartitions(PARTITION_COUNT).withRetention(0, 250L * eventsPerSecond));
     }
 
     private StreamHistory createStream(String suffix, StreamConfig config) {
         client.getAdmin().createStream(namePrefix + suffix, config, List.of());
-        return history.addStream(namePrefix + suffix, Duration.ofMillis(config.retentionMillis()));
+        return history.addStream(
+                namePrefix + suffix,
+                new Retention(Duration.ofMillis(config.retentionMillis()), config.retentionBytes()));
     }
 
     private List<StreamHistory> getStreams() {
-        return List.of(ordered, hashed, partitioned, truncated, retained);
+        return List.of(ordered, hashed, partitioned, truncated, retained, sized);
     }
 
     public void startClients() {
         startWriters();
         startReaders();
         startGroups();
+        Credentials credentials = endpoints.credentials();
+        if (credentials != null) {
+            load.startLoop("token", hashed, 200, context -> TokenClients.useAndRevokeToken(context, credentials));
+        }
         for (StreamHistory stream : List.of(ordered, truncated, retained)) {
             load.startLoop("scale", stream, 700, AdminClients::scaleStream);
         }
-        load.startLoop("move", partitioned, 2_000, AdminClients::movePartition);
+        for (StreamHistory stream : List.of(partitioned, sized)) {
+            load.startLoop("move", stream, 2_000, AdminClients::movePartition);
+        }
         load.startLoop("truncate", truncated, 3_000, AdminClients::truncateStream);
-        load.startLoop("retention", retained, 2_000, AdminClients::awaitRetention);
+        for (StreamHistory stream : List.of(retained, sized)) {
+            expiries.startLoop("retention", stream, 2_000, AdminClients::awaitRetention);
+        }
         load.startLoop(
                 "recreate",
-                history.addStream(namePrefix + "recreated", Duration.ZERO),
+                history.addStream(namePrefix + "recreated", Retention.NONE),
                 200,
                 context -> AdminClients.recreateStream(
                         context, created -> created.runWithNewClient(Workload::appendAndRead)));
         load.startLoop(
                 "recreate-http",
-                history.addStream(namePrefix + "recreated-http", Duration.ZERO),
+                history.addStream(namePrefix + "recreated-http", Retention.NONE),
                 200,
                 context -> AdminClients.recreateStream(
                         context, created -> JavaReaders.readKey(created, HttpClients.sendAnonymousEvent(created))));
@@ -111,7 +128,7 @@ public final class Workload {
 
     private static void appendAndRead(ClientContext context) {
         try (EventWriter writer = context.client().createWriter(context.getStreamName())) {
-            new EventSource(context.stream(), context.random(), 1_000, true)
+            new EventSource(context.stream(), context.random(), 1_000, EventCodec.MetadataKind.FULL)
                     .awaitEvents(50)
                     .forEach(event -> JavaWriters.appendEvent(context, writer, event));
         }
@@ -126,9 +143,9 @@ public final class Workload {
         }
     }
 
-    /** Starts 20 shares of the rate. */
+    /** Starts 24 shares of the rate. */
     private void startWriters() {
-        double share = eventsPerSecond / 20.0;
+        double share = eventsPerSecond / 24.0;
         for (StreamHistory stream : getStreams()) {
             load.startLoop(
                     "java-writer",
@@ -164,8 +181,11 @@ public final class Workload {
                 ordered,
                 0,
                 context -> BatchWriter.runWriter(context, CommandClients::sendBatch, share / 2, 5_000));
-        for (StreamHistory stream : List.of(ordered, partitioned, partitioned)) {
+        for (StreamHistory stream : List.of(ordered, partitioned, partitioned, sized)) {
             load.startLoop("kafka-producer", stream, 0, context -> KafkaClients.runProducer(context, share));
+        }
+        for (StreamHistory stream : List.of(ordered, partitioned, sized)) {
+            load.startLoop("kcat-producer", stream, 0, context -> KcatProducer.runProducer(context, share / 2));
         }
     }
 
@@ -197,6 +217,7 @@ public final class Workload {
                         reader -> JavaReaders.followBriefly(reader, Selection.ALL, Duration.ofMillis(500))));
         load.startLoop("cli-reader", ordered, 6_000, CommandClients::readRandomSelection);
         load.startLoop("kafka-reader", partitioned, 500, context -> KafkaClients.readToLatestOffsets(context, true));
+        load.startLoop("kafka-start-reader", sized, 500, context -> KafkaClients.readToLatestOffsets(context, false));
     }
 
     private void startGroups() {
@@ -226,7 +247,7 @@ public final class Workload {
     /** Stops the clients, and reads each stream before and after a flush. Returns false if a client does not finish. */
     public boolean finishClients() {
         LOGGER.info("Stopping the clients");
-        if (!load.stopThreads(progressTimeout)) {
+        if (!expiries.stopThreads(progressTimeout) || !load.stopThreads(progressTimeout)) {
             return false;
         }
         var end = new Interval(RunClock.getMicros(), Interval.NEVER);
@@ -242,14 +263,11 @@ public final class Workload {
                 AdminClients.recordTotals(context);
             });
         }
-        readers.startOperation(
-                "final-kafka-reader", partitioned, context -> KafkaClients.readToLatestOffsets(context, false));
-        return readers.stopThreads(getReadTimeout()) && haveFollowersFinished;
-    }
-
-    /** The time for reading a whole stream grows with the run. */
-    private Duration getReadTimeout() {
-        return progressTimeout.plus(RunClock.getMicros() - startMicros, ChronoUnit.MICROS);
+        for (StreamHistory stream : List.of(partitioned, sized)) {
+            readers.startOperation(
+                    "final-kafka-reader", stream, context -> KafkaClients.readToLatestOffsets(context, false));
+        }
+        return readers.stopThreads(progressTimeout) && haveFollowersFinished;
     }
 
     /** Appends and scales for a few more seconds, after the flush of {@link #finishClients}. */
@@ -279,7 +297,7 @@ public final class Workload {
     /** Restores the streams into a new cluster at the same endpoints, reads them and deletes them. */
     public void restoreStreams() {
         LOGGER.info("Restoring from the bucket");
-        try (var newClient = TierstreamClient.connect(endpoints.nativeEndpoints(), CLIENT_OPTIONS)) {
+        try (var newClient = endpoints.connectClient(CLIENT_OPTIONS)) {
             Map<String, Long> completeMicrosByName = new HashMap<>();
             newClient
                     .getAdmin()
@@ -303,7 +321,7 @@ public final class Workload {
                     "restored-kafka-reader",
                     partitioned,
                     context -> KafkaClients.readToLatestOffsets(context, false).recordEnd(flush));
-            if (readers.stopThreads(getReadTimeout())) {
+            if (readers.stopThreads(progressTimeout)) {
                 newClient
                         .getAdmin()
                         .listStreams()

@@ -9,6 +9,7 @@ import io.tierstream.checker.history.KeyHistory;
 import io.tierstream.checker.history.Position;
 import io.tierstream.checker.history.Promise;
 import io.tierstream.checker.history.ReadHistory;
+import io.tierstream.checker.history.Retention;
 import io.tierstream.checker.history.Selection;
 import io.tierstream.checker.history.StreamHistory;
 import java.time.Duration;
@@ -24,7 +25,7 @@ class HistoryCheckerTest {
     private static final Interval AFTER_APPENDS = new Interval(1_000, 1_010);
 
     private final History history = new History();
-    private final StreamHistory stream = history.addStream("fleet", Duration.ZERO);
+    private final StreamHistory stream = history.addStream("fleet", Retention.NONE);
 
     /** Event N of key "a" is sent at 100 N, appended at 100 N + 5 with offset N of segment 1, and confirmed at 100 N + 10. */
     @BeforeEach
@@ -261,7 +262,7 @@ class HistoryCheckerTest {
 
     @Test
     void detectsEventsThatExpireBeforeTheirRetention() {
-        StreamHistory retained = history.addStream("retained", Duration.ofSeconds(10));
+        StreamHistory retained = history.addStream("retained", new Retention(Duration.ofSeconds(10), 0));
         appendEvents(retained);
         var afterRetention = new Interval(11_000_000, 11_000_010);
         retained.addRead("reader", ReadHistory.Kind.FINAL, Selection.ALL, afterRetention)
@@ -270,6 +271,25 @@ class HistoryCheckerTest {
         var withinRetention = new Interval(7_000_000, 7_000_010);
         retained.addRead("reader", ReadHistory.Kind.FINAL, Selection.ALL, withinRetention)
                 .recordEnd(withinRetention);
+        assertViolations(Promise.DURABILITY);
+    }
+
+    @Test
+    void detectsEventsThatExpireWithinTheRetainedSize() {
+        var retention = new Retention(Duration.ZERO, 1_000);
+        StreamHistory sized = history.addStream("sized", retention);
+        appendEvents(sized);
+        retention.recordSend(300, 400);
+        retention.recordAcknowledgement(310, 400);
+        retention.recordSend(5_000_000, 599);
+        retention.recordSend(9_000_000, 401);
+        var beyondSize = new Interval(10_000_000, 10_000_010);
+        sized.addRead("reader", ReadHistory.Kind.FINAL, Selection.ALL, beyondSize)
+                .recordEnd(beyondSize);
+        assertViolations();
+        var withinSize = new Interval(7_000_000, 7_000_010);
+        sized.addRead("reader", ReadHistory.Kind.FINAL, Selection.ALL, withinSize)
+                .recordEnd(withinSize);
         assertViolations(Promise.DURABILITY);
     }
 

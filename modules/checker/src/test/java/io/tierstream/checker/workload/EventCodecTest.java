@@ -11,9 +11,11 @@ import org.junit.jupiter.api.Test;
 class EventCodecTest {
     private static final long SEQUENCE = 70;
     private static final int INDEX = 3;
-    private static final EventCodec.Metadata METADATA = EventCodec.Metadata.ofSequence(SEQUENCE);
+    private static final EventCodec.Content CONTENT =
+            EventCodec.createContent("fleet", "truck-7", SEQUENCE, INDEX, EventCodec.MetadataKind.FULL);
+    private static final EventCodec.Metadata METADATA = CONTENT.metadata();
 
-    private final byte[] value = EventCodec.encodeValue("fleet", "truck-7", SEQUENCE, INDEX, true);
+    private final byte[] value = CONTENT.value();
 
     private static int decodeIndex(String streamName, String key, byte[] value, EventCodec.Metadata metadata) {
         return EventCodec.decodeDelivery(streamName, key, value, metadata, new Position.Kafka(0, 0))
@@ -23,6 +25,27 @@ class EventCodecTest {
     @Test
     void identifiesAnIntactEvent() {
         assertThat(decodeIndex("fleet", "truck-7", value, METADATA)).isEqualTo(INDEX);
+    }
+
+    @Test
+    void distinguishesNullFromEmptyKeysAndValues() {
+        String nullKey = EventCodec.decodeText(null);
+        EventCodec.Metadata ofNullValue = EventCodec.createContent(
+                        "fleet", nullKey, 50, INDEX, EventCodec.MetadataKind.FULL)
+                .metadata();
+        EventCodec.Metadata ofEmptyValue = EventCodec.createContent(
+                        "fleet", "", 51, INDEX, EventCodec.MetadataKind.FULL)
+                .metadata();
+        assertThat(List.of(
+                        decodeIndex("fleet", nullKey, null, ofNullValue),
+                        decodeIndex("fleet", "", new byte[0], ofEmptyValue)))
+                .containsOnly(INDEX);
+        assertThat(List.of(
+                        decodeIndex("fleet", "", null, ofNullValue),
+                        decodeIndex("fleet", nullKey, new byte[0], ofNullValue),
+                        decodeIndex("fleet", nullKey, new byte[0], ofEmptyValue),
+                        decodeIndex("fleet", "", null, ofEmptyValue)))
+                .containsOnly(Delivery.CORRUPT);
     }
 
     @Test
