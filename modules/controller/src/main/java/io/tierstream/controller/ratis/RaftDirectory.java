@@ -30,6 +30,7 @@ final class RaftDirectory {
 
     private final Path directory;
     private final Path groupDirectory;
+    private final RaftMetadataFiles metadataFiles;
     private final List<RaftSegment> segments;
     private final List<RaftSegment> obsoleteSegments = new ArrayList<>();
     private @Nullable Path snapshotFile;
@@ -40,6 +41,7 @@ final class RaftDirectory {
         this.directory = directory;
         this.groupDirectory =
                 directory.resolve(RatisConsensus.GROUP_ID.getUuid().toString());
+        this.metadataFiles = new RaftMetadataFiles(groupDirectory.resolve("current"));
         for (Path file : listFiles("sm")) {
             Matcher name = SimpleStateMachineStorage.SNAPSHOT_REGEX.matcher(
                     file.getFileName().toString());
@@ -59,7 +61,10 @@ final class RaftDirectory {
     void prepareForSeveralVoters() throws IOException {
         String damage = findDamage();
         if (damage == null) {
-            repairSegments();
+            damage = metadataFiles.findDamage();
+        }
+        if (damage == null) {
+            repairFiles();
             return;
         }
         Path destination = directory.resolve(CORRUPT_DIRECTORY);
@@ -75,7 +80,7 @@ final class RaftDirectory {
     /** Throws, without a change, if a committed entry is lost. The caller must save each index before it applies it. */
     CommitIndexFile prepareForSingleVoter() throws IOException {
         verifyCommittedEntries();
-        repairSegments();
+        repairFiles();
         var commitIndexFile = new CommitIndexFile(directory);
         commitIndexFile.saveIndex(getEndIndex() - 1); // A single voter commits its whole log.
         syncFile(directory.resolve(CommitIndexFile.NAME));
@@ -150,7 +155,8 @@ final class RaftDirectory {
     }
 
     /** After a failed sync, the last entries can be in the page cache only, so their segment is written again. */
-    private void repairSegments() throws IOException {
+    private void repairFiles() throws IOException {
+        metadataFiles.repairFiles();
         for (RaftSegment segment : obsoleteSegments) {
             Files.delete(segment.file());
         }

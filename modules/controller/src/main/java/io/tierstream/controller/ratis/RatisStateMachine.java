@@ -6,11 +6,13 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftGroupMemberId;
@@ -49,6 +51,7 @@ final class RatisStateMachine extends BaseStateMachine {
     private final @Nullable CommitIndexFile commitIndexFile;
     private final Executor executor;
     private final Consumer<Throwable> fatalErrorHandler;
+    private volatile @Nullable RaftMetadataFiles metadataFiles;
     private @Nullable CompletableFuture<SingleFileSnapshotInfo> snapshotWrite;
 
     /** {@code commitIndexFile} is null unless this is the only voter. */
@@ -67,6 +70,8 @@ final class RatisStateMachine extends BaseStateMachine {
     public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage raftStorage) throws IOException {
         super.initialize(server, groupId, raftStorage);
         storage.init(raftStorage);
+        metadataFiles = new RaftMetadataFiles(
+                raftStorage.getStorageDir().getCurrentDir().toPath());
         getLifeCycle().startAndTransition(this::loadSnapshot, IOException.class);
     }
 
@@ -129,6 +134,20 @@ final class RatisStateMachine extends BaseStateMachine {
     @Override
     public void notifyLeaderChanged(RaftGroupMemberId member, RaftPeerId leaderId) {
         bridge.refreshLeader();
+    }
+
+    @Override
+    public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto configuration) {
+        LogEntryProto entry = LogEntryProto.newBuilder()
+                .setTerm(term)
+                .setIndex(index)
+                .setConfigurationEntry(configuration)
+                .build();
+        try {
+            Objects.requireNonNull(metadataFiles).saveConfiguration(entry);
+        } catch (IOException exception) {
+            notifyLogFailed(exception, entry);
+        }
     }
 
     @Override

@@ -14,10 +14,7 @@ import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.Service;
 import io.tierstream.protocol.runtime.ServiceRegistry;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -25,7 +22,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.apache.ratis.util.AtomicFileOutputStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,7 +36,7 @@ final class VoterNetwork implements AutoCloseable {
     private final NettyRuntime runtime;
     private final EventLoop loop;
     private final ServiceRegistry registry;
-    private final Path clusterIdFile;
+    private final ChecksummedFile clusterIdFile;
     private final Map<Address, RequestChannel> channels = new ConcurrentHashMap<>();
     private final Set<CompletableFuture<Message>> pendingCalls = ConcurrentHashMap.newKeySet();
     private volatile String clusterId;
@@ -52,8 +48,9 @@ final class VoterNetwork implements AutoCloseable {
     }
 
     VoterNetwork(RatisConfig config, Consumer<Throwable> fatalErrorHandler) throws IOException {
-        clusterIdFile = config.directory().resolve("cluster-id");
-        clusterId = Files.exists(clusterIdFile) ? Files.readString(clusterIdFile) : "";
+        clusterIdFile = new ChecksummedFile(config.directory().resolve("cluster-id"));
+        byte[] savedId = clusterIdFile.readContent(); // Without one, the log provides it again.
+        clusterId = savedId == null ? "" : new String(savedId, StandardCharsets.UTF_8);
         runtime = new NettyRuntime(fatalErrorHandler, config.tls());
         Address address = config.getOwnAddress();
         try {
@@ -71,9 +68,7 @@ final class VoterNetwork implements AutoCloseable {
 
     /** Blocks until {@code newClusterId} is saved. */
     synchronized void saveClusterId(String newClusterId) throws IOException {
-        try (OutputStream output = new AtomicFileOutputStream(clusterIdFile.toFile())) {
-            output.write(newClusterId.getBytes(StandardCharsets.UTF_8));
-        }
+        clusterIdFile.writeContent(newClusterId.getBytes(StandardCharsets.UTF_8));
         clusterId = newClusterId;
     }
 

@@ -197,13 +197,43 @@ class RatisConsensusTest {
         cluster.getVoter(1).runOnLoop(log -> log.bindClusterId("ours"));
         cluster.getVoter(2).runOnLoop(log -> log.bindClusterId("ours"));
         cluster.stopVoters(3);
-        Files.writeString(cluster.getDirectory(3).resolve("cluster-id"), "theirs");
+        new ChecksummedFile(cluster.getDirectory(3).resolve("cluster-id")).writeContent("theirs".getBytes(ISO_8859_1));
         cluster.commitEntries("b");
 
         cluster.startVoters(3);
         assertThat(cluster.tryWaitUntil(() -> !cluster.getVoter(3).entries.isEmpty(), ELECTION_WINDOW))
                 .isFalse();
         awaitCondition(3, "until voters [1, 2] answer");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"cluster-id, ours", "raft-meta, term", "configuration, 127.0.0.1"})
+    void voterWithCorruptMetadataFileCatchesUp(String namePrefix, String text) throws IOException {
+        startCluster("a");
+        IntStream.of(1, 2, 3).forEach(nodeId -> cluster.getVoter(nodeId).runOnLoop(log -> log.bindClusterId("ours")));
+        cluster.stopVoters(3);
+        cluster.corruptFiles(3, namePrefix, text);
+        cluster.commitEntries("b");
+
+        cluster.startVoters(3);
+
+        cluster.awaitEntries(List.of("a", "b"));
+    }
+
+    @Test
+    void keepsChangedVotersAfterCorruptionOfRatisConfiguration() throws IOException {
+        startCluster("a");
+        cluster.startStandby(4);
+        cluster.changeVoters(List.of(1, 2, 3, 4));
+        // A snapshot purges only closed segments, which have 1 MiB.
+        IntStream.range(0, 50).forEach(index -> cluster.commitEntry("entry-" + index, 100_000));
+        cluster.commitUntilSnapshot(1);
+        cluster.stopAllVoters();
+        cluster.corruptFiles(1, "raft-meta.conf", "\n"); // The tag of each peer.
+
+        cluster.startVoters(1);
+
+        awaitCondition(1, "until voters [2, 3, 4] answer");
     }
 
     @Test

@@ -114,6 +114,17 @@ class RatisSingleVoterTest {
     }
 
     @Test
+    void startsWithCorruptTerm() throws IOException {
+        cluster.stopAllVoters();
+        cluster.corruptFiles(1, "raft-meta", "term");
+
+        cluster.startVoters(1);
+        cluster.commitEntries("next");
+
+        cluster.awaitEntries(List.of("first", "middle", "last", "next"));
+    }
+
+    @Test
     void refusesCorruptLastEntry() throws IOException {
         cluster.stopAllVoters();
         Path segment = findSegment("log_inprogress_");
