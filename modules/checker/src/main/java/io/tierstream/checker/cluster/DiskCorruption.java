@@ -19,12 +19,13 @@ final class DiskCorruption {
 
     private DiskCorruption() {}
 
-    /** Changes each file below {@code directory} with a probability of one half. */
+    /** Changes about half of the files below {@code directory}, or an eighth, since one kind of damage can hide another. */
     static void corruptFiles(Path directory, Random random) {
+        double probability = random.nextBoolean() ? 0.5 : 0.125;
         try (Stream<Path> files = Files.walk(directory)) {
             List<String> changes = new ArrayList<>();
             for (Path file : files.filter(Files::isRegularFile).sorted().toList()) {
-                if (random.nextBoolean()) {
+                if (random.nextDouble() < probability) {
                     changes.add(flipBits(file, random));
                 }
             }

@@ -75,7 +75,9 @@ public final class FaultInjector {
 
     /** Waits for the state in which docs/guarantees.md permits the loss of the next disk, and records the outcome. */
     public boolean waitUntilHealthy() {
-        boolean isHealthy = RunClock.waitUntil(this::isClusterHealthy, progressTimeout);
+        boolean isHealthy = RunClock.waitUntil(
+                () -> cluster.getNodeIds().stream().map(cluster::fetchStatus).allMatch(this::isHealthy),
+                progressTimeout);
         history.recordObservation(
                 Promise.PROGRESS,
                 "cluster status at " + Instant.now(),
@@ -86,10 +88,6 @@ public final class FaultInjector {
                                 .map(cluster::fetchStatus)
                                 .toList());
         return isHealthy;
-    }
-
-    private boolean isClusterHealthy() {
-        return cluster.getNodeIds().stream().map(cluster::fetchStatus).allMatch(this::isHealthy);
     }
 
     private boolean isHealthy(JsonNode status) {

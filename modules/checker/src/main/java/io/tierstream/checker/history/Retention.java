@@ -26,7 +26,11 @@ public final class Retention {
     }
 
     boolean hasLimit() {
-        return !maxAge.isZero() || retainedBytes > 0;
+        return !maxAge.isZero() || hasSizeLimit();
+    }
+
+    public boolean hasSizeLimit() {
+        return retainedBytes > 0;
     }
 
     /** {@code byteCount} must be at least the stored size of the event. */
@@ -40,7 +44,7 @@ public final class Retention {
     }
 
     private void addBytes(Map<Long, Long> bytesByBucket, long nowMicros, long byteCount) {
-        if (retainedBytes > 0) {
+        if (hasSizeLimit()) {
             synchronized (this) {
                 bytesByBucket.merge(nowMicros / BUCKET_MICROS, byteCount, Long::sum);
             }

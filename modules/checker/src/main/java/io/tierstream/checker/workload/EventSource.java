@@ -53,7 +53,7 @@ final class EventSource {
     private final double eventsPerSecond;
     private final EventCodec.MetadataKind metadataKind;
     private final boolean hasSpecialKeys;
-    private final String writerId = "writer-" + NEXT_SOURCE_ID.getAndIncrement();
+    private final String writerId;
     private long previousMicros = RunClock.getMicros();
     private double dueCount;
     private long nextSequence;
@@ -63,6 +63,9 @@ final class EventSource {
         this.random = random;
         this.eventsPerSecond = eventsPerSecond;
         this.metadataKind = metadataKind;
+        int sourceId = NEXT_SOURCE_ID.getAndIncrement();
+        // An even last digit makes the values compressible, and those would take minutes to reach a size limit.
+        writerId = "writer-" + sourceId + (stream.getRetention().hasSizeLimit() ? "-1" : "");
         hasSpecialKeys = metadataKind == EventCodec.MetadataKind.FULL && stream.claimKey(EventCodec.NULL_TEXT);
     }
 

@@ -56,6 +56,16 @@ final class JavaReaders {
                 NEVER_RESUMED);
     }
 
+    /** Reads from a cut at an earlier start of the stream, which must fail if its next event has since expired. */
+    static void readFromOldStart(ClientContext context) {
+        GroupStart.Cut cut;
+        try (var reader = context.client().createReader(context.getStreamName(), ReaderOptions.DEFAULT)) {
+            cut = reader.getCut();
+        }
+        RunClock.sleepMillis(context.random().nextInt(4_000));
+        runRead(context, ReadHistory.Kind.READER, Selection.ALL, ReaderOptions.DEFAULT.withFromCut(cut), NEVER_RESUMED);
+    }
+
     /** Follows the stream for {@code duration}, without waiting for an outage to end. */
     static void followBriefly(ClientContext context, Selection selection, Duration duration) {
         long requestMicros = RunClock.getMicros();

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -80,7 +81,7 @@ public final class Workload {
         truncated = createStream("truncated", new StreamConfig(Routing.ORDERED, targetBytesPerSecond, 0, Priority.LOW));
         retained = createStream("retained", config.withRetention(RETENTION.toMillis(), 0));
         sized = createStream(
-                "sized", StreamConfig.DEFAULT.withPartitions(PARTITION_COUNT).withRetention(0, 250L * eventsPerSecond));
+                "sized", StreamConfig.DEFAULT.withPartitions(PARTITION_COUNT).withRetention(0, 750L * eventsPerSecond));
     }
 
     private StreamHistory createStream(String suffix, StreamConfig config) {
@@ -215,6 +216,7 @@ public final class Workload {
                 200,
                 context -> context.runWithNewClient(
                         reader -> JavaReaders.followBriefly(reader, Selection.ALL, Duration.ofMillis(500))));
+        load.startLoop("old-cut-reader", truncated, 200, JavaReaders::readFromOldStart);
         load.startLoop("cli-reader", ordered, 6_000, CommandClients::readRandomSelection);
         load.startLoop("kafka-reader", partitioned, 500, context -> KafkaClients.readToLatestOffsets(context, true));
         load.startLoop("kafka-start-reader", sized, 500, context -> KafkaClients.readToLatestOffsets(context, false));
@@ -305,11 +307,15 @@ public final class Workload {
                     .streams()
                     .forEach(stream ->
                             completeMicrosByName.put(stream.name(), RunClock.toMicros(stream.completeBefore())));
+            history.recordObservation(
+                    Promise.DURABILITY,
+                    "restored streams",
+                    getStreams().stream().map(StreamHistory::getName).collect(Collectors.toSet()),
+                    completeMicrosByName.keySet());
             var readers = new ClientThreads(history, endpoints, newClient, random);
             for (StreamHistory stream : getStreams()) {
                 Long completeMicros = completeMicrosByName.get(stream.getName());
-                history.recordObservation(
-                        Promise.DURABILITY, "restore of stream=" + stream.getName(), true, completeMicros != null);
+
                 if (completeMicros != null) {
                     readers.startOperation(
                             "restored-reader",
