@@ -1,5 +1,10 @@
 package io.tierstream.controller;
 
+import io.tierstream.protocol.message.SecurityMessage.Authenticate;
+import io.tierstream.testkit.RecordingHandler;
+import io.tierstream.protocol.runtime.Service;
+import io.tierstream.protocol.runtime.Connection;
+import io.tierstream.protocol.runtime.EventLoop;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.protocol.message.ControllerMessage.DeclareNodeLost;
@@ -123,6 +128,28 @@ class RevocationTest {
 
         assertThat(cluster.world.tryRunUntil(() -> findRefusal(4) != null || findRefusal(5) != null, SEVERAL_LEASES))
                 .isFalse();
+    }
+
+    @Test
+    void openConnectionGetsNoOutputAfterTheLeaseEnds() {
+        TestNode node = cluster.nodes.get(5);
+        EventLoop serviceLoop = node.process.createEventLoop();
+        var accepted = new CompletableFuture<Connection>();
+        controls.get(5).guardRegistry(node.process.getServiceRegistry()).register(Service.HISTORY, serviceLoop, connection -> {
+            accepted.complete(connection);
+            return new RecordingHandler();
+        });
+        var client = new RecordingHandler();
+        cluster.clientLoop.connect(node.info.address(), Service.HISTORY, client).send(new Authenticate(token));
+        cluster.runUntil(accepted::isDone);
+        cluster.isolateNode(node);
+        cluster.callController(revocation);
+
+        serviceLoop.execute(() -> accepted.join().send(new Success()));
+
+        cluster.runUntil(client::isClosed);
+        assertThat(client.getMessages()).singleElement()
+                .isInstanceOfSatisfying(Failure.class, failure -> assertThat(failure.code()).isEqualTo(ErrorCode.UNAVAILABLE));
     }
 
     private void startNode(int nodeId) {

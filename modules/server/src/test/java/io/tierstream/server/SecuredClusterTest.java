@@ -149,6 +149,7 @@ class SecuredClusterTest {
             other.startNode(1);
 
             assertFailure(ErrorCode.UNAUTHENTICATED, () -> other.connectClient(revoked));
+            assertFailure(ErrorCode.TIMEOUT, () -> other.connectClient(valid, Duration.ofSeconds(1)));
 
             other.startNode(2); // It renews the lease. Two restarted voters have no quorum without the third.
             assertFailure(ErrorCode.UNAUTHENTICATED, () -> other.connectClient(revoked));
