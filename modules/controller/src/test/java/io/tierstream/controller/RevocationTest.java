@@ -1,15 +1,11 @@
 package io.tierstream.controller;
 
-import io.tierstream.protocol.message.SecurityMessage.Authenticate;
-import io.tierstream.testkit.RecordingHandler;
-import io.tierstream.protocol.runtime.Service;
-import io.tierstream.protocol.runtime.Connection;
-import io.tierstream.protocol.runtime.EventLoop;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.protocol.message.ControllerMessage.DeclareNodeLost;
 import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.Message.Success;
+import io.tierstream.protocol.message.SecurityMessage.Authenticate;
 import io.tierstream.protocol.message.SecurityMessage.CreateToken;
 import io.tierstream.protocol.message.SecurityMessage.RevokeToken;
 import io.tierstream.protocol.message.SecurityMessage.TokenTableCopy;
@@ -18,7 +14,11 @@ import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Permission;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.model.Token;
+import io.tierstream.protocol.runtime.Connection;
+import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.protocol.runtime.Service;
 import io.tierstream.protocol.security.AccessControl;
+import io.tierstream.testkit.RecordingHandler;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -135,10 +135,12 @@ class RevocationTest {
         TestNode node = cluster.nodes.get(5);
         EventLoop serviceLoop = node.process.createEventLoop();
         var accepted = new CompletableFuture<Connection>();
-        controls.get(5).guardRegistry(node.process.getServiceRegistry()).register(Service.HISTORY, serviceLoop, connection -> {
-            accepted.complete(connection);
-            return new RecordingHandler();
-        });
+        controls.get(5)
+                .guardRegistry(node.process.getServiceRegistry())
+                .register(Service.HISTORY, serviceLoop, connection -> {
+                    accepted.complete(connection);
+                    return new RecordingHandler();
+                });
         var client = new RecordingHandler();
         cluster.clientLoop.connect(node.info.address(), Service.HISTORY, client).send(new Authenticate(token));
         cluster.runUntil(accepted::isDone);
@@ -148,8 +150,10 @@ class RevocationTest {
         serviceLoop.execute(() -> accepted.join().send(new Success()));
 
         cluster.runUntil(client::isClosed);
-        assertThat(client.getMessages()).singleElement()
-                .isInstanceOfSatisfying(Failure.class, failure -> assertThat(failure.code()).isEqualTo(ErrorCode.UNAVAILABLE));
+        assertThat(client.getMessages())
+                .singleElement()
+                .isInstanceOfSatisfying(
+                        Failure.class, failure -> assertThat(failure.code()).isEqualTo(ErrorCode.UNAVAILABLE));
     }
 
     private void startNode(int nodeId) {
