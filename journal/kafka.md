@@ -138,6 +138,8 @@ On a local cluster of three nodes, with programs from Maven Central and Debian.
 | `ProducerPerformance`, `ConsumerPerformance` | 200,000 records of 1,000 bytes | All sent and consumed; the machine was too busy for a figure |
 | Flink 2.2.1, connector 5.0.0-2.2 | Bounded `KafkaSource` from a timestamp, parallelism 3, checkpoints, at-least-once `KafkaSink` | 50,000 distinct records read and written; offsets committed |
 | `kcat` 1.7.1, librdkafka 2.0.2 | `SASL_SSL`; 100,000 records to 2,000 partitions; a `cooperative-sticky` group; 20 concurrent readers of 100 MB of tiered records | Every record, for every reader |
+| `kcat` with librdkafka 2.0.2 and 2.14.1 | A group member that is suspended during a restore | Reads 3 new records at its old position, loses its membership, then reads all 8 |
+| librdkafka 2.14.1, from conda-forge | `KafkaIT` and `KafkaFaultIT` | Pass |
 
 ## Speed
 
