@@ -32,6 +32,14 @@ Refusing HTTP/1.0 would have been simpler than the reset, but `ab` and some prox
 A column can mix compressed and uncompressed pages, as the Parquet format allows. Some other readers, such as older versions of cuDF, ignore
 the page's `is_compressed` flag and cannot read such a chunk.
 
+## Leak detection under faults
+
+`bin/check-promises --seconds 240 --rate 4000 --seed 805052968`, with leak detection on a quarter of the buffers, stored 892,156 events through six
+faults without a leak report. It did report one gap in a segment's offsets. The stream's event count had matched at the final flush, so the gap
+arose in the unflushed phase before the restore. There a writer could start before its follower, and an event that nobody had read and that the
+restore dropped looked like a gap. The run's objects were already deleted, so this cause is inferred. Delaying the follower by 1 s gave 22 such
+reports. The writer now waits for the follower, and the same delay and seed gave none.
+
 ## Design
 
 Packages formed cycles in seven modules, mostly because a configuration record sat beside the class that assembles its users.

@@ -68,6 +68,10 @@ final class JavaReaders {
 
     /** Follows the stream for {@code duration}, without waiting for an outage to end. */
     static void followBriefly(ClientContext context, Selection selection, Duration duration) {
+        followBriefly(context, selection, duration, () -> {});
+    }
+
+    static void followBriefly(ClientContext context, Selection selection, Duration duration, Runnable onOpened) {
         long requestMicros = RunClock.getMicros();
         try (var reader = context.client()
                 .createReader(context.getStreamName(), addStart(ReaderOptions.DEFAULT.withFollow(true), selection))) {
@@ -77,6 +81,7 @@ final class JavaReaders {
                             ReadHistory.Kind.READER,
                             selection,
                             RunClock.getIntervalSince(requestMicros));
+            onOpened.run();
             long endMicros = RunClock.getMicrosAfter(duration);
             while (RunClock.getMicros() < endMicros && context.isRunning()) {
                 pollEvents(context, reader, read);

@@ -24,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -277,16 +278,21 @@ public final class Workload {
         flush = new Interval(RunClock.getMicros(), Interval.NEVER);
         var threads = new ClientThreads(history, endpoints, client, random);
         for (StreamHistory stream : getStreams()) {
-            threads.startLoop(
-                    "java-writer",
-                    stream,
-                    0,
-                    context -> JavaWriters.runWriter(context, WriterOptions.DEFAULT, eventsPerSecond / 20.0));
+            // An event that no reader saw and the restore drops would look like a gap in its segment's offsets.
+            var followerOpened = new CompletableFuture<Void>();
+            threads.startLoop("java-writer", stream, 0, context -> {
+                followerOpened.join();
+                JavaWriters.runWriter(context, WriterOptions.DEFAULT, eventsPerSecond / 20.0);
+            });
             threads.startLoop(
                     "java-reader",
                     stream,
                     0,
-                    context -> JavaReaders.followBriefly(context, Selection.ALL.withFromTail(), progressTimeout));
+                    context -> JavaReaders.followBriefly(
+                            context,
+                            Selection.ALL.withFromTail(),
+                            progressTimeout,
+                            () -> followerOpened.complete(null)));
         }
         threads.startLoop("scale", ordered, 100, AdminClients::scaleStream);
         threads.startLoop("move", partitioned, 500, AdminClients::movePartition);
