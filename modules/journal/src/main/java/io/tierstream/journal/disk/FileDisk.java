@@ -43,6 +43,8 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     private final LockedDirectory directory;
     private final SpanReader spanReader;
+    private final @Nullable HugePages hugePages =
+            System.getProperty("os.name").equals("Linux") ? new HugePages() : null;
     private final ExecutorService writeThreads = createThreads("journal-write-", WRITE_THREAD_COUNT);
     private final ExecutorService readThreads = createThreads("journal-read-", READ_THREAD_COUNT);
     private final Map<String, Executor> writeQueues = new HashMap<>();
@@ -90,9 +92,18 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     @Override
     public ByteBuf allocateBuffer(int capacity) {
-        ByteBuf buffer = getLoop().getAllocator().directBuffer(capacity + BLOCK_BYTES);
-        int misalignment = buffer.nioBuffer(0, BLOCK_BYTES).alignmentOffset(0, BLOCK_BYTES);
-        return buffer.slice((BLOCK_BYTES - misalignment) % BLOCK_BYTES, capacity)
+        if (hugePages == null || capacity % HugePages.PAGE_BYTES != 0) {
+            return allocateAligned(capacity, BLOCK_BYTES);
+        }
+        ByteBuf buffer = allocateAligned(capacity, HugePages.PAGE_BYTES);
+        hugePages.remapBuffer(buffer.nioBuffer(0, capacity));
+        return buffer;
+    }
+
+    private ByteBuf allocateAligned(int capacity, int alignmentBytes) {
+        ByteBuf buffer = getLoop().getAllocator().directBuffer(capacity + alignmentBytes);
+        int misalignment = buffer.nioBuffer(0, alignmentBytes).alignmentOffset(0, alignmentBytes);
+        return buffer.slice((alignmentBytes - misalignment) % alignmentBytes, capacity)
                 .clear();
     }
 

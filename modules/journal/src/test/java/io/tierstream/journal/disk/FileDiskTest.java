@@ -81,6 +81,21 @@ class FileDiskTest {
     }
 
     @Test
+    void keepsTheContentOfHugePageBuffersApart() throws IOException {
+        byte[] content = new byte[HugePages.PAGE_BYTES];
+        random.nextBytes(content);
+        try (FileDisk disk = FileDisk.create(directory, true)) {
+            openDisk(disk);
+            ByteBuf earlierBuffer = disk.allocateBuffer(content.length).writeBytes(content);
+            writeBytes(disk, "other", 0, new byte[content.length]);
+            awaitCallback(done -> disk.write("data", 0, earlierBuffer, () -> done.accept(true)));
+
+            assertThat(readBytes(disk, List.of(new Span("data", 0, content.length))))
+                    .isEqualTo(content);
+        }
+    }
+
+    @Test
     void deletesAFile() throws IOException {
         try (FileDisk disk = FileDisk.create(directory, true)) {
             openDisk(disk);
