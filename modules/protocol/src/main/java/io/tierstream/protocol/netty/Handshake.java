@@ -29,7 +29,7 @@ final class Handshake implements ChannelInput.Receiver {
     private final ByteBuf input = Unpooled.buffer(Preamble.BYTES);
     private final Timer timeoutTimer;
     private final ConnectionLimiter limiter;
-    private boolean moving;
+    private boolean routed;
 
     Handshake(
             NettyEventLoop acceptLoop,
@@ -52,7 +52,7 @@ final class Handshake implements ChannelInput.Receiver {
     @Override
     public void onRead(ByteBuf buffer) {
         input.writeBytes(buffer);
-        if (moving) {
+        if (routed) {
             return;
         }
         try {
@@ -105,11 +105,11 @@ final class Handshake implements ChannelInput.Receiver {
     }
 
     private void routeChannel(@Nullable ServiceBinding binding, PeerKind peerKind) {
+        routed = true;
         if (binding == null) {
             channel.close();
             return;
         }
-        moving = true;
         channel.config().setAutoRead(false);
         // The extra task lets Netty finish its own deferred work on the channel before another thread uses it.
         channel.deregister()
