@@ -26,6 +26,9 @@ final class QueuedEventReader implements ResumableReader, StreamReader.Listener 
     /** One poll merges queued batches until it has this many bytes. */
     private static final int POLL_TARGET_BYTES = 1 << 20;
 
+    /** A tail arrives in small pushes from many containers, each of which would wake the loop and the polling thread. */
+    private static final long SMALL_BATCH_POLL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
     private final ClientLoop loop;
     private final CompletableFuture<Void> termination = new CompletableFuture<>();
     private final ReentrantLock lock = new ReentrantLock();
@@ -101,11 +104,18 @@ final class QueuedEventReader implements ResumableReader, StreamReader.Listener 
 
     @Override
     public void onEvents(EventBatch batch) {
-        updateState(() -> {
+        loop.getLoop().allowPollDelay(batch.byteCount() < POLL_TARGET_BYTES / 4 ? SMALL_BATCH_POLL_DELAY_NANOS : 0);
+        lock.lock();
+        try {
             if (failure == null) {
+                if (batches.isEmpty()) {
+                    loop.getLoop().execute(this::wakePollingThread); // Once for all batches of this iteration.
+                }
                 batches.add(batch);
             }
-        });
+        } finally {
+            lock.unlock();
+        }
     }
 
     @Override
@@ -129,6 +139,10 @@ final class QueuedEventReader implements ResumableReader, StreamReader.Listener 
             batches.clear();
             failure = error;
         });
+    }
+
+    private void wakePollingThread() {
+        updateState(() -> {});
     }
 
     private void updateState(Runnable update) {

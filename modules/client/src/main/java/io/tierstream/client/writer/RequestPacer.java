@@ -3,6 +3,7 @@ package io.tierstream.client.writer;
 import io.tierstream.protocol.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Sends the small requests of one {@link ChannelPool} in rounds, so that under load requests grow instead of multiplying.
@@ -11,6 +12,9 @@ import java.util.Queue;
  * with. Confined to its event loop.
  */
 final class RequestPacer {
+    private static final int POLLS_PER_ROUND = 12;
+    private static final long MAX_POLL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
     private final EventLoop loop;
     private final long maxDelayNanos;
     private final Queue<Runnable> drainTasks = new ArrayDeque<>(1);
@@ -74,6 +78,7 @@ final class RequestPacer {
         if (answeredSinceRound) {
             intervalNanos = maxDelayNanos * maxPercentSinceRound / 100;
         }
+        loop.allowPollDelay(isPacing() ? Math.min(intervalNanos / POLLS_PER_ROUND, MAX_POLL_DELAY_NANOS) : 0);
         answeredSinceRound = false;
         maxPercentSinceRound = 0;
         eventCountSinceRound = 0;

@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
 /**
@@ -21,7 +22,7 @@ final class LoopExecutor extends SingleThreadIoEventLoop {
     private final Queue<Runnable> tasks = PlatformDependent.newMpscQueue();
     private final Queue<Runnable> flushTasks = new ArrayDeque<>();
     private final Consumer<Throwable> fatalErrorHandler;
-    private final PollModerator moderator = new PollModerator();
+    private final PollModerator moderator = new PollModerator(System.nanoTime(), new CpuMeter()::getCpuPercent);
     private volatile boolean stopped;
 
     LoopExecutor(String threadName, IoHandlerFactory ioHandlerFactory, Consumer<Throwable> fatalErrorHandler) {
@@ -70,6 +71,10 @@ final class LoopExecutor extends SingleThreadIoEventLoop {
         });
     }
 
+    PollModerator getModerator() {
+        return moderator;
+    }
+
     boolean isStopped() {
         return stopped;
     }
@@ -82,10 +87,10 @@ final class LoopExecutor extends SingleThreadIoEventLoop {
     @Override
     protected int runIo() {
         if (!hasTasks()) {
-            moderator.awaitNextPoll();
+            LockSupport.parkNanos(moderator.getNextPollNanos() - System.nanoTime());
         }
         int eventCount = super.runIo();
-        moderator.recordPoll(eventCount);
+        moderator.recordPoll(eventCount, System.nanoTime());
         for (int remainingCount = tasks.size(); remainingCount > 0; remainingCount--) {
             runTaskGuarded(tasks.remove());
         }

@@ -41,6 +41,11 @@ final class NettyEventLoop implements EventLoop {
     }
 
     @Override
+    public void allowPollDelay(long delayNanos) {
+        executor.getModerator().allowPollDelay(delayNanos);
+    }
+
+    @Override
     public long getNanos() {
         return System.nanoTime();
     }

@@ -1,7 +1,7 @@
 package io.tierstream.protocol.netty;
 
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntSupplier;
 
 /**
  * Spaces the polls of a loop whose sockets are busy, as interrupt moderation does for a network card. Waking a thread costs
@@ -20,32 +20,56 @@ final class PollModerator {
     /** Above the rate that one caller reaches by waiting for each response. */
     private static final long MIN_EVENTS_PER_WINDOW = 120;
 
-    private final CpuMeter cpuMeter = new CpuMeter();
-    private long windowStartNanos = System.nanoTime();
+    /** Below this rate, an allowed delay would save too few wake-ups. */
+    private static final long MIN_EVENTS_PER_WINDOW_FOR_ALLOWED_DELAY = 20;
+
+    private static final long NO_ALLOWED_DELAY = Long.MAX_VALUE;
+
+    private final IntSupplier cpuPercent;
+    private long windowStartNanos;
     private long windowEventCount;
+    private long windowAllowedDelayNanos = NO_ALLOWED_DELAY;
     private long lastPollNanos;
     private long intervalNanos;
 
-    void awaitNextPoll() {
-        if (intervalNanos > 0) {
-            LockSupport.parkNanos(lastPollNanos + intervalNanos - System.nanoTime());
-        }
+    PollModerator(long nowNanos, IntSupplier cpuPercent) {
+        this.cpuPercent = cpuPercent;
+        this.windowStartNanos = nowNanos;
+        this.lastPollNanos = nowNanos;
     }
 
-    void recordPoll(int eventCount) {
-        long nowNanos = System.nanoTime();
+    /** Returns the earliest time for the next poll. */
+    long getNextPollNanos() {
+        return lastPollNanos + intervalNanos;
+    }
+
+    /** See {@link io.tierstream.protocol.runtime.EventLoop#allowPollDelay}. */
+    void allowPollDelay(long delayNanos) {
+        windowAllowedDelayNanos = Math.min(windowAllowedDelayNanos, delayNanos);
+    }
+
+    void recordPoll(int eventCount, long nowNanos) {
         windowEventCount += eventCount;
         long elapsedNanos = nowNanos - windowStartNanos;
         if (elapsedNanos >= RATE_WINDOW_NANOS) {
-            boolean busy = windowEventCount * RATE_WINDOW_NANOS >= MIN_EVENTS_PER_WINDOW * elapsedNanos;
-            intervalNanos = busy ? chooseIntervalNanos() : 0;
+            intervalNanos = chooseIntervalNanos(windowEventCount * RATE_WINDOW_NANOS / elapsedNanos);
             windowStartNanos = nowNanos;
             windowEventCount = 0;
+            windowAllowedDelayNanos = NO_ALLOWED_DELAY;
         }
         lastPollNanos = nowNanos;
     }
 
-    private long chooseIntervalNanos() {
-        return cpuMeter.getCpuPercent() < LONG_INTERVAL_CPU_PERCENT ? SHORT_INTERVAL_NANOS : LONG_INTERVAL_NANOS;
+    private long chooseIntervalNanos(long eventsPerWindow) {
+        long allowedNanos =
+                windowAllowedDelayNanos == NO_ALLOWED_DELAY || eventsPerWindow < MIN_EVENTS_PER_WINDOW_FOR_ALLOWED_DELAY
+                        ? 0
+                        : windowAllowedDelayNanos;
+        if (eventsPerWindow < MIN_EVENTS_PER_WINDOW) {
+            return allowedNanos;
+        }
+        return Math.max(
+                allowedNanos,
+                cpuPercent.getAsInt() < LONG_INTERVAL_CPU_PERCENT ? SHORT_INTERVAL_NANOS : LONG_INTERVAL_NANOS);
     }
 }

@@ -20,6 +20,12 @@ public interface EventLoop extends Executor {
         return 0;
     }
 
+    /**
+     * States that the caller's present traffic tolerates polls {@code delayNanos} apart, which saves wake-ups. A busy loop uses the
+     * shortest delay that was allowed in the last few milliseconds, so callers repeat this with their traffic.
+     */
+    default void allowPollDelay(long delayNanos) {}
+
     /** Returns microseconds since the Unix epoch. This clock can jump in either direction. */
     long getWallTimeMicros();
 

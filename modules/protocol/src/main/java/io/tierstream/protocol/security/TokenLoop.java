@@ -21,6 +21,11 @@ public record TokenLoop(EventLoop loop, Token token) implements EventLoop {
     }
 
     @Override
+    public void allowPollDelay(long delayNanos) {
+        loop.allowPollDelay(delayNanos);
+    }
+
+    @Override
     public long getNanos() {
         return loop.getNanos();
     }

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Decides on each batch of a container: refuses it, or appends those of its events that are not duplicates. */
@@ -33,6 +34,8 @@ public final class AppendService {
     /** Leaves an hour for a batch to travel, so that no accepted batch is older than an expired writer entry. */
     private static final long MAX_BATCH_AGE_SECONDS =
             Limits.DEDUPLICATION_WINDOW.minusHours(1).toSeconds();
+
+    private static final long MAX_POLL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     private static final Failure OUT_OF_ORDER =
             new Failure(ErrorCode.OUT_OF_ORDER, "the batch does not follow the last accepted batch of its attempt");
@@ -128,6 +131,7 @@ public final class AppendService {
     /** Handles the batches of a request that has been validated. */
     void appendBatches(AppendConnection connection, ByteBuf batches) {
         readClocks();
+        context.loop().allowPollDelay(MAX_POLL_DELAY_NANOS * batchingLevel.getPercent() / 100);
         int endIndex = batches.writerIndex();
         for (int index = batches.readerIndex(); index < endIndex; index = AppendBatch.getEndIndex(batches, index)) {
             appendBatch(connection, batches, index);
