@@ -21,29 +21,32 @@ public final class LoopbackPorts {
     private static final int END_PORT = 16_000;
 
     private static final int MIN_PORT = 10_000;
-    private static final int MAX_ATTEMPT_COUNT = 200;
 
     /** Keeps the sockets reachable, because the garbage collector would close them. */
     private static final List<DatagramSocket> RESERVATIONS = new ArrayList<>();
+
+    /** The ranges of one JVM are adjacent, since scattered ones would leave no gap for a whole cluster. */
+    private static int nextPort = ThreadLocalRandom.current().nextInt(MIN_PORT, END_PORT);
 
     private LoopbackPorts() {}
 
     /** Reserves {@code portCount} consecutive free ports, and returns the first. */
     public static synchronized int reserveRange(int portCount) throws IOException {
-        for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
-            int firstPort = ThreadLocalRandom.current().nextInt(MIN_PORT, END_PORT - portCount);
-            List<DatagramSocket> sockets = new ArrayList<>();
-            for (int port = firstPort; port < firstPort + portCount; port++) {
-                if (!tryReserve(port, sockets)) {
-                    sockets.forEach(DatagramSocket::close);
-                    sockets.clear();
-                    break;
-                }
+        List<DatagramSocket> sockets = new ArrayList<>();
+        for (int probeCount = 0; probeCount < END_PORT - MIN_PORT + portCount; probeCount++) {
+            int port = nextPort;
+            nextPort = port + 1 < END_PORT ? port + 1 : MIN_PORT;
+            boolean reserved = tryReserve(port, sockets);
+            if (reserved && sockets.size() == portCount) {
+                RESERVATIONS.addAll(sockets);
+                return port - portCount + 1;
             }
-            if (RESERVATIONS.addAll(sockets)) {
-                return firstPort;
+            if (!reserved || nextPort == MIN_PORT) {
+                sockets.forEach(DatagramSocket::close);
+                sockets.clear();
             }
         }
+        sockets.forEach(DatagramSocket::close);
         throw new IOException(
                 "found no portCount=%d consecutive free ports in [%d, %d)".formatted(portCount, MIN_PORT, END_PORT));
     }
