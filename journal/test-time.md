@@ -19,3 +19,11 @@ reserves each one until its JVM exits, and needs no clean-up.
 
 Running the multi-process tests beside the other stages was a mistake. At a load average of 200, a node's return took 35 s instead of 13,
 and `BenchFailoverIT` passed its 180 s limit. They now run last, with one JVM for every six cores. The tests and their limits are unchanged.
+
+## Intermittent failures on a loaded machine
+
+- **No free ports.** Ranges at random positions fragment the 6,000 ports: about 150 single ports leave no gap of 40. Each JVM now allocates
+  upwards from one random start, and scans the whole range before it fails.
+- **`phase=recovery did not end`.** `bench slow-object-store` waited for a backlog of at most twice two early samples. On a loaded machine the
+  writers were 2 s behind when those were taken, so the limit was probably below the steady 12 to 21 MB. The cluster had recovered in 22 s.
+  The phase now also ends when the outage's backlog has halved.

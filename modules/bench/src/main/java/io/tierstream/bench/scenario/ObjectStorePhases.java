@@ -85,7 +85,9 @@ final class ObjectStorePhases {
         }
 
         setFaults(0, 0);
-        long steadyBytes = 2 * Math.max(latency.start.untieredBytes, latency.end.untieredBytes);
+        // Both samples can be far below the steady backlog, after an upload or while the writers are still starting.
+        long sampledBytes = Math.max(latency.start.untieredBytes, latency.end.untieredBytes);
+        long steadyBytes = Math.max(2 * sampledBytes, phases.getLast().end.untieredBytes / 2);
         runPhase("recovery", () -> hasCaughtUp() && getUntieredBytes() <= steadyBytes);
     }
 
