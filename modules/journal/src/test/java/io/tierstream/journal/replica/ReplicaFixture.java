@@ -87,6 +87,11 @@ final class ReplicaFixture {
 
     /** Cuts the power, and starts the next incarnation. */
     void restart() {
+        restart(Duration.ofMillis(60));
+    }
+
+    /** Like {@link #restart()}, but returns after {@code runTime}, which may be before the start-up has ended. */
+    void restart(Duration runTime) {
         if (process != null) {
             process.losePower();
         }
@@ -100,7 +105,7 @@ final class ReplicaFixture {
                 process.getServiceRegistry(),
                 cause -> outOfServiceCause = cause);
         replica.onViewChanged(new ClusterView(clusterId, 1, List.of(), List.of(), List.of()));
-        world.runFor(Duration.ofMillis(60));
+        world.runFor(runTime);
     }
 
     Origin createOrigin(long ownerEpoch) {

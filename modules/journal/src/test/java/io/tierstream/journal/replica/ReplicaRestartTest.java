@@ -92,6 +92,20 @@ class ReplicaRestartTest {
     }
 
     @Test
+    void powerLossesDuringStartUpKeepEveryAcknowledgedEntry() {
+        for (long runMicros = 0; runMicros < 10_000; runMicros += 20) {
+            var interrupted = new ReplicaFixture(runMicros);
+            interrupted.openSession(0, 1).syncEntries(0, 3, ENTRY_BYTES);
+            interrupted.restart(Duration.ofNanos(runMicros * 1000));
+
+            interrupted.restart();
+
+            assertThat(interrupted.fenceContainer(2).knownIncarnations()).contains(1L);
+            assertThat(((Entries) interrupted.readEntry(2, 2)).content()).isEqualTo(createContent(2, ENTRY_BYTES));
+        }
+    }
+
+    @Test
     void aCorruptBatchBeforeAnIntactOneMakesEarlierIncarnationsUnknown() {
         session.syncEntries(0, 3, ENTRY_BYTES);
         fixture.disk.flipBit(FIRST_FILE, BATCH_BYTES + 8);
