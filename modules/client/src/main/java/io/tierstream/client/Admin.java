@@ -31,13 +31,15 @@ public interface Admin {
 
     /**
      * Expires the events with an append time before {@code beforeTime}, which must not be in the future. Readers that still
-     * need them fail with {@code DATA_EXPIRED}. Their objects are deleted in the background.
+     * need them fail with {@code DATA_EXPIRED}. Their objects are deleted in the background. It returns once the bucket records
+     * the change, so while the object store is down it takes effect but throws {@code TIMEOUT}.
      */
     void truncateStream(String name, Instant beforeTime);
 
     /**
      * Deletes a stream with its events and reader groups. Its writers and readers fail with {@code STREAM_NOT_FOUND}, also
-     * if a new stream takes its name. Its objects are deleted in the background.
+     * if a new stream takes its name. Its objects are deleted in the background. It waits for the bucket as
+     * {@link #truncateStream} does.
      */
     void deleteStream(String name);
 

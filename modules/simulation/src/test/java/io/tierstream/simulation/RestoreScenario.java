@@ -90,6 +90,10 @@ final class RestoreScenario {
         return client.admin;
     }
 
+    void setObjectStoreOutage(boolean outage) {
+        cluster.getObjectStore().setOutage(outage);
+    }
+
     /** Creates a stream with one segment for each of the first {@code segmentCount} keys. */
     void createStream(String name, int segmentCount) {
         awaitResult(getAdmin().createStream(name, StreamConfig.DEFAULT, KEYS.subList(1, segmentCount)));

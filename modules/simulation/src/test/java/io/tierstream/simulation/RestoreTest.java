@@ -5,14 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tierstream.client.Event;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.LineageMark;
 import io.tierstream.protocol.model.StreamConfig;
+import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.simulation.swarm.Choices;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -144,6 +147,31 @@ class RestoreTest {
 
         scenario.checkResult(scenario.restoreCluster());
 
+        assertThat(scenario.listStreams())
+                .hasSize(deleted ? 0 : 1)
+                .flatMap(scenario::readEvents)
+                .isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deletionOrTruncationTakesEffectButTimesOutDuringAnObjectStoreOutage(boolean deleted) {
+        var scenario = new RestoreScenario(7, LONG_INTERVAL, 4);
+        scenario.createStream(STREAM_NAME, 6);
+        scenario.appendEvents(STREAM_NAME);
+        scenario.awaitResult(scenario.getAdmin().flushStream(STREAM_NAME));
+        scenario.setObjectStoreOutage(true);
+
+        CompletableFuture<Void> removal = deleted
+                ? scenario.getAdmin().deleteStream(STREAM_NAME)
+                : scenario.getAdmin().truncateStream(STREAM_NAME, scenario.getWallTime());
+        scenario.world.runUntil(removal::isDone, Duration.ofSeconds(90));
+
+        assertThat(removal.exceptionNow())
+                .hasMessageContaining("has taken effect")
+                .isInstanceOfSatisfying(
+                        TierstreamException.class,
+                        error -> assertThat(error.getCode()).isEqualTo(ErrorCode.TIMEOUT));
         assertThat(scenario.listStreams())
                 .hasSize(deleted ? 0 : 1)
                 .flatMap(scenario::readEvents)
