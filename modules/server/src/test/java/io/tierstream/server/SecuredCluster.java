@@ -1,5 +1,7 @@
 package io.tierstream.server;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -14,11 +16,11 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import javax.net.ssl.SSLSocket;
 
 /** An {@link InProcessCluster} of running voters with TLS and tokens. */
@@ -46,11 +48,11 @@ final class SecuredCluster implements AutoCloseable {
         adminToken = Token.parse(Files.readString(authority.getAdminTokenFile()));
     }
 
-    void startNode(int nodeId) {
-        cluster.startNode(
-                nodeId,
-                Stream.concat(settings.stream(), Stream.of("security.directory=" + authority.getNodeDirectory(HOST)))
-                        .toArray(String[]::new));
+    void startNode(int nodeId, String... overrides) {
+        List<String> nodeSettings = new ArrayList<>(settings);
+        nodeSettings.addAll(List.of(overrides));
+        nodeSettings.add("security.directory=" + authority.getNodeDirectory(HOST));
+        cluster.startNode(nodeId, nodeSettings.toArray(String[]::new));
     }
 
     TierstreamClient connectAdmin() {
@@ -99,6 +101,17 @@ final class SecuredCluster implements AutoCloseable {
         socket.setSoTimeout(60_000);
         socket.startHandshake();
         return socket;
+    }
+
+    /** Returns the whole HTTP response to a request that needs a token, but no other node. */
+    String requestMetrics(int nodeId, Token token) throws IOException {
+        try (Socket socket = connectTls(cluster.getHttpPort(nodeId))) {
+            socket.getOutputStream()
+                    .write("GET /metrics HTTP/1.1\r\nHost: %s\r\nAuthorization: Bearer %s\r\nConnection: close\r\n\r\n"
+                            .formatted(HOST, token.formatWithSecret())
+                            .getBytes(UTF_8));
+            return new String(socket.getInputStream().readAllBytes(), UTF_8);
+        }
     }
 
     /** Returns a new token once node 1 accepts it. */

@@ -2,7 +2,6 @@ package io.tierstream.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tierstream.client.Admin;
 import io.tierstream.client.ClientOptions;
@@ -33,7 +32,9 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -45,6 +46,9 @@ import org.junit.jupiter.api.io.TempDir;
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class SecuredClusterTest {
     private static final byte[] KEY = {1};
+    private static final String NO_LEASE_MESSAGE = "this node reaches no other node";
+    private static final Duration LONGER_THAN_A_LEASE = Duration.ofSeconds(6);
+    private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
     private SecuredCluster secured;
     private Admin admin;
@@ -139,26 +143,62 @@ class SecuredClusterTest {
     }
 
     @Test
-    void restartedNodeAuthenticatesWithoutQuorum(@TempDir Path directory) throws IOException {
+    void restartedNodeAuthenticatesWithoutQuorum(@TempDir Path directory) throws Exception {
         try (var other = new SecuredCluster(directory, 3)) {
             Token revoked = other.createToken("erin", Permission.CLUSTER_ADMIN);
-            other.connectAdmin().getAdmin().revokeToken(revoked.tokenId());
             Token valid = other.createToken("erin", Permission.CLUSTER_ADMIN);
+            other.connectAdmin().getAdmin().revokeToken(revoked.tokenId()); // Returns once the table is saved.
             List.of(1, 2, 3).forEach(nodeId -> other.cluster.removeNode(nodeId).close());
 
             other.startNode(1);
 
             assertFailure(ErrorCode.UNAUTHENTICATED, () -> other.connectClient(revoked));
             assertFailure(ErrorCode.TIMEOUT, () -> other.connectClient(valid, Duration.ofSeconds(1)));
+            assertThat(other.requestMetrics(1, valid))
+                    .startsWith("HTTP/1.1 503")
+                    .contains(NO_LEASE_MESSAGE);
 
             other.startNode(2); // It renews the lease. Two restarted voters have no quorum without the third.
+
+            assertThat(waitForResponse(other, 1, valid, response -> !response.contains(NO_LEASE_MESSAGE)))
+                    .startsWith("HTTP/1.1 200");
             assertFailure(ErrorCode.UNAUTHENTICATED, () -> other.connectClient(revoked));
-            // Without a view, a connection succeeds only at the end of its timeout.
-            assertThat(IntStream.rangeClosed(1, 10)
-                            .anyMatch(seconds ->
-                                    catchThrowable(() -> other.connectClient(valid, Duration.ofSeconds(seconds)))
-                                            == null))
+            // Without a view, a connection succeeds only at the end of its timeout, which must allow for a TLS
+            // handshake.
+            assertThat(IntStream.rangeClosed(1, 10).anyMatch(seconds -> tryConnect(other, valid, seconds)))
                     .isTrue();
+        }
+    }
+
+    @Test
+    void openClientsContinueWithoutQuorumWhileTheirStoreReachesAnotherNode(@TempDir Path directory) throws Exception {
+        try (var other = new SecuredCluster(
+                directory, new InProcessCluster(directory, 3), List.of("journal.replication-factor=1"))) {
+            List.of(1, 2, 3).forEach(nodeId -> other.startNode(nodeId, "node.roles=controller"));
+            other.startNode(4);
+            TierstreamClient client = other.connectAdmin();
+            client.getAdmin().createStream("events");
+            EventWriter writer = client.createWriter("events");
+            EventReader reader = client.createReader("events", ReaderOptions.DEFAULT.withFollow(true));
+            appendAndRead(writer, reader);
+
+            List.of(2, 3).forEach(nodeId -> other.cluster.removeNode(nodeId).close());
+
+            long startNanos = System.nanoTime();
+            while (System.nanoTime() - startNanos < LONGER_THAN_A_LEASE.toNanos()) {
+                Thread.sleep(100);
+                appendAndRead(writer, reader);
+            }
+
+            other.cluster.removeNode(1).close();
+            waitForResponse(other, 4, other.adminToken, response -> response.contains(NO_LEASE_MESSAGE));
+            CompletableFuture<?> delayed = writer.append(KEY, KEY);
+            assertThat(reader.poll(Duration.ofMillis(500))).isEmpty();
+            assertThat(delayed).isNotDone();
+
+            other.startNode(1, "node.roles=controller");
+            assertThat(delayed).succeedsWithin(TIMEOUT);
+            assertThat(reader.poll(TIMEOUT)).hasSize(1);
         }
     }
 
@@ -229,6 +269,37 @@ class SecuredClusterTest {
             reader.commit();
         }
         return eventCount;
+    }
+
+    private static void appendAndRead(EventWriter writer, EventReader reader) {
+        assertThat(writer.append(KEY, KEY)).succeedsWithin(TIMEOUT);
+        assertThat(reader.poll(TIMEOUT)).hasSize(1);
+    }
+
+    /** Returns false after a timeout, and fails on any other error. */
+    private static boolean tryConnect(SecuredCluster cluster, Token token, int timeoutSeconds) {
+        try {
+            cluster.connectClient(token, Duration.ofSeconds(timeoutSeconds));
+            return true;
+        } catch (TierstreamException exception) {
+            assertThat(exception).returns(ErrorCode.TIMEOUT, TierstreamException::getCode);
+            return false;
+        }
+    }
+
+    private static String waitForResponse(SecuredCluster cluster, int nodeId, Token token, Predicate<String> condition)
+            throws IOException, InterruptedException {
+        long startNanos = System.nanoTime();
+        while (true) {
+            String response = cluster.requestMetrics(nodeId, token);
+            if (condition.test(response)) {
+                return response;
+            }
+            assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+                    .as(response)
+                    .isLessThan(TIMEOUT);
+            Thread.sleep(100);
+        }
     }
 
     private static void assertFailure(ErrorCode expectedCode, Runnable operation) {
