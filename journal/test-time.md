@@ -26,4 +26,5 @@ and `BenchFailoverIT` passed its 180 s limit. They now run last, with one JVM fo
   upwards from one random start, and scans the whole range before it fails.
 - **`phase=recovery did not end`.** `bench slow-object-store` waited for a backlog of at most twice two early samples. On a loaded machine the
   writers were 2 s behind when those were taken, so the limit was probably below the steady 12 to 21 MB. The cluster had recovered in 22 s.
-  The phase now also ends when the outage's backlog has halved.
+  Ending when the outage's backlog had halved (`be5185a`) would have passed a backlog that stays there. The limit is now at least 2 s of the load.
+- **`SizeLimitsTest` took 84 to over 120 s.** It opened 24,576 writers in sequence, each with one Raft commit. It now opens 64 at a time.

@@ -20,6 +20,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,11 +46,11 @@ class SizeLimitsTest {
                     .createStream(
                             STREAM, new StreamConfig(Routing.ORDERED, Long.MAX_VALUE, 0, Priority.NORMAL), List.of());
             writerIds.forEach(writerId -> appendFirstSequence(client, writerId));
-            List<EventWriter> writers = new ArrayList<>();
-            while (writers.size() < Limits.MAX_FRAME_BYTES / (2 * Limits.MAX_KEY_BYTES)) {
-                writers.add(client.createWriter(STREAM));
-                writers.getLast().append(key, null);
-            }
+            List<EventWriter> writers = IntStream.range(0, Limits.MAX_FRAME_BYTES / (2 * Limits.MAX_KEY_BYTES))
+                    .boxed()
+                    .gather(Gatherers.mapConcurrent(64, index -> client.createWriter(STREAM)))
+                    .toList();
+            writers.forEach(writer -> writer.append(key, null));
             writers.forEach(EventWriter::close);
 
             client.getAdmin().scaleStream(STREAM, List.of(Bytes.ofUtf8("m")), List.of());
