@@ -85,9 +85,9 @@ final class ObjectStorePhases {
         }
 
         setFaults(0, 0);
-        // Both samples can be far below the steady backlog, after an upload or while the writers are still starting.
+        // While the writers are still starting, both samples can be below the steady backlog of a second or more.
         long sampledBytes = Math.max(latency.start.untieredBytes, latency.end.untieredBytes);
-        long steadyBytes = Math.max(2 * sampledBytes, phases.getLast().end.untieredBytes / 2);
+        long steadyBytes = 2 * Math.max(sampledBytes, options.rate() * options.estimateValueBytes());
         runPhase("recovery", () -> hasCaughtUp() && getUntieredBytes() <= steadyBytes);
     }
 
