@@ -65,6 +65,11 @@ epoch. The checker now infers seals from the request (0cc2800). The record was n
 In four runs, the clients took 48 to 66 s to finish on a healthy cluster, instead of about 10. A reader group member that never left
 was suspected, but none was seen, and the cause is unknown. The checker now logs its slowest client.
 
+`--seconds 240 --rate 4000 --secure --seed 1914860844` violated `progress` on 10 cores that it shared with other clusters, at a machine load average of 120.
+After `kill_all_with_corrupt_disk` every stream accepted appends, and in the end the leader reported a healthy cluster, but the other two nodes
+did not answer `/v1/cluster` within 5 s. The controller lost its leader several times. CPU starvation is the inferred cause: without the other
+tests on its cores, the same seed passed 10 faults. The failed run skipped its final reads, which probably explains its six reports of gaps in Kafka offsets.
+
 ## Not covered
 
 TLS and tokens, membership changes, corrupt disks, wrong clocks, retention by size, null keys and values, and the expiry of
