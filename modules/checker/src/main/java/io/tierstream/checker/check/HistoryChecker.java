@@ -16,6 +16,9 @@ public final class HistoryChecker {
         for (StreamHistory stream : history.getStreams()) {
             var positionChecker = new PositionChecker(stream, violations);
             positionChecker.checkPositions();
+            if (!history.areFinalReadsPending()) {
+                positionChecker.checkOffsetGaps();
+            }
             for (ReadHistory read : stream.getReads()) {
                 new ReadChecker(stream, read, violations).checkRead(positionChecker.getSuccessions());
             }
@@ -29,6 +32,10 @@ public final class HistoryChecker {
             if (!observation.expected().equals(observation.actual())) {
                 violations.add(new Violation(observation.promise(), observation.toString()));
             }
+        }
+        if (history.areFinalReadsPending()) {
+            violations.add(new Violation(
+                    Promise.PROGRESS, "the final reads did not finish, so gaps in offsets were not checked"));
         }
         return violations;
     }

@@ -36,6 +36,10 @@ final class PositionChecker {
             checkNativePositions(key);
             checkKafkaPositions(key);
         }
+    }
+
+    /** Requires {@link #checkPositions}, and a history in which clients have read the whole stream. */
+    void checkOffsetGaps() {
         if (!stream.canExpire()) {
             checkDensity("segmentId", offsetsBySegmentId);
             checkDensity("partition", offsetsByPartition);

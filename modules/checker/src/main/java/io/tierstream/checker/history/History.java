@@ -16,6 +16,7 @@ public final class History {
     private final Queue<String> faults = new ConcurrentLinkedQueue<>();
     private final Queue<Failure> failures = new ConcurrentLinkedQueue<>();
     private final Queue<Observation> observations = new ConcurrentLinkedQueue<>();
+    private volatile boolean areFinalReadsPending;
 
     public StreamHistory addStream(String name, Retention retention) {
         var stream = new StreamHistory(name, retention);
@@ -37,6 +38,15 @@ public final class History {
 
     public void recordObservation(Promise promise, String subject, Object expected, Object actual) {
         observations.add(new Observation(promise, subject, expected, actual));
+    }
+
+    public void setFinalReadsPending(boolean arePending) {
+        areFinalReadsPending = arePending;
+    }
+
+    /** Returns whether the final reads were skipped or are unfinished, so that no client may have seen some offsets. */
+    public boolean areFinalReadsPending() {
+        return areFinalReadsPending;
     }
 
     public List<StreamHistory> getStreams() {

@@ -97,6 +97,7 @@ public final class Workload {
     }
 
     public void startClients() {
+        history.setFinalReadsPending(true);
         startWriters();
         startReaders();
         startGroups();
@@ -270,7 +271,9 @@ public final class Workload {
             readers.startOperation(
                     "final-kafka-reader", stream, context -> KafkaClients.readToLatestOffsets(context, false));
         }
-        return readers.stopThreads(progressTimeout) && haveFollowersFinished;
+        boolean haveReadersFinished = readers.stopThreads(progressTimeout);
+        history.setFinalReadsPending(!haveReadersFinished);
+        return haveReadersFinished && haveFollowersFinished;
     }
 
     /** Appends and scales for a few more seconds, after the flush of {@link #finishClients}. */

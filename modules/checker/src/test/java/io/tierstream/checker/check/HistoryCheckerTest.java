@@ -194,6 +194,18 @@ class HistoryCheckerTest {
     }
 
     @Test
+    void reportsUnfinishedFinalReadsInsteadOfUnobservedOffsets() {
+        addEvent("b", 400, getPosition(5));
+        addEvent("c", 400, new Position.Kafka(2, 1));
+        history.setFinalReadsPending(true);
+        assertViolations(Promise.PROGRESS);
+        addEvent("d", 400, new Position.Kafka(2, 1));
+        assertViolations(Promise.PROGRESS, Promise.SAME_POSITION);
+        history.setFinalReadsPending(false);
+        assertViolations(Promise.SAME_POSITION, Promise.SAME_POSITION, Promise.SAME_POSITION);
+    }
+
+    @Test
     void detectsPositionsThatContradictTheOrderOfAKey() {
         addEvent("a", 400, new Position.Native(2, 0, 305));
         addEvent("b", 400, new Position.Kafka(0, 0));
