@@ -68,9 +68,40 @@ was suspected, but none was seen, and the cause is unknown. The checker now logs
 `--seconds 240 --rate 4000 --secure --seed 1914860844` violated `progress` on 10 cores that it shared with other clusters, at a machine load average of 120.
 After `kill_all_with_corrupt_disk` every stream accepted appends, and in the end the leader reported a healthy cluster, but the other two nodes
 did not answer `/v1/cluster` within 5 s. The controller lost its leader several times. CPU starvation is the inferred cause: without the other
-tests on its cores, the same seed passed 10 faults. The failed run skipped its final reads, which probably explains its six reports of gaps in Kafka offsets.
+tests on its cores, the same seed passed 10 faults.
+
+That run also reported a gap in the Kafka offsets of each of six partitions, which was an error of the checker. The Kafka offset of a
+natively appended event is known only after a Kafka consumer has read it, and the run skipped its final reads. Beyond the group's position,
+only producers and short tail reads had reported offsets. The first gaps sum to 233,068, and the group had received 271,674 records with
+repetitions, which fits. The record was not kept. Since 88c4df2, such a run reports its unfinished reads under `progress`, and complete
+runs check gaps as before.
+
+### After the last fixes
+
+Another model that had written none of the code ran these with `--seconds 480`.
+
+| Commit | Seed | Options | Cores | Faults | Events | Violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| 5e54c4c | 1085854543 | | 10, then 16 | 22, of all 21 kinds | 4,630,155 | 0 |
+| 5e54c4c | 600407722 | `--secure` | 10, then 16 | 15 | 4,567,005 | 0 |
+| 5e54c4c | 1617842476 | `--nodes 5` | 10 | Stopped after 100 s, in its first fault | | Not checked |
+| 88c4df2 | 1617842476 | `--nodes 5` | 16, then 32 | 24 | 4,683,271 | 0 |
+
+Three runs and two builds raised the load average of 32 cores above 150, so the third run was stopped and later repeated alone.
+Two runs still had about 125, and one on 16 cores about 60.
+
+In the secure and the five-node run, the last `java-reader` finished 87 and 66 s after the stop signal; the limit is 120 s. One untested
+explanation is a paced read without an end time: each reopening from a cut extends its tail, and it then replays its lag at 5 times the
+original speed. A stall of the reader is not excluded.
 
 ## Not covered
 
-TLS and tokens, membership changes, corrupt disks, wrong clocks, retention by size, null keys and values, and the expiry of
-partitioned streams. The guarantees name other tests for most of them.
+The checker injects no wrong clock, full disk, failed sync, loss of unsynced writes or damage to the bucket. It sets no quota, does not
+compare priorities, and checks rights and revocation only on the native and HTTP ports. The guarantees name other tests or runs for these.
+Gaps in offsets are checked only in streams that cannot expire.
+
+A search of the tests found none for these statements of the guarantees:
+
+- A Kafka group's offsets last for 30 days. No test reaches the time to live of a table.
+- The rates of monotonic clocks may differ by a sixth. The simulator changes only the offsets of wall clocks.
+- An old Kafka retry gets offset -1. The checker accepts that offset, but does not provoke it.
