@@ -47,3 +47,10 @@ At 600,000 events/s with two containers a node, unless a row says otherwise. "Cl
 | Without `queuesByInterval` | | 5.4 to 5.8, in a phase in which the server also rose by 4% | The array stays |
 
 Tail pushes were measured at the full 4 ms. They now follow the level, which is 60% at that rate with four containers a node.
+
+## Poll delays that follow the traffic
+
+At 850,000 events/s, 40,000 reader wake-ups a second raised the p99. In phases of one run it was 34.2 ms; 26.1 with reader polls 2 ms apart; 25.9 with
+writer polls 1 ms apart too; and 23.0 with container polls 1 ms apart too. At 600,000 on disk the gain in p99 was within the noise, and the client
+took 0.9 cores less. More writer threads, pinning, `nice` and ZGC on the nodes gained nothing. A tenuring threshold of 1 cut a node's median pause
+from 6.4-7.5 to 3.6-4.4 ms. Touching the generator's heap first cut its lag p99 from 4-16 to 1.3-1.8 ms, in three runs each.

@@ -60,3 +60,8 @@ replica then reported an entry that a power loss removed. `SimulatedDisk` now mo
 for the manifest. Evicting the files with `posix_fadvise` is only advice, and needs a native call. Writing all files again would make start-up
 as long as the journal is large. The first error stops the disk, so only a file's last batch and one manifest copy can be affected, and
 start-up writes those again.
+
+## Huge pages for batch buffers
+
+The virtual disk takes 254 memory segments in a request, so a direct write from small pages is split. Three C writers, three rounds, in MB/s each:
+1 MiB writes gave 348 to 503 from small pages and 547 to 912 from huge ones; 256 KiB writes 199 to 345 and 329 to 490. Batch buffers now use huge pages.

@@ -74,3 +74,15 @@ Times are per event. Profiles are of 100-byte events at 1,000,000/s, and vary by
 
 Not tried: gathered disk writes without the batch copy (2% of the CPU), which need each entry received at an aligned address, and a
 last-in-first-out cache of small buffers in place of Netty's (2%).
+
+## System calls alone
+
+`KernelFloorBenchmark` makes only the socket and tmpfs calls of 1,100-byte events. One run each on 32 cores:
+
+| Events/s | Connections | Events per request | Server cores | Events/s per server core | Other cores |
+| --- | --- | --- | --- | --- | --- |
+| 800,000 | 768 | 6 | 5.2 | 155,000 | 3.9 |
+| 2,000,000 | 768 | 13 | 10.8 | 185,000 | 6.7 |
+| 500,000 | 9,000 | 1 | 9.0 | 55,000 | 8.1 |
+
+With this shape of requests, the kernel alone takes about the whole budget of 160,000 events/s per core.
