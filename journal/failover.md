@@ -217,3 +217,8 @@ resuming, or 10 ms while one syncs in 400 ms (`ReplicationTest`). This was not m
 - At a load average of 200, where appends took seconds, one fence took 11 s after the old owner had given up its handover and
   exited. It was seen once, and not explained.
 - A checkpoint keeps only the first index element of each run, so a tail reader that lags behind it scans the whole window.
+
+## The rolling restart after the poll delays
+
+One run of `bench failover --faults graceful_stop` at `a4250a8`, on the development machine, stalled a key for 332 ms against a target of 250. The
+return stalled for 250 ms, and 7,527,022 events were verified. It was not repeated, and neither the machine nor a code change is excluded as the cause.
