@@ -10,6 +10,8 @@ import io.tierstream.client.writer.WriterFactory;
 import io.tierstream.journal.JournalConfig;
 import io.tierstream.protocol.event.EventRecord;
 import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.Priority;
+import io.tierstream.protocol.model.Routing;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.simulation.cluster.ClusterConfig;
 import io.tierstream.simulation.cluster.SimulatedCluster;
@@ -37,15 +39,29 @@ class SurgeIsolationTest {
     private static final Duration UPLOAD_DURATION = Duration.ofMillis(800);
     private static final List<Bytes> KEYS =
             IntStream.range(10, 22).mapToObj(index -> Bytes.ofUtf8("k" + index)).toList();
+    private static final StoreConfig DEFAULT_STORE = StoreConfig.createDefault(256 << 20);
+
+    /** Scales the gate's limits to an eighth, so that seconds of a load above them are quick to simulate. */
+    private static final StoreConfig SMALL_STORE = new StoreConfig(
+            DEFAULT_STORE.memoryBytes(),
+            DEFAULT_STORE.entryBytes(),
+            DEFAULT_STORE.maxUncommittedBytes() / 8,
+            DEFAULT_STORE.checkpointIntervalBytes(),
+            DEFAULT_STORE.windowBytes(),
+            DEFAULT_STORE.windowAgeNanos(),
+            DEFAULT_STORE.sliceBytes(),
+            DEFAULT_STORE.journalReadBytesPerSecond(),
+            DEFAULT_STORE.catalog());
 
     private final SimulatedWorld world = new SimulatedWorld(1);
-    private final SimulatedCluster cluster = startCluster();
+    private SimulatedCluster cluster;
     private long loadStartNanos;
     private long sequence;
     private long uploadedBytes;
 
     @Test
     void backlogUploadDelaysSteadyStreamOnlyBriefly() {
+        startCluster(DEFAULT_STORE);
         StreamWriter steady = openWriters("steady", 1).getFirst();
         List<StreamWriter> uploaders = openWriters("backlog", BULK_WRITER_COUNT);
         runSteadyLoad(List.of(steady), 100, Duration.ofSeconds(1));
@@ -63,7 +79,9 @@ class SurgeIsolationTest {
 
     @Test
     void backlogUploadFillsLinkWithLongRoundTrip() {
+        startCluster(DEFAULT_STORE);
         world.getNetwork().setLatency(Latency.between(Duration.ofMillis(10), Duration.ofMillis(10)));
+        enableGates();
         List<StreamWriter> uploaders = openWriters("backlog", BULK_WRITER_COUNT);
 
         uploaders.forEach(writer -> IntStream.range(0, BULK_EVENTS_IN_FLIGHT).forEach(_ -> uploadEvent(writer)));
@@ -74,12 +92,11 @@ class SurgeIsolationTest {
 
     @Test
     void steadyStreamCatchesUpAfterDisksStall() {
+        startCluster(DEFAULT_STORE);
+        enableGates();
         List<StreamWriter> writers = openWriters("steady", 8);
         runSteadyLoad(writers, BULK_EVENT_BYTES, Duration.ofSeconds(1));
-        cluster.getNodes().forEach(node -> node.getDisk().setHung(true));
-        world.schedule(
-                Duration.ofMillis(300).toNanos(),
-                () -> cluster.getNodes().forEach(node -> node.getDisk().setHung(false)));
+        stallDisks(Duration.ofMillis(300));
 
         List<Duration> latencies = runSteadyLoad(writers, BULK_EVENT_BYTES, Duration.ofMillis(1200));
 
@@ -87,16 +104,53 @@ class SurgeIsolationTest {
         assertThat(latencies.getLast()).isLessThan(Duration.ofMillis(450));
     }
 
-    private SimulatedCluster startCluster() {
-        ClusterConfig small = ScriptedCluster.createConfig(3, StoreConfig.createDefault(256 << 20));
-        var started = new SimulatedCluster(
+    @Test
+    void steadyStreamCatchesUpOnNoisyNetwork() {
+        startCluster(SMALL_STORE);
+        List<StreamWriter> writers = openSingleSegmentWriters();
+        runSteadyLoad(writers, 4 << 10, Duration.ofSeconds(8));
+        world.getNetwork().setLatency(Latency.between(Duration.ofMillis(4), Duration.ofMillis(12)));
+        stallDisks(Duration.ofSeconds(1));
+
+        List<Duration> latencies = runSteadyLoad(writers, 4 << 10, Duration.ofSeconds(10));
+
+        assertThat(latencies.get(latencies.size() / 2)).isLessThan(Duration.ofMillis(100));
+        assertThat(latencies.getLast()).isLessThan(Duration.ofMillis(1500));
+    }
+
+    @Test
+    void streamThatStartsAtFullRateKeepsUpOnNoisyNetwork() {
+        startCluster(SMALL_STORE);
+        List<StreamWriter> writers = openSingleSegmentWriters();
+        runSteadyLoad(writers, 100, Duration.ofSeconds(1));
+        world.getNetwork().setLatency(Latency.between(Duration.ofMillis(4), Duration.ofMillis(12)));
+
+        List<Duration> latencies = runSteadyLoad(writers, 4 << 10, Duration.ofSeconds(10));
+
+        assertThat(latencies.getLast()).isLessThan(Duration.ofMillis(1000));
+    }
+
+    /** A stream that is alone on its node is not gated. */
+    private void enableGates() {
+        runSteadyLoad(openWriters("bystander", 1), 100, Duration.ofMillis(200));
+    }
+
+    private void stallDisks(Duration duration) {
+        cluster.getNodes().forEach(node -> node.getDisk().setHung(true));
+        world.schedule(
+                duration.toNanos(),
+                () -> cluster.getNodes().forEach(node -> node.getDisk().setHung(false)));
+    }
+
+    private void startCluster(StoreConfig store) {
+        ClusterConfig small = ScriptedCluster.createConfig(3, store);
+        cluster = new SimulatedCluster(
                 world,
                 new ClusterConfig(
                         3, 3, 1, small.controller(), createJournalConfig(), small.store(), small.historyMemoryBytes()));
         world.runFor(Duration.ofSeconds(20));
         world.getNetwork().setSocketBufferBytes(1 << 20);
-        started.getNodes().forEach(node -> node.getDisk().setLatency(Latency.between(WRITE_LATENCY, WRITE_LATENCY)));
-        return started;
+        cluster.getNodes().forEach(node -> node.getDisk().setLatency(Latency.between(WRITE_LATENCY, WRITE_LATENCY)));
     }
 
     private static JournalConfig createJournalConfig() {
@@ -117,9 +171,20 @@ class SurgeIsolationTest {
     }
 
     private List<StreamWriter> openWriters(String streamName, int writerCount) {
+        return openWriters(streamName, writerCount, StreamConfig.DEFAULT, KEYS);
+    }
+
+    private List<StreamWriter> openSingleSegmentWriters() {
+        enableGates();
+        return openWriters(
+                "steady", 8, new StreamConfig(Routing.ORDERED, 1_000_000_000, 0, Priority.NORMAL), List.of());
+    }
+
+    private List<StreamWriter> openWriters(
+            String streamName, int writerCount, StreamConfig config, List<Bytes> splitKeys) {
         var client = new ClusterClient(
                 world.startProcess(streamName).createEventLoop(), cluster.getAddresses(), Duration.ofSeconds(30));
-        awaitResult(new AdminOperations(client).createStream(streamName, StreamConfig.DEFAULT, KEYS));
+        awaitResult(new AdminOperations(client).createStream(streamName, config, splitKeys));
         var factory = new WriterFactory(client, Duration.ZERO);
         return IntStream.range(0, writerCount)
                 .mapToObj(_ -> awaitResult(

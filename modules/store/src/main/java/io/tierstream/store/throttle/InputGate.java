@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A connection is paused after a large request whose stream has reached its limit of uncommitted bytes: the
  * {@link SurgeWindow}, or what its {@linkplain SteadyRates steady rate} appends in {@link #STEADY_HORIZON_SECONDS} if that is
- * more. Such connections then take turns. Beyond the container's own limit, any request pauses its connection.
+ * more. Such connections then take turns. A stream that is alone on its node has no such limit. Beyond the container's own limit, any request pauses its connection.
  */
 public final class InputGate {
     private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -105,6 +105,7 @@ public final class InputGate {
         if (byteCount >= largeRequestBytes
                 && (flow.pauseCount > 0 || isOverLimit(flow, flow.uncommittedBytes, nowNanos))
                 && nowNanos - startNanos > GRACE_NANOS) {
+            window.recordRequest(byteCount);
             pauseInput(input, new Pause(flow, byteCount, nowNanos));
         } else if (isBacklogFull()) {
             pauseInput(input, new Pause(null, byteCount, nowNanos));
@@ -164,8 +165,9 @@ public final class InputGate {
             return false;
         }
         if (flow.steadyLimitBytes < 0) {
-            flow.steadyLimitBytes =
-                    (long) (steadyRates.getBytesPerSecond(flow.streamId, nowNanos) * STEADY_HORIZON_SECONDS);
+            flow.steadyLimitBytes = steadyRates.hasOtherStreams(flow.streamId, nowNanos)
+                    ? (long) (steadyRates.getBytesPerSecond(flow.streamId, nowNanos) * STEADY_HORIZON_SECONDS)
+                    : Long.MAX_VALUE;
         }
         return byteCount > flow.steadyLimitBytes;
     }
@@ -215,6 +217,9 @@ public final class InputGate {
         for (Iterator<Flow> iterator = flowsByStream.values().iterator(); iterator.hasNext(); ) {
             Flow flow = iterator.next();
             limiting |= flow.pausedInInterval;
+            if (flow.intervalBytes > 0) {
+                steadyRates.recordAppend(flow.streamId, nowNanos);
+            }
             if (flow.intervalBytes >= largeRequestBytes) {
                 steadyRates.recordBytes(flow.streamId, flow.intervalBytes, flow.pausedInInterval, nowNanos);
             }

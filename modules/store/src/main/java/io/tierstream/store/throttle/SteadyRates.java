@@ -7,7 +7,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * The recent rate at which each stream appended to a node's containers without being held back. A stream whose writers send
- * whatever is accepted is always held back somewhere, so its steady rate stays near zero. Thread-safe.
+ * whatever is accepted is always held back somewhere, so its steady rate stays near zero. A pause only keeps a rate from rising: if it
+ * lowered the rate, the lower limit would cause more pauses. Thread-safe.
  */
 public final class SteadyRates {
     private static final double TIME_CONSTANT_NANOS = 4e9;
@@ -20,6 +21,10 @@ public final class SteadyRates {
     /** The least recently reported stream is first. */
     private final SequencedMap<Long, Rate> ratesByStream = new LinkedHashMap<>();
 
+    private long latestStreamId = -1;
+    private long latestAppendNanos;
+    private long sharedEndNanos;
+
     private record Rate(double bytesPerSecond, long reportNanos, long pauseEndNanos) {
         double decayTo(long nowNanos) {
             return bytesPerSecond * StrictMath.exp(-Math.max(0, nowNanos - reportNanos) / TIME_CONSTANT_NANOS);
@@ -30,11 +35,29 @@ public final class SteadyRates {
     synchronized void recordBytes(long streamId, long byteCount, boolean paused, long nowNanos) {
         Rate previous = Objects.requireNonNullElse(ratesByStream.remove(streamId), new Rate(0, nowNanos, nowNanos));
         long pauseEndNanos = paused ? nowNanos + PAUSE_EFFECT_NANOS : previous.pauseEndNanos;
-        double addedRate = nowNanos - pauseEndNanos >= 0 ? byteCount * 1e9 / TIME_CONSTANT_NANOS : 0;
-        ratesByStream.put(streamId, new Rate(previous.decayTo(nowNanos) + addedRate, nowNanos, pauseEndNanos));
+        double bytesPerSecond = previous.decayTo(nowNanos) + byteCount * 1e9 / TIME_CONSTANT_NANOS;
+        if (nowNanos - pauseEndNanos < 0) {
+            bytesPerSecond = Math.min(bytesPerSecond, previous.bytesPerSecond);
+        }
+        ratesByStream.put(streamId, new Rate(bytesPerSecond, nowNanos, pauseEndNanos));
         while (nowNanos - ratesByStream.firstEntry().getValue().reportNanos > IDLE_TIMEOUT_NANOS) {
             ratesByStream.pollFirstEntry();
         }
+    }
+
+    /** Notes that a stream has appended any amount. */
+    synchronized void recordAppend(long streamId, long nowNanos) {
+        if (latestStreamId != streamId) {
+            sharedEndNanos = latestStreamId < 0 ? nowNanos : latestAppendNanos + IDLE_TIMEOUT_NANOS;
+            latestStreamId = streamId;
+        }
+        latestAppendNanos = nowNanos;
+    }
+
+    /** Returns whether any other stream has appended recently. */
+    synchronized boolean hasOtherStreams(long streamId, long nowNanos) {
+        long endNanos = streamId == latestStreamId ? sharedEndNanos : latestAppendNanos + IDLE_TIMEOUT_NANOS;
+        return latestStreamId >= 0 && nowNanos - endNanos < 0;
     }
 
     synchronized double getBytesPerSecond(long streamId, long nowNanos) {

@@ -11,8 +11,16 @@ final class SurgeWindow {
     private static final double GROWTH_FACTOR = 1.25;
     private static final double SHRINK_FACTOR = 0.7;
 
-    /** The base latency follows a shorter latency at once, and a longer one with this time constant. */
-    private static final double BASE_RISE_NANOS = 30e9;
+    /** The base latency is a mean with this time constant. A minimum would be far below the usual latency of a noisy network. */
+    private static final double BASE_MEAN_NANOS = 0.5e9;
+
+    /** For this long after a pause, a longer latency may be the surge's own, and raises the base only slowly. */
+    private static final long SURGE_EFFECT_NANOS = 1_000_000_000;
+
+    private static final double BASE_SLOW_RISE_NANOS = 30e9;
+
+    /** All containers' windows shrink within this time, so a latency that lasts as long at the floor is not theirs. */
+    private static final long FLOOR_PERIOD_NANOS = 1_000_000_000;
 
     private final double minBytes;
     private final double initialBytes;
@@ -22,7 +30,11 @@ final class SurgeWindow {
     private final double guaranteedBytesPerSecond;
 
     private double windowBytes;
-    private double baseLatencyNanos = Double.POSITIVE_INFINITY;
+    private double baseLatencyNanos = Double.NaN;
+    private long nanosSinceLimiting = SURGE_EFFECT_NANOS;
+    private boolean atFloor;
+    private long floorPeriodNanos;
+    private double floorMinLatencyNanos = Double.POSITIVE_INFINITY;
 
     SurgeWindow(long maxUncommittedBytes) {
         minBytes = maxUncommittedBytes / 64.0;
@@ -36,21 +48,55 @@ final class SurgeWindow {
         return (long) windowBytes;
     }
 
+    /** Notes a request of a paused writer. One that exceeds the window causes a latency that no window can lower. */
+    void recordRequest(long byteCount) {
+        if (byteCount > windowBytes) {
+            restartFloorPeriod();
+        }
+    }
+
     /** Adapts to an interval with the mean commit latency {@code latencyNanos}. {@code limiting} tells whether a writer was paused. */
     void recordInterval(double latencyNanos, long intervalNanos, boolean limiting) {
-        double floorBytes = Math.max(minBytes, guaranteedBytesPerSecond * latencyNanos / 1e9);
-        if (latencyNanos < baseLatencyNanos) {
-            baseLatencyNanos = latencyNanos;
-        } else if (!limiting || windowBytes <= floorBytes) { // Otherwise the window itself may cause the latency.
-            baseLatencyNanos += (latencyNanos - baseLatencyNanos) * Math.min(1, intervalNanos / BASE_RISE_NANOS);
-        }
+        adaptBaseLatency(latencyNanos, intervalNanos, limiting);
         if (!limiting) {
             windowBytes += (initialBytes - windowBytes) * (1 - SHRINK_FACTOR);
         } else if (latencyNanos > baseLatencyNanos * TOLERATED_LATENCY_FACTOR + TOLERATED_DELAY_NANOS) {
             windowBytes *= SHRINK_FACTOR;
         } else {
             windowBytes *= GROWTH_FACTOR;
+            restartFloorPeriod();
         }
+        double floorBytes = Math.max(minBytes, guaranteedBytesPerSecond * latencyNanos / 1e9);
+        atFloor = windowBytes <= floorBytes;
         windowBytes = Math.min(maxBytes, Math.max(floorBytes, windowBytes));
+    }
+
+    private void adaptBaseLatency(double latencyNanos, long intervalNanos, boolean limiting) {
+        nanosSinceLimiting = limiting ? 0 : nanosSinceLimiting + intervalNanos;
+        if (Double.isNaN(baseLatencyNanos)) {
+            baseLatencyNanos = latencyNanos;
+        } else if (latencyNanos < baseLatencyNanos || nanosSinceLimiting >= SURGE_EFFECT_NANOS) {
+            moveBaseLatency(latencyNanos, intervalNanos / BASE_MEAN_NANOS);
+        } else if (!limiting || atFloor) { // Otherwise the window itself may cause the latency.
+            moveBaseLatency(latencyNanos, intervalNanos / BASE_SLOW_RISE_NANOS);
+        }
+        if (!limiting) {
+            restartFloorPeriod();
+        } else if (atFloor) {
+            floorPeriodNanos += intervalNanos;
+            floorMinLatencyNanos = Math.min(floorMinLatencyNanos, latencyNanos);
+            if (floorPeriodNanos >= FLOOR_PERIOD_NANOS) {
+                baseLatencyNanos = floorMinLatencyNanos;
+            }
+        }
+    }
+
+    private void restartFloorPeriod() {
+        floorPeriodNanos = 0;
+        floorMinLatencyNanos = Double.POSITIVE_INFINITY;
+    }
+
+    private void moveBaseLatency(double latencyNanos, double weight) {
+        baseLatencyNanos += (latencyNanos - baseLatencyNanos) * Math.min(1, weight);
     }
 }

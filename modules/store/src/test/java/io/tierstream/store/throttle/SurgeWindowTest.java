@@ -35,6 +35,27 @@ class SurgeWindowTest {
         assertThat(window.getBytes()).isEqualTo((32 << 20) / 10);
     }
 
+    @Test
+    void growsAgainWhenShrinkingDoesNotLowerLatency() {
+        window.recordInterval(1e6, INTERVAL_NANOS, false);
+
+        runIntervals(50, 15e6);
+
+        assertThat(window.getBytes()).isEqualTo(16 << 20);
+    }
+
+    @Test
+    void staysSmallWhileOversizedRequestsCauseLatency() {
+        window.recordInterval(1e6, INTERVAL_NANOS, false);
+
+        for (int index = 0; index < 50; index++) {
+            window.recordRequest(4 << 20);
+            runIntervals(1, 15e6);
+        }
+
+        assertThat(window.getBytes()).isLessThan(1 << 20);
+    }
+
     private void runIntervals(int count, double latencyNanos) {
         for (int index = 0; index < count; index++) {
             window.recordInterval(latencyNanos, INTERVAL_NANOS, true);
