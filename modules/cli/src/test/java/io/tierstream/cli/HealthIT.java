@@ -24,6 +24,7 @@ class HealthIT {
     @Test
     void reportsAnOutageOfTheObjectStoreUntilItEnds() throws IOException {
         commands.runCommand("stream create fleet");
+        commands.runCommand("stream create other");
         commands.runWithInput("append fleet --key truck", "first\n").assertStatus(0);
         commands.runCommand("stream flush fleet");
         JsonNode node = waitForHealth(true).path("nodes").get(0);
@@ -36,7 +37,8 @@ class HealthIT {
             assertThat(problem.path("code").asText()).isEqualTo("object_store_failing");
             assertThat(problem.path("node_id").asInt()).isEqualTo(1);
             var http = new HttpCaller(client, node.path("http_url").asText(), null);
-            assertThat(http.sendRequest("GET /readyz", "").statusCode()).isEqualTo(503);
+            assertThat(http.sendRequest("GET /readyz", "").statusCode()).isEqualTo(200);
+            commands.runWithInput("append other --key truck", "second\n").assertStatus(0);
             assertThat(http.fetchText("GET /metrics", ""))
                     .contains("tierstream_healthy 0", "tierstream_node_problems{code=\"object_store_failing\"} 1");
             assertThat(reader.errorReader(UTF_8).readLine()).contains("waiting", "object_store_failing on node 1");

@@ -19,6 +19,7 @@ import io.tierstream.protocol.model.ClusterView.Ownership;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.NodeInfo;
 import io.tierstream.protocol.model.Problem;
+import io.tierstream.protocol.model.ProblemCode;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.text.JsonReports;
@@ -104,12 +105,13 @@ final class NodeMonitor {
         if (!state.equals("up")) {
             throw new TierstreamException(ErrorCode.UNAVAILABLE, "the node has state=" + state);
         }
+        List<Integer> containerIds = listOwnContainers();
         for (Problem problem : listOwnProblems()) {
-            if (problem.code().failsReadiness()) {
+            if (failsReadiness(problem.code(), !containerIds.isEmpty())) {
                 throw new TierstreamException(ErrorCode.UNAVAILABLE, JsonReports.formatProblem(problem));
             }
         }
-        return Futures.collectResults(listOwnContainers().stream()
+        return Futures.collectResults(containerIds.stream()
                 .map(containerId -> getCluster()
                         .callContainer(containerId, new GetStreamTotals(NO_STREAM), StreamTotals.class)
                         .exceptionally(_ -> {
@@ -118,6 +120,14 @@ final class NodeMonitor {
                                     "containerId=%d is recovering or has no journal majority".formatted(containerId));
                         }))
                 .toList());
+    }
+
+    /**
+     * The controller takes the containers from a store that alone cannot reach the object store. In an outage of the whole
+     * object store they stay and accept appends, which a load balancer must keep sending.
+     */
+    private static boolean failsReadiness(ProblemCode code, boolean ownsContainers) {
+        return code == ProblemCode.BUCKET_DIVERGED || (code == ProblemCode.OBJECT_STORE_FAILING && !ownsContainers);
     }
 
     private CompletableFuture<byte[]> fetchMetrics() {
