@@ -24,10 +24,14 @@ final class ContainerPlanner {
     private final List<Ownership> containers;
     private final Map<Integer, Store> stores = new TreeMap<>();
 
-    private record Store(NodeInfo node, List<Integer> containerIds) {
+    record Store(NodeInfo node, List<Integer> containerIds) {
         /** Returns the containers per unit of capacity after adding {@code delta} containers. */
         double getUtilization(int delta) {
             return (double) (containerIds.size() + delta) / node.containerCapacity();
+        }
+
+        int countSegments(IntUnaryOperator segmentCounts) {
+            return containerIds.stream().mapToInt(segmentCounts::applyAsInt).sum();
         }
     }
 
@@ -81,9 +85,9 @@ final class ContainerPlanner {
         return assignments;
     }
 
-    /** Returns one move to a store that satisfies {@code isStable}, or null when no move improves the balance. */
+    /** Returns the stores between which a move would improve the balance, or null. The target satisfies {@code isStable}. */
     @Nullable
-    Assignment planBalancingMove(Predicate<NodeInfo> isStable, IntUnaryOperator segmentCounts) {
+    Imbalance findImbalance(Predicate<NodeInfo> isStable) {
         Store target = stores.values().stream()
                 .filter(store -> isStable.test(store.node))
                 .min(Comparator.comparingDouble(store -> store.getUtilization(1)))
@@ -92,21 +96,18 @@ final class ContainerPlanner {
             return null;
         }
         Store source = Collections.max(stores.values(), Comparator.comparingDouble(store -> store.getUtilization(0)));
-        return target.getUtilization(1) < source.getUtilization(0)
-                ? new Assignment(selectContainer(source, target, segmentCounts), target.node.nodeId())
-                : null;
+        return target.getUtilization(1) < source.getUtilization(0) ? new Imbalance(source, target) : null;
     }
 
-    /** Load is packed into few containers, so this takes the one that best evens out the two stores' segments. */
-    private static int selectContainer(Store source, Store target, IntUnaryOperator segmentCounts) {
-        int difference =
-                source.containerIds.stream().mapToInt(segmentCounts::applyAsInt).sum()
-                        - target.containerIds.stream()
-                                .mapToInt(segmentCounts::applyAsInt)
-                                .sum();
-        return Collections.min(
-                source.containerIds.reversed(),
-                Comparator.<Integer>comparingInt(id -> Math.abs(difference - 2 * segmentCounts.applyAsInt(id)))
-                        .thenComparingInt(segmentCounts::applyAsInt));
+    record Imbalance(Store source, Store target) {
+        /** Load is packed into few containers, so this moves the one that best evens out the two stores' segments. */
+        Assignment planMove(IntUnaryOperator segmentCounts) {
+            int difference = source.countSegments(segmentCounts) - target.countSegments(segmentCounts);
+            int containerId = Collections.min(
+                    source.containerIds.reversed(),
+                    Comparator.<Integer>comparingInt(id -> Math.abs(difference - 2 * segmentCounts.applyAsInt(id)))
+                            .thenComparingInt(segmentCounts::applyAsInt));
+            return new Assignment(containerId, target.node.nodeId());
+        }
     }
 }

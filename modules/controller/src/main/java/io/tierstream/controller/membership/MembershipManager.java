@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -82,11 +81,8 @@ public final class MembershipManager {
                 planner.planRequiredAssignments(new UnreachableContainers(cluster, detector)::contains);
         boolean drainInSteps = drainScheduler.isDrainInSteps(view, changedMembers, detector.getClockNanos());
         if (changedMembers.isEmpty() && assignments.isEmpty()) {
-            Map<Integer, Integer> segmentCounts = countSegments(view);
-            Assignment move = planner.planBalancingMove(
-                    node -> isStable(node, liveSessions.get(node.nodeId())),
-                    containerId -> segmentCounts.getOrDefault(containerId, 0));
-            if (move == null || !areAllContainersReady(view)) {
+            Assignment move = planBalancingMove(view, planner, liveSessions);
+            if (move == null) {
                 return;
             }
             assignments = List.of(move);
@@ -94,7 +90,7 @@ public final class MembershipManager {
         boolean voluntary = changedMembers.stream().allMatch(member -> member.state() == NodeState.DRAINING)
                 && assignments.stream().allMatch(move -> hasWorkingOwner(view, move.containerId(), liveSessions));
         if (drainInSteps && voluntary) {
-            if (!areAllContainersReady(view)) {
+            if (!areAllContainersReady(view, detector.getContainerStatuses(view))) {
                 return;
             }
             if (!assignments.isEmpty()) {
@@ -155,17 +151,23 @@ public final class MembershipManager {
                 && upNanos >= config.rebalanceDelay().toNanos();
     }
 
-    private Map<Integer, Integer> countSegments(ClusterView view) {
-        return detector.getContainerStatuses(view).stream()
-                .collect(Collectors.toMap(ContainerStatus::containerId, ContainerStatus::segmentCount, Integer::sum));
+    private @Nullable Assignment planBalancingMove(
+            ClusterView view, ContainerPlanner planner, Map<Integer, NodeSession> liveSessions) {
+        ContainerPlanner.Imbalance imbalance =
+                planner.findImbalance(node -> isStable(node, liveSessions.get(node.nodeId())));
+        if (imbalance == null) {
+            return null;
+        }
+        List<ContainerStatus> statuses = detector.getContainerStatuses(view);
+        return areAllContainersReady(view, statuses)
+                ? imbalance.planMove(containerId -> statuses.get(containerId).segmentCount())
+                : null;
     }
 
     /** A moved container is not ready in its new epoch at first, so balancing moves happen one at a time. */
-    private boolean areAllContainersReady(ClusterView view) {
-        long readyCount = detector.getContainerStatuses(view).stream()
-                .filter(ContainerStatus::ready)
-                .count();
-        return readyCount == view.containers().size();
+    private static boolean areAllContainersReady(ClusterView view, List<ContainerStatus> statuses) {
+        return statuses.stream().filter(ContainerStatus::ready).count()
+                == view.containers().size();
     }
 
     private void submitUpdate(UpdateCluster update) {
