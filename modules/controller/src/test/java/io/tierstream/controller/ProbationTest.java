@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.protocol.message.ControllerMessage.ClusterStatus;
 import io.tierstream.protocol.message.ControllerMessage.GetClusterStatus;
+import io.tierstream.protocol.message.ControllerMessage.Probation;
 import io.tierstream.protocol.model.ProblemCode;
 import io.tierstream.protocol.model.WorkReport;
 import io.tierstream.protocol.model.WorkReport.Commits;
@@ -93,13 +94,67 @@ class ProbationTest {
 
     @Test
     void failingUploadsCountOnlyOnceAnotherStoreHasUploaded() {
-        victim.work = new WorkReport(Commits.IDLE, Requests.IDLE, new Requests(10_000, 20_000));
-        cluster.getLeader().work = new WorkReport(Commits.IDLE, Requests.IDLE, new Requests(0, 11_000));
+        victim.work = createUploadReport(10_000, 20_000, 0);
+        cluster.getLeader().work = createUploadReport(0, 11_000, 0);
         assertViewIsStable();
 
-        cluster.getLeader().work = new WorkReport(Commits.IDLE, Requests.IDLE, new Requests(0, 9_000));
+        cluster.getLeader().work = createUploadReport(0, 9_000, 0);
         assertThat(cluster.runUntil(() -> cluster.countContainers(victim) == 0))
                 .isBetween(Duration.ofSeconds(3), Duration.ofSeconds(4));
+    }
+
+    @Test
+    void uploadTimeoutsOfSaturatedObjectStoreCauseNoProbation() {
+        cluster.nodes.values().forEach(node -> node.work = createUploadReport(0, 1000, 25_000));
+        victim.work = createUploadReport(10_000, 40_000, 30_000);
+        assertViewIsStable();
+
+        // After a restart, a store's uploads are recent, although they are as slow as before.
+        cluster.nodes.values().forEach(node -> node.work = createUploadReport(0, 1000, 2000));
+        victim.work = createUploadReport(40_000, 70_000, 30_000);
+        assertThat(cluster.runUntil(() -> cluster.countContainers(victim) == 0))
+                .isBetween(Duration.ofSeconds(15), Duration.ofSeconds(20));
+    }
+
+    @Test
+    void staleReportDuringTrialStartsNoProbation() {
+        TestNode store = cluster.startNode(4);
+        cluster.awaitBalancedOwnership();
+        startProbation(store);
+        cluster.world.runFor(Duration.ofSeconds(1));
+        victim.process.pause();
+        cluster.runUntil(() -> cluster.countContainers(store) > 0);
+        victim.process.resume();
+
+        for (int second = 0; second < 20; second++) {
+            cluster.world.runFor(Duration.ofSeconds(1));
+            assertThat(cluster.countContainers(store)).isPositive();
+        }
+    }
+
+    @Test
+    void adoptedProbationIsNotEndedEarlyForAnother() {
+        TestNode reporter = cluster.startNode(4);
+        TestNode other = cluster.startNode(5);
+        cluster.awaitBalancedOwnership();
+        for (int repetition = 0; repetition < 2; repetition++) {
+            startProbation(victim);
+            cluster.world.runFor(Duration.ofSeconds(45));
+        }
+        long periodNanos = Duration.ofSeconds(15).toNanos();
+        reporter.agent.setProbations(List.of(new Probation(
+                victim.info.nodeId(), victim.info.incarnation(), 3, "slow", true, periodNanos, periodNanos)));
+        cluster.runUntil(() -> cluster.countContainers(victim) == 0);
+        reporter.agent.setProbations(List.of());
+
+        reporter.work = SLOW;
+        other.work = SLOW;
+        cluster.world.runFor(Duration.ofSeconds(10));
+        assertThat(cluster.countContainers(victim)).isZero();
+    }
+
+    private static WorkReport createUploadReport(long failingMillis, long successAgeMillis, long pendingMillis) {
+        return new WorkReport(Commits.IDLE, Requests.IDLE, new Requests(failingMillis, successAgeMillis, pendingMillis));
     }
 
     private void assertViewIsStable() {

@@ -34,9 +34,6 @@ public final class ProbationTracker {
     /** A store without containers, such as one that has just started, may have a symptom for this long. */
     private static final long WARM_UP_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-    /** Two voters would otherwise adopt the end of a probation from each other indefinitely. */
-    private static final long MIN_ADOPTED_NANOS = TimeUnit.SECONDS.toNanos(2);
-
     /** The time after which a symptom that has ended is forgotten, at most. */
     private static final long MAX_SYMPTOM_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -57,6 +54,9 @@ public final class ProbationTracker {
 
         /** Grows while the store has a symptom and shrinks while it has none, so that a brief gap does not reset it. */
         long symptomNanos;
+
+        /** The sequence of the present or last probation, or 0. */
+        long sequence;
 
         /** The reason for the present or last probation, or empty. */
         String cause = "";
@@ -134,6 +134,7 @@ public final class ProbationTracker {
                 probations.add(new Probation(
                         nodeId,
                         store.incarnation,
+                        store.sequence,
                         store.cause,
                         store.slow,
                         store.periodNanos,
@@ -209,7 +210,8 @@ public final class ProbationTracker {
         if (store.symptomNanos < symptom.minNanos) {
             return;
         }
-        if (isOnProbation(store)) {
+        // A store on trial has had its probation ended by the leader, even if this voter lags, so the symptom is a relapse.
+        if (isOnProbation(store) && nowNanos >= store.trialEndNanos) {
             store.endNanos = nowNanos + store.periodNanos;
         } else if (store.symptomNanos >= WARM_UP_NANOS
                 || view.containers().stream().anyMatch(container -> container.nodeId() == nodeId)) {
@@ -217,46 +219,35 @@ public final class ProbationTracker {
         }
     }
 
+    /** A voter that lags still reports a probation that this one has ended, so only a later one is adopted. */
     private void adoptProbation(Probation probation) {
         Store store = stores.get(probation.nodeId());
         if (store != null
                 && store.incarnation == probation.incarnation()
-                && probation.remainingNanos() > MIN_ADOPTED_NANOS
-                && !isOnProbation(store)
-                && !isLimitReached()) {
-            // A voter that lags still has the previous probation, which must not shorten the period or undo its
-            // doubling.
-            long ownPeriodNanos = !isRepeated(store)
-                    ? 0
-                    : nowNanos < store.trialEndNanos ? getDoubledPeriod(store) : store.periodNanos;
+                && probation.sequence() > store.sequence
+                && hasSpaceFor(store)) {
+            store.sequence = probation.sequence();
             store.cause = probation.cause();
             store.slow = probation.slow();
-            store.periodNanos = Math.max(probation.periodNanos(), ownPeriodNanos);
-            store.endNanos =
-                    nowNanos + (nowNanos < store.trialEndNanos ? store.periodNanos : probation.remainingNanos());
+            store.periodNanos = probation.periodNanos();
+            store.endNanos = nowNanos + probation.remainingNanos();
             store.trialEndNanos = nowNanos;
         }
     }
 
-    private boolean isRepeated(Store store) {
-        return !store.cause.isEmpty() && nowNanos - store.endNanos < HISTORY_NANOS;
-    }
-
-    private static long getDoubledPeriod(Store store) {
-        return Math.min(2 * store.periodNanos, MAX_PERIOD_NANOS);
-    }
-
     /** Half of the stores keep their containers, so that probation cannot overload the rest. */
-    private boolean isLimitReached() {
-        return stores.values().stream().filter(this::isOnProbation).count() >= stores.size() / 2;
+    private boolean hasSpaceFor(Store store) {
+        return isOnProbation(store) || stores.values().stream().filter(this::isOnProbation).count() < stores.size() / 2;
     }
 
     private void startProbation(int nodeId, Store store, Symptom cause) {
         store.trialEndNanos = nowNanos;
-        if (isLimitReached() && !endOneProbation()) {
+        if (!hasSpaceFor(store) && !endOneProbation()) {
             return;
         }
-        store.periodNanos = isRepeated(store) ? getDoubledPeriod(store) : FIRST_PERIOD_NANOS;
+        boolean repeated = store.sequence > 0 && nowNanos - store.endNanos < HISTORY_NANOS;
+        store.sequence++;
+        store.periodNanos = repeated ? Math.min(2 * store.periodNanos, MAX_PERIOD_NANOS) : FIRST_PERIOD_NANOS;
         store.endNanos = nowNanos + store.periodNanos;
         store.cause = cause.description;
         store.slow = cause != Symptom.OBJECT_STORE;

@@ -11,7 +11,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the stores that fail at work which the others complete. Overload, or an outage of the whole
+ * Finds the stores that fail at work which the others complete. Overload, or an outage or saturation of the whole
  * object store, affects most stores alike, and so gives no symptom.
  */
 final class WorkComparison {
@@ -28,11 +28,18 @@ final class WorkComparison {
     /** After an overload, the stores and replicas finish their backlogs at different times. */
     private static final long OVERLOAD_RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+    /** Well below the timeout of an upload, which one store reaches before the others. */
+    private static final long SLOW_UPLOAD_MILLIS = 10_000;
+
+    /** Covers the time in which a restarted store has only recent uploads, which are not known to be slow yet. */
+    private static final long SLOW_UPLOAD_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(15);
+
     private final Set<Integer> laggingNodeIds = new HashSet<>();
     private Collection<WorkReport> reports = List.of();
     private long timeNanos;
     private double peakBytesPerSecond;
     private long overloadEndNanos;
+    private long slowUploadEndNanos;
     private long readSuccessAgeMillis;
     private long writeSuccessAgeMillis;
     private int promptStoreCount;
@@ -74,7 +81,11 @@ final class WorkComparison {
             overloadEndNanos = nowNanos + OVERLOAD_RECOVERY_NANOS;
         }
         readSuccessAgeMillis = findSuccessAgeMillis(WorkReport::objectReads);
-        writeSuccessAgeMillis = findSuccessAgeMillis(WorkReport::objectWrites);
+        if (reports.stream().filter(WorkComparison::hasSlowUploads).count() > reports.size() / 2) {
+            slowUploadEndNanos = nowNanos + SLOW_UPLOAD_MEMORY_NANOS;
+        }
+        // A saturated object store completes an occasional upload, which says nothing about the stores that time out.
+        writeSuccessAgeMillis = nowNanos < slowUploadEndNanos ? Long.MAX_VALUE : findSuccessAgeMillis(WorkReport::objectWrites);
     }
 
     /** {@code recovering} says whether the store has yet to recover a container that it received from a running store. */
@@ -107,6 +118,10 @@ final class WorkComparison {
 
     private static boolean isSlow(WorkReport report) {
         return report.commits().delayMillis() >= SLOW_COMMIT_MILLIS;
+    }
+
+    private static boolean hasSlowUploads(WorkReport report) {
+        return report.objectWrites().failingMillis() > 0 || report.objectWrites().pendingMillis() >= SLOW_UPLOAD_MILLIS;
     }
 
     private static boolean isPrompt(WorkReport report) {

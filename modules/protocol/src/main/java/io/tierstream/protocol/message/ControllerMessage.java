@@ -70,10 +70,11 @@ public sealed interface ControllerMessage extends Message {
     /**
      * A store that must own no containers.
      *
+     * @param sequence counts the probations of this incarnation, so that a voter recognizes one that it has already ended
      * @param slow whether the cause would slow a controller leader too
      * @param periodNanos the time without symptoms after which the probation ends
      */
-    record Probation(int nodeId, long incarnation, String cause, boolean slow, long periodNanos, long remainingNanos) {}
+    record Probation(int nodeId, long incarnation, long sequence, String cause, boolean slow, long periodNanos, long remainingNanos) {}
 
     /** Asks any node for its possibly stale view. The result is {@link View}. */
     @TypeId(102)

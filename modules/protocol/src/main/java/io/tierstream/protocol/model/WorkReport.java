@@ -22,8 +22,9 @@ public record WorkReport(Commits commits, Requests objectReads, Requests objectW
      *
      * @param failingMillis for how long none has succeeded although some were sent; 0 until that is a problem
      * @param successAgeMillis the time since one succeeded, or {@link Long#MAX_VALUE}
+     * @param pendingMillis the age of the oldest upload that has not ended; 0 for reads
      */
-    public record Requests(long failingMillis, long successAgeMillis) {
-        public static final Requests IDLE = new Requests(0, Long.MAX_VALUE);
+    public record Requests(long failingMillis, long successAgeMillis, long pendingMillis) {
+        public static final Requests IDLE = new Requests(0, Long.MAX_VALUE, 0);
     }
 }

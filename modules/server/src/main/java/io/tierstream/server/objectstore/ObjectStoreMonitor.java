@@ -8,7 +8,9 @@ import io.tierstream.protocol.runtime.Completions;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.ObjectStore;
 import io.tierstream.protocol.runtime.ProblemRegistry;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -35,11 +37,14 @@ public final class ObjectStoreMonitor implements ObjectStore {
     private final ObjectStore delegate;
     private final EventLoop loop;
     private final ProblemRegistry.Reporter reporter;
+
+    /** The start time of each upload that has not ended, oldest first. */
+    private final SequencedMap<Object, Long> pendingWrites = new LinkedHashMap<>();
+
     private long clockMillis;
     private int pendingProbeCount;
     private long successMillis = NEVER;
     private @Nullable String error;
-    private int pendingWriteCount;
     private long writeSuccessMillis = NEVER;
     private long firstWriteFailureMillis;
     private long lastWriteFailureMillis;
@@ -58,13 +63,16 @@ public final class ObjectStoreMonitor implements ObjectStore {
         long silenceMillis = clockMillis - Math.max(successMillis, 0) - PROBE_INTERVAL_MILLIS;
         boolean starting = successMillis == NEVER && error == null;
         boolean failing = silenceMillis >= (starting ? FIRST_ANSWER_TIMEOUT_MILLIS : MAX_FAILING_MILLIS);
-        return new Requests(failing ? silenceMillis : 0, getAgeMillis(successMillis));
+        return new Requests(failing ? silenceMillis : 0, getAgeMillis(successMillis), 0);
     }
 
-    /** An upload that is only slow does not count, since a saturated object store has those. */
+    /** An upload that is only slow does not count as failing, since a saturated object store has those. */
     public Requests getWrites() {
         boolean failing = writeError != null && lastWriteFailureMillis - firstWriteFailureMillis >= MAX_FAILING_MILLIS;
-        return new Requests(failing ? clockMillis - firstWriteFailureMillis : 0, getAgeMillis(writeSuccessMillis));
+        return new Requests(
+                failing ? clockMillis - firstWriteFailureMillis : 0,
+                getAgeMillis(writeSuccessMillis),
+                pendingWrites.isEmpty() ? 0 : clockMillis - pendingWrites.firstEntry().getValue());
     }
 
     public void stop() {
@@ -129,7 +137,7 @@ public final class ObjectStoreMonitor implements ObjectStore {
                 && (clockMillis % PROBE_INTERVAL_MILLIS == 0 || (error != null && pendingProbeCount == 0))) {
             sendProbe();
         }
-        if (pendingWriteCount == 0 && clockMillis - lastWriteFailureMillis > MAX_FAILING_MILLIS) {
+        if (pendingWrites.isEmpty() && clockMillis - lastWriteFailureMillis > MAX_FAILING_MILLIS) {
             writeError = null; // Nothing retries the upload any more.
         }
         if (getReads().failingMillis() > 0) {
@@ -166,9 +174,10 @@ public final class ObjectStoreMonitor implements ObjectStore {
     }
 
     private <T> CompletableFuture<T> observeWrite(CompletableFuture<T> request) {
-        loop.execute(() -> pendingWriteCount++);
+        var write = new Object();
+        loop.execute(() -> pendingWrites.put(write, clockMillis));
         var _ = request.whenComplete((_, failure) -> loop.execute(() -> {
-            pendingWriteCount--;
+            pendingWrites.remove(write);
             if (failure == null) {
                 writeSuccessMillis = clockMillis;
                 writeError = null;
