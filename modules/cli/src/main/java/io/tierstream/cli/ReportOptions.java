@@ -47,8 +47,8 @@ final class ReportOptions {
     private static void printTables(Map<String, @Nullable Object> fields) {
         fields.remove("timeline");
         Object outliers = fields.remove("server_outliers");
-        Object disturbances = fields.remove("disturbances");
-        for (String name : List.of("windows", "stages", "trials")) {
+        List<@Nullable Object> verdictTables = Arrays.asList(fields.remove("disturbances"), fields.remove("targets"));
+        for (String name : List.of("windows", "stages", "trials", "phases")) {
             printRows(fields.remove(name));
         }
         Output.printTable(fields.entrySet().stream()
@@ -58,9 +58,11 @@ final class ReportOptions {
             System.out.println();
             lines.forEach(System.out::println);
         }
-        if (disturbances != null) {
-            System.out.println();
-            printRows(disturbances);
+        for (Object table : verdictTables) {
+            if (table != null) {
+                System.out.println();
+                printRows(table);
+            }
         }
     }
 

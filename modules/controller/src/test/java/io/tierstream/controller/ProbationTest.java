@@ -154,7 +154,8 @@ class ProbationTest {
     }
 
     private static WorkReport createUploadReport(long failingMillis, long successAgeMillis, long pendingMillis) {
-        return new WorkReport(Commits.IDLE, Requests.IDLE, new Requests(failingMillis, successAgeMillis, pendingMillis));
+        return new WorkReport(
+                Commits.IDLE, Requests.IDLE, new Requests(failingMillis, successAgeMillis, pendingMillis));
     }
 
     private void assertViewIsStable() {

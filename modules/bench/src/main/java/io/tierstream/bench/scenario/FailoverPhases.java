@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The faults of a failover run, and the stall during each. A cap on the object store's write bandwidth builds the backlog,
@@ -49,6 +50,8 @@ final class FailoverPhases {
 
     private static final long DEFAULT_WINDOW_BYTES = 64 << 20;
 
+    private static final int OUTSIDE_FAULTS_P99_TARGET_MILLIS = 20;
+
     private final FaultControl faults;
     private final RunClock clock;
     private final FailoverScale scale;
@@ -56,14 +59,21 @@ final class FailoverPhases {
     private final List<Phase> phases = new ArrayList<>();
 
     private enum Kind {
-        GRACEFUL_STOP,
+        GRACEFUL_STOP(250),
         /** A restart or a resumption, until the node has its share of the containers again. */
-        RETURN,
-        KILL,
-        PAUSE,
-        LEADER_KILL,
+        RETURN(250),
+        KILL(500),
+        PAUSE(1500),
+        LEADER_KILL(1500),
         /** The object store accepts the backlog at full speed, which is read back from the journals. */
-        DRAIN;
+        DRAIN(null);
+
+        /** The longest stall that meets the target, or null without a target. */
+        final @Nullable Integer targetMillis;
+
+        Kind(@Nullable Integer targetMillis) {
+            this.targetMillis = targetMillis;
+        }
 
         String getName() {
             return name().toLowerCase(Locale.ROOT);
@@ -108,7 +118,7 @@ final class FailoverPhases {
         drainBacklog();
     }
 
-    /** Adds the stall of each phase, and the latencies of the other seconds in [{@code fromSecond}, {@code toSecond}). */
+    /** Adds the stall of each phase, the latencies of the other seconds in [{@code fromSecond}, {@code toSecond}), and verdicts. */
     void addFigures(Report report, LatencyRecorder latencies, long fromSecond, long toSecond) {
         Map<Kind, Double> stallsByKind = new EnumMap<>(Kind.class);
         List<Map<String, Object>> rows = new ArrayList<>();
@@ -117,14 +127,17 @@ final class FailoverPhases {
             stallsByKind.merge(phase.kind, during.maxMillis(), Math::max);
             rows.add(describePhase(phase, during));
         }
-        stallsByKind.forEach((kind, millis) -> report.putDecimal(kind.getName() + "_stall_ms", millis));
+        var verdicts = new TargetVerdicts(report);
+        stallsByKind.forEach(
+                (kind, millis) -> verdicts.putFigure(kind.getName() + "_stall_ms", millis, kind.targetMillis));
         LongPredicate isOutside = second -> second >= fromSecond
                 && second < toSecond
                 && phases.stream().noneMatch(phase -> second >= phase.startSecond && second < phase.endSecond);
         Latencies outside = latencies.getLatencies(isOutside);
-        report.putDecimal("outside_faults_p99_ms", outside.p99Millis());
+        verdicts.putFigure("outside_faults_p99_ms", outside.p99Millis(), OUTSIDE_FAULTS_P99_TARGET_MILLIS);
         report.putDecimal("outside_faults_max_ms", outside.maxMillis());
         report.put("phases", rows);
+        verdicts.putVerdicts();
     }
 
     private static Map<String, Object> describePhase(Phase phase, Latencies during) {

@@ -210,7 +210,8 @@ public final class ProbationTracker {
         if (store.symptomNanos < symptom.minNanos) {
             return;
         }
-        // A store on trial has had its probation ended by the leader, even if this voter lags, so the symptom is a relapse.
+        // A store on trial has had its probation ended by the leader, even if this voter lags, so the symptom is a
+        // relapse.
         if (isOnProbation(store) && nowNanos >= store.trialEndNanos) {
             store.endNanos = nowNanos + store.periodNanos;
         } else if (store.symptomNanos >= WARM_UP_NANOS
@@ -237,7 +238,8 @@ public final class ProbationTracker {
 
     /** Half of the stores keep their containers, so that probation cannot overload the rest. */
     private boolean hasSpaceFor(Store store) {
-        return isOnProbation(store) || stores.values().stream().filter(this::isOnProbation).count() < stores.size() / 2;
+        return isOnProbation(store)
+                || stores.values().stream().filter(this::isOnProbation).count() < stores.size() / 2;
     }
 
     private void startProbation(int nodeId, Store store, Symptom cause) {

@@ -85,7 +85,8 @@ final class WorkComparison {
             slowUploadEndNanos = nowNanos + SLOW_UPLOAD_MEMORY_NANOS;
         }
         // A saturated object store completes an occasional upload, which says nothing about the stores that time out.
-        writeSuccessAgeMillis = nowNanos < slowUploadEndNanos ? Long.MAX_VALUE : findSuccessAgeMillis(WorkReport::objectWrites);
+        writeSuccessAgeMillis =
+                nowNanos < slowUploadEndNanos ? Long.MAX_VALUE : findSuccessAgeMillis(WorkReport::objectWrites);
     }
 
     /** {@code recovering} says whether the store has yet to recover a container that it received from a running store. */
@@ -121,7 +122,8 @@ final class WorkComparison {
     }
 
     private static boolean hasSlowUploads(WorkReport report) {
-        return report.objectWrites().failingMillis() > 0 || report.objectWrites().pendingMillis() >= SLOW_UPLOAD_MILLIS;
+        return report.objectWrites().failingMillis() > 0
+                || report.objectWrites().pendingMillis() >= SLOW_UPLOAD_MILLIS;
     }
 
     private static boolean isPrompt(WorkReport report) {

@@ -26,7 +26,8 @@ class ContainerPlannerTest {
         int[] segmentCounts = {firstCount, secondCount, 0, 0};
 
         var move = new ContainerPlanner(members, containers, _ -> false)
-                .findImbalance(_ -> true).planMove(id -> segmentCounts[id]);
+                .findImbalance(_ -> true)
+                .planMove(id -> segmentCounts[id]);
 
         assertThat(move.containerId()).isEqualTo(expectedId);
         assertThat(move.nodeId()).isEqualTo(2);

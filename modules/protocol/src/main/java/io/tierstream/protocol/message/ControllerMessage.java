@@ -74,7 +74,14 @@ public sealed interface ControllerMessage extends Message {
      * @param slow whether the cause would slow a controller leader too
      * @param periodNanos the time without symptoms after which the probation ends
      */
-    record Probation(int nodeId, long incarnation, long sequence, String cause, boolean slow, long periodNanos, long remainingNanos) {}
+    record Probation(
+            int nodeId,
+            long incarnation,
+            long sequence,
+            String cause,
+            boolean slow,
+            long periodNanos,
+            long remainingNanos) {}
 
     /** Asks any node for its possibly stale view. The result is {@link View}. */
     @TypeId(102)

@@ -72,7 +72,9 @@ public final class ObjectStoreMonitor implements ObjectStore {
         return new Requests(
                 failing ? clockMillis - firstWriteFailureMillis : 0,
                 getAgeMillis(writeSuccessMillis),
-                pendingWrites.isEmpty() ? 0 : clockMillis - pendingWrites.firstEntry().getValue());
+                pendingWrites.isEmpty()
+                        ? 0
+                        : clockMillis - pendingWrites.firstEntry().getValue());
     }
 
     public void stop() {
