@@ -182,11 +182,11 @@ public final class OperationDriver {
             Handoff page = result.handoff();
             entries.addAll(page.writerEntries());
             int horizon = Math.max(earlierHorizon, page.expiryHorizon());
-            if (result.resumeAfterWriterId() == null) {
+            if (result.nextHash() == null) {
                 callback.accept(
                         new Handoff(page.segmentId(), page.lastAppendTimeMicros(), entries, page.partition(), horizon));
             } else {
-                var request = new GetHandoffPage(page.segmentId(), result.resumeAfterWriterId());
+                var request = new GetHandoffPage(page.segmentId(), result.nextHash());
                 collectHandoff(operation, new Step(step.containerId, request), entries, horizon, callback);
             }
         });

@@ -36,16 +36,16 @@ public sealed interface SegmentMessage extends Message {
     record SealSegment(long segmentId, List<SegmentInfo> successors) implements SegmentMessage {}
 
     /**
-     * A handoff with one page of its writer entries.
+     * A handoff with one page of its writer entries. Only the last has the partition state.
      *
-     * @param resumeAfterWriterId the argument of the {@link GetHandoffPage} for the next page, or null after the last
+     * @param nextHash the argument of the {@link GetHandoffPage} for the next page, or null after the last
      */
     @TypeId(72)
-    record SegmentSealed(Handoff handoff, @Nullable String resumeAfterWriterId) implements SegmentMessage {}
+    record SegmentSealed(Handoff handoff, @Nullable Long nextHash) implements SegmentMessage {}
 
-    /** Continues the handoff of a sealed segment with greater writer ids. The result is {@link SegmentSealed}. */
+    /** Continues the handoff of a sealed segment from a hash of writer ids on. The result is {@link SegmentSealed}. */
     @TypeId(88)
-    record GetHandoffPage(long segmentId, String afterWriterId) implements SegmentMessage {}
+    record GetHandoffPage(long segmentId, long firstHash) implements SegmentMessage {}
 
     /**
      * Gives a pending segment the writer entries that do not fit in its {@link ActivateSegment}; has no effect on any other.

@@ -16,8 +16,8 @@ public record Handoff(
         List<WriterEntry> writerEntries,
         @Nullable PartitionState partition,
         int expiryHorizon) {
-    /** The size at which writer entries, whose number has no limit, continue in another message. */
-    public static final int PAGE_BYTES = 4 << 20;
+    /** The size at which writer entries, whose number has no limit, continue in another message. A page takes a loop about 2 ms. */
+    public static final int PAGE_BYTES = 128 << 10;
 
     /** Creates the handoff of a stream that is not partitioned. */
     public Handoff(long segmentId, long lastAppendTimeMicros, List<WriterEntry> writerEntries) {

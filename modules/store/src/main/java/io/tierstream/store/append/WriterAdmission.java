@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 /** Bounds a container's writer state: removes expired entries, and refuses new writers while the node has too many. */
 final class WriterAdmission {
     private static final long EXPIRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-    private static final long EXPIRY_STEP_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
-    private static final int SLOTS_PER_EXPIRY_STEP = 8192;
+    private static final long EXPIRY_STEP_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final int SLOTS_PER_EXPIRY_STEP = 2048;
 
     /** A problem outlasts its last refusal by this time, so that it does not flap between a writer's retries. */
     private static final long PROBLEM_DURATION_NANOS = TimeUnit.SECONDS.toNanos(2);

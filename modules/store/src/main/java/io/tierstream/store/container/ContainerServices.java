@@ -247,6 +247,8 @@ final class ContainerServices {
                                     catalog.awaitCurrentManifest(),
                                     _ -> sender.accept(new Success()),
                                     error -> sender.accept(Failure.of(error))));
+                case SegmentMessage.WriteCheckpoint _ ->
+                    truncator.writeOptionalCheckpoint(() -> checkedSender.accept(new Success()));
                 case Message body -> checkedSender.accept(executeRequest(body));
             }
         } catch (TierstreamException exception) {
@@ -291,7 +293,7 @@ final class ContainerServices {
             case ReleaseHandoff request -> runStep(() -> lifecycle.releaseHandoff(request.segmentId()));
             case UpdateStream request -> runStep(() -> lifecycle.updateStream(request.stream()));
             case SealSegment request -> lifecycle.sealSegment(request.segmentId(), request.successors());
-            case GetHandoffPage request -> lifecycle.getHandoffPage(request.segmentId(), request.afterWriterId());
+            case GetHandoffPage request -> lifecycle.getHandoffPage(request.segmentId(), request.firstHash());
             case InheritWriterEntries request ->
                 runStep(() -> lifecycle.inheritWriterEntries(request.segmentId(), request.writerEntries()));
             case GetSegmentTails request -> queries.getTails(request.segmentIds());
@@ -305,7 +307,6 @@ final class ContainerServices {
             case GetRetentionReport request -> retention.createReport(request);
             case ExpireStream request -> runStep(() -> retention.expireStream(request));
             case GroupRequest request -> groupService.executeRequest(request);
-            case SegmentMessage.WriteCheckpoint _ -> runStep(truncator::writeOptionalCheckpoint);
             case FlushStream request -> {
                 long endIndex = queries.getUntieredEndIndex(request.streamId());
                 tierer.closeWindowBelow(endIndex);

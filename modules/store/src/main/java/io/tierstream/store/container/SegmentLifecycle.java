@@ -7,6 +7,7 @@ import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Generations;
 import io.tierstream.protocol.model.Handoff;
 import io.tierstream.protocol.model.KeyRange;
+import io.tierstream.protocol.model.Limits;
 import io.tierstream.protocol.model.LineageMark;
 import io.tierstream.protocol.model.PartitionState;
 import io.tierstream.protocol.model.SegmentInfo;
@@ -26,8 +27,8 @@ import io.tierstream.store.state.StoreRecord.SegmentSealed;
 import io.tierstream.store.state.StoreRecord.StreamConfigured;
 import io.tierstream.store.state.StoreRecord.WriterEntriesInherited;
 import io.tierstream.store.state.StoredStream;
+import io.tierstream.store.state.WriterTable;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 
 /** The steps of a scaling operation in one container. Each is idempotent, and a delayed one cannot undo a later one. */
@@ -151,40 +152,30 @@ final class SegmentLifecycle {
                     .appendRecord(new StoreRecord.RetentionChanged(new RetentionRecord.SuccessorsReplaced(
                             segment.getStream().streamId(), segmentId, successors)));
         }
-        return getHandoffPage(segmentId, "");
+        return getHandoffPage(segmentId, 0);
     }
 
-    /** Pages end between writer ids, which every owner orders in the same way. */
-    SegmentMessage.SegmentSealed getHandoffPage(long segmentId, String afterWriterId) {
+    /** Pages end between hashes of writer ids, which are the same for every owner. */
+    SegmentMessage.SegmentSealed getHandoffPage(long segmentId, long firstHash) {
         Segment segment = context.state().findSegment(segmentId);
         if (segment == null || segment.getStatus() != Segment.Status.SEALED) {
             throw new TierstreamException(
                     ErrorCode.INVALID_ARGUMENT, "segmentId=%d is not sealed".formatted(segmentId));
         }
-        List<WriterEntry> entries = segment.collectWriterEntries(context.loop().getNanos()).stream()
-                .filter(entry -> entry.session().writerId().compareTo(afterWriterId) > 0)
-                .sorted(Comparator.comparing(entry -> entry.session().writerId()))
-                .toList();
-        int entryCount = 0;
-        String lastWriterId = afterWriterId;
-        for (long pageBytes = 0; entryCount < entries.size(); entryCount++) {
-            WriterEntry entry = entries.get(entryCount);
-            if (pageBytes >= Handoff.PAGE_BYTES && !entry.session().writerId().equals(lastWriterId)) {
-                break;
-            }
-            pageBytes += entry.estimateBytes();
-            lastWriterId = entry.session().writerId();
-        }
+        Limits.checkRange("firstHash", firstHash, 0, WriterTable.END_HASH - 1);
+        WriterTable.Page page = segment.collectWriterEntries(
+                firstHash, Handoff.PAGE_BYTES, context.loop().getNanos());
+        boolean last = page.endHash() == WriterTable.END_HASH;
         long lastAppendTimeMicros =
                 Math.max(segment.getLastAppendTimeMicros(), context.state().getMinAppendTimeMicros());
         return new SegmentMessage.SegmentSealed(
                 new Handoff(
                         segmentId,
                         lastAppendTimeMicros,
-                        entries.subList(0, entryCount),
-                        segment.createSuccessorState(),
+                        page.entries(),
+                        last ? segment.createSuccessorState() : null,
                         segment.getExpiryHorizon()),
-                entryCount < entries.size() ? lastWriterId : null);
+                last ? null : page.endHash());
     }
 
     void releaseHandoff(long segmentId) {

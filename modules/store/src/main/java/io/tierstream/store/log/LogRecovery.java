@@ -32,6 +32,9 @@ public final class LogRecovery {
     /** Entries are scattered among those of other logs, so one read at a time would wait for the disk at each. */
     private static final int PARALLEL_READ_COUNT = 8;
 
+    /** Other containers share the loop, so a long replay yields to them after this many bytes. */
+    private static final int STEP_BYTES = 128 << 10;
+
     private final EventLoop loop;
     private final EntryLoader loader;
     private final ContainerState state;
@@ -49,6 +52,8 @@ public final class LogRecovery {
     private long recordStartIndex;
 
     private long searchIndex;
+    private boolean checkpointApplied;
+    private boolean stepScheduled;
     private long checkpointBytes;
     private long replayedBytes;
 
@@ -110,12 +115,32 @@ public final class LogRecovery {
             if (!entries.isEmpty() && index < rangeEndIndex) {
                 readRange(index, rangeEndIndex);
             }
-            searchCheckpoint();
-            while (!isSearching() && loadedEntries.containsKey(nextIndex)) {
+            if (!stepScheduled) {
+                runStep();
+            }
+        });
+    }
+
+    private void runStep() {
+        stepScheduled = false;
+        for (int byteCount = 0; loadedEntries.containsKey(getAwaitedIndex()); ) {
+            if (byteCount >= STEP_BYTES) {
+                stepScheduled = true;
+                loop.execute(this::runStep);
+                return;
+            }
+            byteCount += loadedEntries.get(getAwaitedIndex()).readableBytes();
+            if (isSearching()) {
+                searchEntry();
+            } else {
                 replayEntry(loadedEntries.remove(nextIndex));
             }
-            finishIfComplete();
-        });
+        }
+        finishIfComplete();
+    }
+
+    private long getAwaitedIndex() {
+        return isSearching() ? searchIndex : nextIndex;
     }
 
     private void finishIfComplete() {
@@ -125,23 +150,26 @@ public final class LogRecovery {
     }
 
     private boolean isSearching() {
-        return checkpointIndex != LogEntry.NO_CHECKPOINT && checkpointBytes == 0;
+        return checkpointIndex != LogEntry.NO_CHECKPOINT && !checkpointApplied;
     }
 
-    /** Applies the checkpoint once it is loaded. Entries can precede it that were logged while it was being encoded. */
-    private void searchCheckpoint() {
-        for (; isSearching() && loadedEntries.containsKey(searchIndex); searchIndex++) {
-            for (Fragment fragment :
-                    LogEntry.decodeTrailer(loadedEntries.get(searchIndex)).fragments()) {
-                if (fragment.first()) {
-                    recordStartIndex = searchIndex;
-                }
-                if (assembleRecord(fragment) instanceof StoreRecord.Checkpoint checkpoint) {
-                    state.applyRecord(checkpoint, searchIndex, loop.getNanos());
-                    checkpointBytes = recordBytes.size();
-                }
+    /** Applies the checkpoint if it ends in the next entry. Its pages precede it, among the entries of that time. */
+    private void searchEntry() {
+        for (Fragment fragment :
+                LogEntry.decodeTrailer(loadedEntries.get(searchIndex)).fragments()) {
+            if (fragment.first()) {
+                recordStartIndex = searchIndex;
+            }
+            StoreRecord record = assembleRecord(fragment);
+            if (record instanceof StoreRecord.Checkpoint) {
+                state.applyRecord(record, searchIndex, loop.getNanos());
+                checkpointApplied = true;
+            }
+            if (record instanceof StoreRecord.Checkpoint || record instanceof StoreRecord.WriterEntriesSaved) {
+                checkpointBytes += recordBytes.size();
             }
         }
+        searchIndex++;
         if (isSearching() && searchIndex == endIndex) {
             throw new IllegalStateException("the entries from checkpointIndex=%d to endIndex=%d have no checkpoint"
                     .formatted(checkpointIndex, endIndex));

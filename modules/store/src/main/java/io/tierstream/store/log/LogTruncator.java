@@ -4,10 +4,8 @@ import io.tierstream.chunk.SliceInput;
 import io.tierstream.protocol.event.EventRecord;
 import io.tierstream.protocol.log.ContainerLog;
 import io.tierstream.store.index.BucketClient;
-import io.tierstream.store.index.Tasks;
 import io.tierstream.store.state.ContainerState;
 import io.tierstream.store.state.Window;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -29,11 +27,7 @@ public final class LogTruncator {
     /** The approximate encoded size of a slice, with its object key. */
     private static final int SLICE_RECORD_BYTES = 110;
 
-    /** Encoding more would stop the loop for milliseconds. */
-    private static final int MAX_INLINE_CHECKPOINT_BYTES = 64 << 10;
-
-    private final ContainerContext context;
-    private final BucketClient bucket;
+    private final Checkpointer checkpointer;
     private final ContainerLog log;
     private final LogWriter writer;
     private final ContainerState state;
@@ -42,12 +36,10 @@ public final class LogTruncator {
     private final long minFullSliceBytes;
     private long requestedIndex = -1;
     private long truncationIndex;
-    private boolean encodingInBackground;
 
     /** {@code bucket} provides the worker threads, and is closed with the container. */
     public LogTruncator(ContainerContext context, BucketClient bucket) {
-        this.context = context;
-        this.bucket = bucket;
+        this.checkpointer = new Checkpointer(context, bucket);
         this.log = context.log();
         this.writer = context.writer();
         this.state = context.state();
@@ -67,21 +59,22 @@ public final class LogTruncator {
         return writer.getCheckpointIndex() < requestedIndex && !hasSpaceForCheckpoint();
     }
 
-    /** Writes a checkpoint now, unless it would not shorten a recovery or would use the final reserve. */
-    public void writeOptionalCheckpoint() {
+    /** Writes a checkpoint, unless it would not shorten a recovery or would use the final reserve, and then runs {@code task}. */
+    public void writeOptionalCheckpoint(Runnable task) {
         if (writer.getBytesSinceCheckpoint() > writer.getCheckpointBytes() && hasSpaceForCheckpoint()) {
-            writer.appendCheckpoint();
+            checkpointer.startCheckpoint();
         }
+        checkpointer.finishUrgently(task);
     }
 
     /** Writes a checkpoint if one is due, and truncates when the changes that allow it have committed. */
     public void advanceTruncation() {
         long firstUntieredIndex = state.getFirstUntieredIndex();
         budget.reserveForRelease(estimateReleaseBytes());
-        if (isRequestedCheckpointDue()) {
-            writer.appendCheckpoint();
-        } else if (isPeriodicCheckpointDue()) {
-            writePeriodicCheckpoint();
+        if (isRequestedCheckpointDue() && !hasSpaceForCheckpoint()) {
+            writer.appendCheckpoint(); // Appends are refused until it has released the journal.
+        } else if (isRequestedCheckpointDue() || isPeriodicCheckpointDue()) {
+            checkpointer.startCheckpoint();
         }
         long index = Math.min(writer.getCheckpointIndex(), firstUntieredIndex);
         if (index > truncationIndex) {
@@ -100,8 +93,7 @@ public final class LogTruncator {
     }
 
     private boolean hasSpaceForCheckpoint() {
-        return writer.getUncommittedBytes() + writer.estimateNextCheckpointBytes()
-                <= budget.getAdmissibleRequestBytes();
+        return checkpointer.hasSpaceFor(writer.estimateNextCheckpointBytes());
     }
 
     /** The final reserve holds one checkpoint, so it is spent only on the one that releases the whole log. */
@@ -118,35 +110,9 @@ public final class LogTruncator {
         long streamBytes = Math.min(
                 (long) LOG_BYTES_PER_STREAM * state.getStreams().size(),
                 BUSY_INTERVAL_FACTOR * checkpointIntervalBytes);
-        return !encodingInBackground
+        return !checkpointer.isWriting()
                 && hasSpaceForCheckpoint()
                 && writer.getBytesSinceCheckpoint() >= Math.max(intervalBytes, streamBytes)
                 && writer.getBytesSinceCheckpoint() >= LOG_BYTES_PER_CHECKPOINT_BYTE * writer.getCheckpointBytes();
-    }
-
-    /** A checkpoint that is large is encoded on a worker, while appends continue. */
-    private void writePeriodicCheckpoint() {
-        if (writer.estimateNextCheckpointBytes()
-                <= Math.min(context.config().entryBytes(), MAX_INLINE_CHECKPOINT_BYTES)) {
-            writer.appendCheckpoint();
-            return;
-        }
-        encodingInBackground = true;
-        Tasks.handleOutcome(
-                context.loop(),
-                StreamEncoder.encodeChangedStreams(context, bucket)
-                        .thenCompose(_ -> encodeAndAppendCheckpoint(writer.takeSnapshot())),
-                _ -> encodingInBackground = false,
-                error -> {
-                    throw new IllegalStateException("cannot encode a checkpoint", error);
-                });
-    }
-
-    private CompletableFuture<Void> encodeAndAppendCheckpoint(LogWriter.Snapshot snapshot) {
-        return bucket.runOnWorker(snapshot::encodeCheckpoint).thenAccept(encoded -> {
-            if (hasSpaceForCheckpoint()) {
-                writer.appendCheckpoint(snapshot, encoded);
-            }
-        });
     }
 }

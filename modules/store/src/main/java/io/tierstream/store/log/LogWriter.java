@@ -13,6 +13,8 @@ import io.tierstream.store.state.GroupRecord.GroupStarted;
 import io.tierstream.store.state.Segment;
 import io.tierstream.store.state.StoreRecord;
 import io.tierstream.store.state.StoreRecord.GroupChanged;
+import io.tierstream.store.state.StoreRecord.WriterEntriesSaved;
+import io.tierstream.store.state.WriterPages;
 import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -32,6 +34,11 @@ public final class LogWriter {
     private static final int MAX_PIPELINED_PARTIAL_ENTRIES = 3;
     private static final long PIPELINED_CUT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
+    /** Makes a page of writer entries about a tenth of a full entry. */
+    private static final int ENTRY_BYTES_PER_PAGE_ITEM = 512;
+
+    private static final int MIN_PAGE_ITEM_COUNT = 8;
+
     private final EventLoop loop;
     private final ContainerLog log;
     private final ContainerState state;
@@ -49,6 +56,10 @@ public final class LogWriter {
     private long checkpointIndex;
     private long lastSnapshotIndex;
     private long checkpointBytes;
+
+    /** The size of the writer pages since the last snapshot. */
+    private long pageBytes;
+
     private long bytesSinceCheckpoint;
     private long recordBytesSinceCheckpoint;
     private long lastCheckpointNanos;
@@ -60,7 +71,8 @@ public final class LogWriter {
     private record CommitTask(long endIndex, Runnable task) {}
 
     /** The state before the entry {@code firstIndex}, and the two byte counters of the writer at that point. */
-    record Snapshot(long firstIndex, StoreRecord.Checkpoint checkpoint, long logBytes, long recordBytes) {
+    record Snapshot(
+            long firstIndex, StoreRecord.Checkpoint checkpoint, WriterPages pages, long logBytes, long recordBytes) {
         /** Runs on any thread. */
         byte[] encodeCheckpoint() {
             return RecordCodec.encodeToArray(StoreRecord.class, checkpoint);
@@ -185,9 +197,12 @@ public final class LogWriter {
         state.applyRecord(record, openIndex, loop.getNanos());
     }
 
-    /** Appends a checkpoint of the present state. */
+    /** Appends a checkpoint of the present state in one step, however large it is. */
     public void appendCheckpoint() {
         Snapshot snapshot = takeSnapshot();
+        while (snapshot.pages.hasNextPage()) {
+            appendWriterPage(snapshot);
+        }
         appendCheckpoint(snapshot, snapshot.encodeCheckpoint());
     }
 
@@ -196,18 +211,40 @@ public final class LogWriter {
         cutEntry();
         lastSnapshotIndex = openIndex;
         nextSessionNumber = 0;
+        pageBytes = 0;
         return new Snapshot(
-                openIndex, state.createCheckpoint(loop.getNanos()), bytesSinceCheckpoint, recordBytesSinceCheckpoint);
+                openIndex,
+                state.createCheckpoint(loop.getNanos()),
+                new WriterPages(state),
+                bytesSinceCheckpoint,
+                recordBytesSinceCheckpoint);
     }
 
-    /** Appends the checkpoint of {@code snapshot} in entries of its own, unless one has been appended since it was taken. */
+    /** Returns about how many writer entries a page has. */
+    int getPageItemCount() {
+        return Math.max(MIN_PAGE_ITEM_COUNT, entryBytes / ENTRY_BYTES_PER_PAGE_ITEM);
+    }
+
+    /** Appends the next writer entries of {@code snapshot}, unless it is superseded. Returns whether more are to follow. */
+    boolean appendWriterPage(Snapshot snapshot) {
+        if (checkpointIndex >= snapshot.firstIndex) {
+            return false;
+        }
+        WriterEntriesSaved page = snapshot.pages.collectNextPage(getPageItemCount(), loop.getNanos());
+        if (!page.parts().isEmpty()) {
+            pageBytes += addFragments(RecordCodec.encodeToArray(StoreRecord.class, page));
+        }
+        return snapshot.pages.hasNextPage();
+    }
+
+    /** Appends the checkpoint of {@code snapshot} in entries of its own, after all its pages, unless one has been appended since it was taken. */
     void appendCheckpoint(Snapshot snapshot, byte[] encoded) {
         if (checkpointIndex >= snapshot.firstIndex) {
             return;
         }
         cutEntry();
-        long bytesSinceSnapshot = bytesSinceCheckpoint - snapshot.logBytes;
-        checkpointBytes = addFragments(encoded);
+        long bytesSinceSnapshot = bytesSinceCheckpoint - snapshot.logBytes - pageBytes;
+        checkpointBytes = pageBytes + addFragments(encoded);
         // Only now, so that no earlier fragment points to an incomplete checkpoint.
         checkpointIndex = snapshot.firstIndex;
         cutEntry();

@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
 
 /** Refreshes the streams' cached encodings in short steps, so that a following snapshot blocks the loop only briefly. */
 public final class StreamEncoder {
-    private static final int STREAMS_PER_STEP = 256;
+    private static final int SEGMENTS_PER_STEP = 256;
     private static final long STEP_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     private StreamEncoder() {}
@@ -20,9 +20,10 @@ public final class StreamEncoder {
         Iterator<StoredStream> streams =
                 List.copyOf(context.state().getStreams()).iterator();
         return Tasks.repeatWhileTrue(() -> {
-            long nowNanos = context.loop().getNanos();
-            for (int count = 0; count < STREAMS_PER_STEP && streams.hasNext(); count++) {
-                streams.next().refreshEncoding(nowNanos);
+            for (int count = 0; count < SEGMENTS_PER_STEP && streams.hasNext(); ) {
+                StoredStream stream = streams.next();
+                var _ = stream.getEncoding();
+                count += Math.max(1, stream.getUnfinishedSegments().size());
             }
             return streams.hasNext()
                     ? bucket.awaitDelay(STEP_DELAY_NANOS).thenApply(_ -> true)

@@ -42,7 +42,6 @@ import io.tierstream.store.state.StoreRecord.WriterEntriesInherited;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.AbstractList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -52,7 +51,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -282,6 +280,10 @@ public final class ContainerState {
             case AppendTimeAdvanced advanced -> minAppendTimeMicros = advanced.minAppendTimeMicros();
             case WriterEntriesInherited(long segmentId, List<WriterEntry> writerEntries) ->
                 getSegmentForUpdate(segmentId).addWriterEntries(writerEntries, nowNanos);
+            case StoreRecord.WriterEntriesSaved saved ->
+                saved.parts()
+                        .forEach(part -> getSegmentForUpdate(part.segmentId())
+                                .restoreWriterEntries(part, saved.sessions(), nowNanos));
             case StreamTruncated(long streamId, LineageMark start) -> truncateStream(streamId, start, entryIndex);
             case SegmentsRemoved(long streamId, SegmentRemoval removal) ->
                 removeSegments(getStream(streamId), removal, entryIndex);
@@ -320,24 +322,12 @@ public final class ContainerState {
         }
     }
 
-    /** Takes the present state. Streams with many writers are encoded when the result is read, which any one thread may do. */
+    /** Takes the present state, apart from the {@linkplain WriterPages writer entries}. */
     public Checkpoint createCheckpoint(long nowNanos) {
-        WriterRegistry registryCopy = writers.copyNumbers();
-        List<Supplier<EncodedStream>> captures = streams.values().stream()
-                .map(stream -> stream.captureSnapshot(registryCopy, nowNanos))
-                .toList();
         return new Checkpoint(
-                new AbstractList<>() {
-                    @Override
-                    public EncodedStream get(int index) {
-                        return captures.get(index).get();
-                    }
-
-                    @Override
-                    public int size() {
-                        return captures.size();
-                    }
-                },
+                streams.values().stream()
+                        .map(stream -> new EncodedStream(stream.getEncoding(), 0))
+                        .toList(),
                 catalog.createSnapshot(changeLog.createSnapshot()),
                 windows.stream().map(Window::createSnapshot).toList(),
                 groups.createSnapshot(),

@@ -15,6 +15,7 @@ import io.tierstream.protocol.model.Slice;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.WriterEntry;
 import io.tierstream.protocol.model.WriterSession;
+import io.tierstream.store.state.StoreRecord.SavedWriterEntries;
 import io.tierstream.store.state.StoreRecord.SegmentSnapshot;
 import io.tierstream.store.state.StoreRecord.TieredPrefix;
 import java.util.ArrayDeque;
@@ -195,9 +196,9 @@ public final class Segment {
         return writers.getSize();
     }
 
-    /** Returns the unexpired writer entries, and forgets the writers that have none. */
-    public List<WriterEntry> collectWriterEntries(long nowNanos) {
-        return writers.collectEntries(nowNanos);
+    /** See {@link WriterTable#collectPage}. */
+    public WriterTable.Page collectWriterEntries(long firstHash, int maxBytes, long nowNanos) {
+        return writers.collectPage(firstHash, maxBytes, nowNanos);
     }
 
     /** See {@link io.tierstream.protocol.model.Handoff#expiryHorizon}. Read it after {@link #collectWriterEntries}. */
@@ -224,6 +225,12 @@ public final class Segment {
     void addWriterEntries(List<WriterEntry> writerEntries, long nowNanos) {
         writers.addEntries(writerEntries, nowNanos);
         handoffRetained |= !writerEntries.isEmpty();
+    }
+
+    void restoreWriterEntries(SavedWriterEntries saved, List<WriterSession> sessions, long nowNanos) {
+        writers.raiseExpiryHorizon(saved.expiryHorizon());
+        writers.replaceEntries(
+                WriterEntryPacker.unpackEntries(getRange().start(), saved.entries(), sessions), nowNanos);
     }
 
     void addBlock(Window window, long entryIndex, ByteBuf buffer, int blockIndex) {

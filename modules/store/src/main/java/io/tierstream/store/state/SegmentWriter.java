@@ -12,7 +12,7 @@ import static io.tierstream.store.state.WriterSlots.WRITER_NUMBER;
 
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.WriterSession;
-import io.tierstream.store.state.WriterTable.Overflow;
+import io.tierstream.store.state.WriterShard.Overflow;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -38,7 +38,7 @@ public final class SegmentWriter {
     private static final int APPENDED = 1 << 5;
 
     private final WriterRegistry registry;
-    private @Nullable WriterTable table;
+    private @Nullable WriterShard shard;
     private byte[] slots = new byte[0];
     private int slotIndex;
 
@@ -66,7 +66,7 @@ public final class SegmentWriter {
     /** Makes {@code session} the latest one, and forgets all entries. */
     public void resetSession(WriterSession session) {
         if (hasFlag(LONG_RANGE | FROZEN_ENTRIES)) {
-            getTable().setOverflow(getWriterNumber(), Overflow.NONE);
+            getShard().setOverflow(getWriterNumber(), Overflow.NONE);
         }
         slots[slotIndex + FLAGS] = 0;
         setFlag(ANONYMOUS, session.isAnonymous());
@@ -164,19 +164,15 @@ public final class SegmentWriter {
         return range != null && range.contains(key, length);
     }
 
-    SegmentWriter moveTo(WriterTable newTable, byte[] newSlots, int newSlotIndex) {
-        table = newTable;
+    SegmentWriter moveTo(WriterShard newShard, byte[] newSlots, int newSlotIndex) {
+        shard = newShard;
         slots = newSlots;
         slotIndex = newSlotIndex;
         return this;
     }
 
-    int getWriterNumber() {
+    private int getWriterNumber() {
         return getInt(WRITER_NUMBER);
-    }
-
-    void markFree() {
-        setInt(WRITER_NUMBER, 0);
     }
 
     int getWindowSeconds() {
@@ -199,7 +195,7 @@ public final class SegmentWriter {
             setOwnSequence(lastSequence);
             if (!hasFlag(APPENDED)) {
                 setFlag(APPENDED, true);
-                getTable().scheduleExpiry(getOwnExpiryMillis());
+                getShard().scheduleExpiry(getOwnExpiryMillis());
             }
             if (hasFlag(FROZEN_ENTRIES)) {
                 // The entries of earlier sessions with caller sequences remain for now, to count a resend's duplicates.
@@ -210,6 +206,7 @@ public final class SegmentWriter {
     }
 
     void addEntry(FrozenEntry entry) {
+        getShard().scheduleExpiry(entry.getExpiryMillis());
         boolean latest = selectSession(entry.session());
         if (latest && !hasFlag(INLINE_RANGE | LONG_RANGE)) {
             setOwnRange(entry.range());
@@ -298,14 +295,14 @@ public final class SegmentWriter {
         KeyRange ownRange = getOwnRange();
         KeyRange range = ownRange == null ? addedRange : ownRange.span(addedRange);
         KeyRange shortened = WriterSlots.shortenBounds(range);
-        setOwnRange(getTable().getSegmentRange().encloses(shortened) ? shortened : range);
+        setOwnRange(getTable().getSegment().getRange().encloses(shortened) ? shortened : range);
     }
 
     private void setOwnRange(@Nullable KeyRange range) {
         setFlag(INLINE_RANGE, range != null && WriterSlots.tryWriteRange(slots, slotIndex, range));
         KeyRange longRange = hasFlag(INLINE_RANGE) ? null : range;
         if (longRange != null || hasFlag(LONG_RANGE)) {
-            getTable()
+            getShard()
                     .setOverflow(
                             getWriterNumber(),
                             new Overflow(longRange, getOverflow().frozenEntries()));
@@ -320,16 +317,20 @@ public final class SegmentWriter {
     }
 
     private void setFrozenEntries(List<FrozenEntry> entries) {
-        getTable().setOverflow(getWriterNumber(), new Overflow(getOverflow().longRange(), entries));
+        getShard().setOverflow(getWriterNumber(), new Overflow(getOverflow().longRange(), entries));
         setFlag(FROZEN_ENTRIES, !entries.isEmpty());
     }
 
     private Overflow getOverflow() {
-        return getTable().getOverflow(getWriterNumber());
+        return getShard().getOverflow(getWriterNumber());
     }
 
     private WriterTable getTable() {
-        return Objects.requireNonNull(table);
+        return getShard().getTable();
+    }
+
+    private WriterShard getShard() {
+        return Objects.requireNonNull(shard);
     }
 
     private long getEpoch() {

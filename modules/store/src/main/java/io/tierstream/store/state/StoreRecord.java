@@ -58,7 +58,7 @@ public sealed interface StoreRecord {
     @TypeId(7)
     record WindowTiered(long firstIndex, List<SegmentSlice> slices) implements StoreRecord {}
 
-    /** The whole state as of the index in its last entry's header. {@code windows} are in log order. */
+    /** The state as of the index in its last entry's header, apart from {@link WriterEntriesSaved}. {@code windows} are in log order. */
     @TypeId(8)
     record Checkpoint(
             List<EncodedStream> streams,
@@ -77,6 +77,13 @@ public sealed interface StoreRecord {
     /** Adds inherited entries, already clipped to its range, to a pending segment. */
     @TypeId(10)
     record WriterEntriesInherited(long segmentId, List<WriterEntry> writerEntries) implements StoreRecord {}
+
+    /** One of the {@link WriterPages} that precede a checkpoint. The owner logs it without applying it. */
+    @TypeId(16)
+    record WriterEntriesSaved(List<WriterSession> sessions, List<SavedWriterEntries> parts) implements StoreRecord {}
+
+    /** All entries of some writer ids, packed by {@link WriterEntryPacker} with indexes into the record's sessions. */
+    record SavedWriterEntries(long segmentId, int expiryHorizon, Bytes entries) {}
 
     /**
      * Advances a stream's start, and removes the segments before it as {@link SegmentsRemoved} does. Slices that end before
@@ -195,25 +202,13 @@ public sealed interface StoreRecord {
             SliceTotals sliceTotals,
             long startMicros,
             List<SegmentRemoval> pendingRemovals,
-            boolean dropped) {
-        StreamSnapshot withSegments(List<WriterSession> newSessions, List<SegmentSnapshot> newSegments) {
-            return new StreamSnapshot(
-                    stream,
-                    newSessions,
-                    newSegments,
-                    finishedEventCount,
-                    finishedAppendedBytes,
-                    sliceTotals,
-                    startMicros,
-                    pendingRemovals,
-                    dropped);
-        }
-    }
+            boolean dropped) {}
 
     /**
      * The state of a segment, without its untiered runs.
      *
-     * @param writerEntries packed by {@link WriterEntryPacker}, with indexes into the sessions of its stream
+     * @param writerEntries in format version 1, packed by {@link WriterEntryPacker} with indexes into the sessions of its
+     *     stream; later empty
      * @param handoffRetained whether the segment has had writer entries, and has not released its handoff
      */
     record SegmentSnapshot(
@@ -229,24 +224,7 @@ public sealed interface StoreRecord {
             @Since(2) int expiryHorizon,
             @Since(2) boolean handoffRetained,
             @Since(2) long firstAppendTimeMicros,
-            @Since(2) long sealTimeMicros) {
-        SegmentSnapshot withWriterEntries(Bytes entries) {
-            return new SegmentSnapshot(
-                    segment,
-                    status,
-                    endOffset,
-                    appendedBytes,
-                    lastAppendTimeMicros,
-                    successors,
-                    entries,
-                    partition,
-                    tiered,
-                    expiryHorizon,
-                    handoffRetained,
-                    firstAppendTimeMicros,
-                    sealTimeMicros);
-        }
-    }
+            @Since(2) long sealTimeMicros) {}
 
     /** The events of a segment that have been tiered, whether or not they have been dropped since. */
     record TieredPrefix(long endOffset, long lastAppendTimeMicros) {}

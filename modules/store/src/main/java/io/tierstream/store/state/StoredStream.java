@@ -16,7 +16,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,11 +23,6 @@ import org.jspecify.annotations.Nullable;
  * checkpoint encodes it again only if it has changed.
  */
 public final class StoredStream {
-    /** An unchanged stream is still encoded at this interval, which discards its expired writer entries. */
-    private static final long MAX_ENCODING_AGE_NANOS = TimeUnit.DAYS.toNanos(1);
-
-    private static final int MAX_INLINE_WRITER_COUNT = 1024;
-
     private final Set<Segment> unfinishedSegments = new LinkedHashSet<>(2);
     private final List<SegmentRemoval> pendingRemovals = new ArrayList<>(0);
     private final WriterRegistry writers;
@@ -40,7 +34,6 @@ public final class StoredStream {
     private boolean dropped;
     private long minAddedTimeMicros = Long.MAX_VALUE;
     private @Nullable Bytes encoding;
-    private long encodingNanos;
 
     StoredStream(StreamInfo info, WriterRegistry writers) {
         this.writers = writers;
@@ -51,9 +44,9 @@ public final class StoredStream {
         var snapshot =
                 RecordCodec.decode(StreamSnapshot.class, encoded.snapshot().getArray());
         var stream = new StoredStream(snapshot.stream(), writers);
-        stream.encodingNanos = nowNanos - TimeUnit.MILLISECONDS.toNanos(encoded.ageMillis());
+        long encodingNanos = nowNanos - TimeUnit.MILLISECONDS.toNanos(encoded.ageMillis());
         for (SegmentSnapshot segment : snapshot.segments()) {
-            stream.addSegment(new Segment(stream, segment, snapshot.sessions(), stream.encodingNanos));
+            stream.addSegment(new Segment(stream, segment, snapshot.sessions(), encodingNanos));
         }
         stream.finishedEventCount = snapshot.finishedEventCount();
         stream.finishedAppendedBytes = snapshot.finishedAppendedBytes();
@@ -61,7 +54,7 @@ public final class StoredStream {
         stream.startMicros = snapshot.startMicros();
         stream.pendingRemovals.addAll(snapshot.pendingRemovals());
         stream.dropped = snapshot.dropped();
-        stream.encoding = encoded.snapshot();
+        stream.encoding = snapshot.sessions().isEmpty() ? encoded.snapshot() : null;
         return stream;
     }
 
@@ -172,49 +165,14 @@ public final class StoredStream {
         invalidateEncoding();
     }
 
-    /** Refreshes the cached encoding if the stream has changed, unless it has so many writers that this would stall the loop. */
-    public void refreshEncoding(long nowNanos) {
-        if (encoding != null && nowNanos - encodingNanos <= MAX_ENCODING_AGE_NANOS) {
-            return;
+    /** Returns the encoded state without the writer entries, which is cached until the stream changes. */
+    public Bytes getEncoding() {
+        if (encoding == null) {
+            encoding = Bytes.wrap(RecordCodec.encodeToArray(StreamSnapshot.class, createSnapshot()));
         }
-        encoding = null;
-        if (unfinishedSegments.stream().mapToLong(Segment::getWriterCount).sum() <= MAX_INLINE_WRITER_COUNT) {
-            List<WriterTable> tables =
-                    unfinishedSegments.stream().map(Segment::getWriters).toList();
-            tables.forEach(table -> table.expireEntries(nowNanos));
-            encoding = encodeSnapshot(createSnapshot(), tables, nowNanos);
-            encodingNanos = nowNanos;
-        }
+        return encoding;
     }
 
-    /** Captures the present state. The result may be evaluated on the thread that uses {@code registryCopy}. */
-    Supplier<EncodedStream> captureSnapshot(WriterRegistry registryCopy, long nowNanos) {
-        refreshEncoding(nowNanos);
-        if (encoding != null) {
-            var encoded = new EncodedStream(encoding, TimeUnit.NANOSECONDS.toMillis(nowNanos - encodingNanos));
-            return () -> encoded;
-        }
-        StreamSnapshot snapshot = createSnapshot();
-        List<WriterTable> tables = unfinishedSegments.stream()
-                .map(segment -> segment.getWriters().copyTable(registryCopy))
-                .toList();
-        return () -> new EncodedStream(encodeSnapshot(snapshot, tables, nowNanos), 0);
-    }
-
-    /** Encodes {@code snapshot} with the writer entries of {@code tables}, which are in the order of its segments. */
-    private static Bytes encodeSnapshot(StreamSnapshot snapshot, List<WriterTable> tables, long nowNanos) {
-        var packer = new WriterEntryPacker();
-        List<SegmentSnapshot> segments = new ArrayList<>(tables.size());
-        for (int index = 0; index < tables.size(); index++) {
-            SegmentSnapshot segment = snapshot.segments().get(index);
-            segments.add(segment.withWriterEntries(packer.packEntries(
-                    segment.segment().range().start(), tables.get(index).listEntries(nowNanos))));
-        }
-        return Bytes.wrap(
-                RecordCodec.encodeToArray(StreamSnapshot.class, snapshot.withSegments(packer.getSessions(), segments)));
-    }
-
-    /** Returns the state without the writer entries. */
     private StreamSnapshot createSnapshot() {
         return new StreamSnapshot(
                 info,

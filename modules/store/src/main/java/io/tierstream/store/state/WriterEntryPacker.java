@@ -17,8 +17,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Packs the writer entries of one stream in a checkpoint. They number segments times writers, so each session is stated once, and a key
- * only where it differs from the preceding one. Not thread-safe.
+ * Packs the writer entries of one page of a checkpoint. They number segments times writers, so each session is stated once, and a
+ * key only where it differs from the preceding one. Not thread-safe.
  *
  * <pre>
  * entry: sessionIndex, key (start), key (end), lastSequence, idleMillis, stamp if the session is anonymous

@@ -1,33 +1,24 @@
 package io.tierstream.store.state;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
-import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 
 /**
  * What the writer tables of one container share: a number for each writer id that has a slot, the order in which the
- * tables expire, and the account of their memory.
+ * shards expire, and the account of their memory.
  */
 public final class WriterRegistry {
-    /** The heap of a writer id apart from its characters: the string, and its elements of the collections here. */
-    private static final int WRITER_ID_OVERHEAD_BYTES = 72;
-
-    private final Object2IntOpenHashMap<String> numbersById = new Object2IntOpenHashMap<>();
-    private List<String> writerIds = new ArrayList<>(List.of("")); // The number 0 stands for none.
-    private final IntArrayList slotCounts = IntArrayList.of(0);
-    private final IntArrayList freeNumbers = new IntArrayList();
-    private final NavigableSet<WriterTable> expiryQueue = new TreeSet<>(
-            Comparator.comparingLong(WriterTable::getExpiryMillis).thenComparingLong(WriterTable::getSegmentId));
+    private final WriterIds ids = new WriterIds();
+    private final NavigableSet<WriterShard> expiryQueue = new TreeSet<>(
+            Comparator.comparingLong(WriterShard::getExpiryMillis).thenComparingLong(WriterShard::getSerialNumber));
     private final SegmentWriter cursor = new SegmentWriter(this);
 
     /** Changes whenever a number is freed. */
     private long version;
 
     private long originMillis = Long.MIN_VALUE;
+    private long nextSerialNumber;
     private long slotCount;
     private long byteCount;
     private int maxStamp;
@@ -39,7 +30,7 @@ public final class WriterRegistry {
 
     /** Returns an estimate of the heap that the container's writer state takes. */
     public long getByteCount() {
-        return byteCount;
+        return byteCount + ids.getByteCount();
     }
 
     /** Charges heap that is kept for writers, or releases it if {@code byteCountChange} is negative. */
@@ -64,12 +55,8 @@ public final class WriterRegistry {
         return false;
     }
 
-    /** Returns a registry with the same numbers and nothing else, for {@link WriterTable#copyTable}. */
-    WriterRegistry copyNumbers() {
-        var copy = new WriterRegistry();
-        copy.writerIds = new ArrayList<>(writerIds);
-        copy.originMillis = originMillis;
-        return copy;
+    long takeSerialNumber() {
+        return nextSerialNumber++;
     }
 
     /** Rounds monotonic time up to the seconds of a slot, which count from the first time that is converted. */
@@ -84,7 +71,7 @@ public final class WriterRegistry {
         return originMillis + 1000L * slotSeconds;
     }
 
-    NavigableSet<WriterTable> getExpiryQueue() {
+    NavigableSet<WriterShard> getExpiryQueue() {
         return expiryQueue;
     }
 
@@ -99,44 +86,33 @@ public final class WriterRegistry {
     /** Returns the number of the key's writer id, or 0 if no segment has a slot for it. */
     int findNumber(WriterKey key) {
         if (key.writerNumber == 0 || key.registryVersion != version) {
-            key.writerNumber = numbersById.getInt(key.getSession().writerId());
+            key.writerNumber = ids.findNumber(key.getSession().writerId(), key.hash);
             key.registryVersion = version;
         }
         return key.writerNumber;
     }
 
     String getWriterId(int number) {
-        return writerIds.get(number);
+        return ids.getWriterId(number);
+    }
+
+    int getHash(int number) {
+        return ids.getHash(number);
     }
 
     /** Counts a new slot, and returns the number of its writer id. */
     int retainNumber(WriterKey key) {
-        int number = findNumber(key);
-        if (number == 0) {
-            String writerId = key.getSession().writerId();
-            if (freeNumbers.isEmpty()) {
-                freeNumbers.add(writerIds.size());
-                writerIds.add("");
-                slotCounts.add(0);
-            }
-            number = freeNumbers.popInt();
-            writerIds.set(number, writerId);
-            numbersById.put(writerId, number);
-            byteCount += WRITER_ID_OVERHEAD_BYTES + writerId.length();
+        if (findNumber(key) == 0) {
+            key.writerNumber = ids.addWriterId(key.getSession().writerId(), key.hash);
         }
-        slotCounts.set(number, slotCounts.getInt(number) + 1);
+        ids.retainNumber(key.writerNumber);
         slotCount++;
-        return number;
+        return key.writerNumber;
     }
 
     void releaseNumber(int number) {
         slotCount--;
-        slotCounts.set(number, slotCounts.getInt(number) - 1);
-        if (slotCounts.getInt(number) == 0) {
-            String writerId = writerIds.set(number, "");
-            numbersById.removeInt(writerId);
-            freeNumbers.add(number);
-            byteCount -= WRITER_ID_OVERHEAD_BYTES + writerId.length();
+        if (ids.releaseNumber(number)) {
             version++;
         }
     }

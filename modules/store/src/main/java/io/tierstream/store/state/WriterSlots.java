@@ -8,7 +8,7 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
- * The layout of a slot of a {@link WriterTable}: all that an append reads and writes of one writer in one segment.
+ * The layout of a slot of a {@link WriterShard}: all that an append reads and writes of one writer in one segment.
  * Accessors take the absolute index of the field, or of the slot where they say so.
  *
  * <pre>

@@ -10,6 +10,7 @@ import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.WriterEntry;
 import io.tierstream.protocol.model.WriterSession;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -42,7 +43,7 @@ class SegmentTest {
         segment.addWriterEntries(createEntries(600_000, 0), 0);
         Segment copy = createSegment(2);
 
-        copy.addWriterEntries(segment.collectWriterEntries(0), 0);
+        copy.addWriterEntries(collectEntries(segment), 0);
 
         assertThat(copy.getWriterCount()).isEqualTo(600_000);
     }
@@ -66,22 +67,43 @@ class SegmentTest {
     }
 
     @Test
-    void capturedStreamIsUnaffectedByLaterChanges() {
-        StoredStream stream = segment.getStoredStream();
-        stream.addSegment(segment);
-        List<WriterEntry> entries = createEntries(3000, 10);
-        segment.addWriterEntries(entries, 0);
+    void keepsShortLongAndNonLatinIdsThroughGrowthAndExpiry() {
+        var random = new Random(1);
+        Set<WriterEntry> expectedEntries = new HashSet<>();
+        for (int second = 0; second < 30; second++) {
+            long nowNanos = TimeUnit.SECONDS.toNanos(second);
+            for (int index = 0; index < 1000; index++) {
+                String writerId = List.of("", "é", "車", "x".repeat(33)).get(index % 4) + second + "-" + index;
+                var session = new WriterSession(writerId, 0, false, random.nextBoolean() ? 2 : 1000);
+                var entry = new WriterEntry(
+                        session, index % 3 == 0 ? KeyRange.ALL : KeyRange.ofKey(Bytes.ofUtf8("a")), index, 0, 7);
+                segment.addWriterEntries(List.of(entry), nowNanos);
+                if (session.windowSeconds() > 2) {
+                    expectedEntries.add(entry);
+                }
+            }
+            registry.expireEntries(nowNanos, Integer.MAX_VALUE);
+        }
+        registry.expireEntries(TimeUnit.SECONDS.toNanos(500), Integer.MAX_VALUE);
 
-        var capture = stream.captureSnapshot(registry.copyNumbers(), 0);
-        registry.expireEntries(TimeUnit.SECONDS.toNanos(11), Integer.MAX_VALUE);
-        segment.addWriterEntries(createEntries(3000, 20), 0);
+        assertThat(expectedEntries).allMatch(entry -> segment.findWriter(new WriterKey(entry.session())) != null);
+        assertThat(Set.copyOf(collectEntries(segment))).isEqualTo(expectedEntries);
+        assertThat(segment.getWriterCount()).isEqualTo(expectedEntries.size());
+    }
 
-        Segment restored = StoredStream.decodeSnapshot(capture.get(), new WriterRegistry(), 0)
-                .getUnfinishedSegments()
-                .iterator()
-                .next();
-        assertThat(Set.copyOf(restored.collectWriterEntries(0))).isEqualTo(Set.copyOf(entries));
-        assertThat(restored.getExpiryHorizon()).isZero();
+    @Test
+    void expiresAndReleasesManyWritersInSmallSteps() {
+        segment.addWriterEntries(createEntries(20_000, 10), 0);
+        Segment released = createSegment(2);
+        released.addWriterEntries(createEntries(20_000, 0), 0);
+
+        released.releaseWriters();
+
+        for (long slotCount = 40_000; slotCount > 0; slotCount = registry.getSlotCount()) {
+            registry.expireEntries(TimeUnit.SECONDS.toNanos(11), 1000);
+            assertThat(slotCount - registry.getSlotCount()).isBetween(1L, 1512L);
+        }
+        assertThat(registry.getByteCount()).isZero();
     }
 
     @Test
@@ -119,6 +141,10 @@ class SegmentTest {
             }
         }
         assertThat(shortenedCount).isGreaterThan(1000);
+    }
+
+    private static List<WriterEntry> collectEntries(Segment source) {
+        return source.collectWriterEntries(0, Integer.MAX_VALUE, 0).entries();
     }
 
     private static Bytes createKey(Random random, int zeroCount) {
