@@ -222,6 +222,24 @@ class AutoScalingTest {
         assertThat(getLoadsByNode().get(1)).isGreaterThan(18e6);
     }
 
+    @Test
+    void idleContainersDoNotHideSlowCommitsOfTheirStore() {
+        cluster.createStream("fleet");
+        setUniformLoad("region", 500, 120e6);
+        runForSeconds(10);
+
+        containers.commitLatencyNanos = containerId -> {
+            if (containers.getSegments(Status.ACTIVE).stream()
+                    .noneMatch(segment -> segment.info.containerId() == containerId)) {
+                return 0;
+            }
+            return cluster.getView().containers().get(containerId).nodeId() == 1 ? 30_000_000 : 5_000_000;
+        };
+        runForSeconds(15);
+
+        assertThat(getLoadsByNode().get(1)).isLessThan(17e6);
+    }
+
     private Map<Integer, Double> getLoadsByNode() {
         return containers.getSegments(Status.ACTIVE).stream()
                 .collect(Collectors.groupingBy(

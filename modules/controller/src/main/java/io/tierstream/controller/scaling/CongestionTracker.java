@@ -6,18 +6,22 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntToDoubleFunction;
 
 /**
  * Lowers the assumed capacity of a store whose commits are much slower than those of the others. A saturated store accepts
  * less than it is offered, so by load alone it would receive even more segments. Not thread-safe.
  */
 final class CongestionTracker {
-    private static final long MIN_CONGESTED_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
+    private static final long MIN_CONGESTED_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final int CONGESTED_MEDIAN_MULTIPLE = 3;
     private static final int REQUIRED_ROUNDS = 3;
     private static final double DECREASE_PER_ROUND = 0.9;
     private static final double INCREASE_PER_ROUND = 0.001;
     private static final double MIN_CAPACITY_FACTOR = 0.2;
+
+    /** A container is loaded from this part of the highest load in its store. */
+    private static final double MIN_LOAD_FRACTION = 0.5;
 
     private final Map<Integer, Long> latenciesByContainer = new HashMap<>();
     private final Map<Integer, StoreState> statesByNode = new HashMap<>();
@@ -32,19 +36,32 @@ final class CongestionTracker {
         latenciesByContainer.put(containerId, latencyNanos);
     }
 
-    /** Runs one round. A store counts with its fastest container, since one slow container says nothing about the machine. */
-    void updateFactors(ClusterView view) {
+    /**
+     * Runs one round. A store counts with its fastest loaded container: one slow container says nothing about the machine, and
+     * an idle one has nothing to commit.
+     */
+    void updateFactors(ClusterView view, IntToDoubleFunction containerLoads) {
         if (view.version() != viewVersion) {
             viewVersion = view.version();
             latenciesByContainer.clear(); // They may be those of earlier owners.
         }
         Map<Integer, Long> latenciesByNode = new HashMap<>();
+        Map<Integer, Double> maxLoadsByNode = new HashMap<>();
         for (Ownership container : view.containers()) {
-            latenciesByNode.merge(
-                    container.nodeId(), latenciesByContainer.getOrDefault(container.containerId(), 0L), Math::min);
+            maxLoadsByNode.merge(container.nodeId(), containerLoads.applyAsDouble(container.containerId()), Math::max);
+        }
+        for (Ownership container : view.containers()) {
+            double minLoad = MIN_LOAD_FRACTION * maxLoadsByNode.getOrDefault(container.nodeId(), 0.0);
+            if (containerLoads.applyAsDouble(container.containerId()) >= minLoad) {
+                latenciesByNode.merge(
+                        container.nodeId(), latenciesByContainer.getOrDefault(container.containerId(), 0L), Math::min);
+            }
         }
         statesByNode.keySet().retainAll(latenciesByNode.keySet());
-        List<Long> latencies = latenciesByNode.values().stream().sorted().toList();
+        List<Long> latencies = latenciesByNode.values().stream()
+                .filter(latencyNanos -> latencyNanos > 0)
+                .sorted()
+                .toList();
         long medianNanos = latencies.isEmpty() ? 0 : latencies.get((latencies.size() - 1) / 2);
         long limitNanos = Math.max(MIN_CONGESTED_LATENCY_NANOS, CONGESTED_MEDIAN_MULTIPLE * medianNanos);
         latenciesByNode.forEach((nodeId, latencyNanos) -> {

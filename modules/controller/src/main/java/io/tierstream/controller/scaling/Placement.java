@@ -108,7 +108,7 @@ public final class Placement {
     /** Adapts the capacities of the stores to their congestion, and their active containers to their load. Called once per poll interval. */
     void updateCapacities() {
         roundChanges.clear();
-        congestion.updateFactors(state.getView());
+        congestion.updateFactors(state.getView(), this::getLoad);
         rebuildStores();
         stores.forEach(store -> store.packer.runRound());
     }
