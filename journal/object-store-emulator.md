@@ -17,8 +17,9 @@ verified, synced and renamed before the response. A file in a bucket is therefor
 | GetObject, HeadObject | One byte range. Conditional headers are ignored. |
 | DeleteObject, DeleteObjects | Up to 1,000 keys a request |
 | ListObjectsV2 | `prefix`, `delimiter`, `start-after`, `max-keys`, `continuation-token`, `encoding-type` |
+| Multipart uploads | Create, UploadPart, UploadPartCopy with a range and CRC32C, Complete with the 5 MiB limit, Abort, and List in one page. They end with the process. |
 
-Other operations, including multipart upload and copy, return 501 `NotImplemented`. Other differences from S3:
+Other operations, including CopyObject, return 501 `NotImplemented`. Other differences from S3:
 
 - A key must be a relative file path: no empty, `.` or `..` segment, no control character, at most 255 bytes a segment.
   `a` and `a/b` cannot both exist. Such keys return 400 `InvalidArgument`.

@@ -79,7 +79,7 @@ public interface FaultControl {
     Path saveLogs() throws IOException;
 
     /** The successful requests since the object store started. */
-    record ObjectStoreCounters(long putCount, long putBytes, long getCount, long getBytes) {}
+    record ObjectStoreCounters(long putCount, long putBytes, long getCount, long getBytes, long copiedBytes) {}
 
     /**
      * The behaviour of the object store.

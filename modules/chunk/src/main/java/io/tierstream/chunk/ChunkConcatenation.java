@@ -1,71 +1,71 @@
 package io.tierstream.chunk;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.CompositeByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.tierstream.protocol.codec.Checksums;
 import io.tierstream.protocol.model.Slice;
+import io.tierstream.protocol.model.TierstreamException;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.parquet.format.RowGroup;
 
-/** Joins whole chunks under a new footer. No slice is decoded or copied, and each keeps its bytes and its checksum. */
+/**
+ * Joins whole chunks under a new footer, from their footers alone. The new chunk is the added ranges in order, followed by
+ * {@link #encodeFooter}. Each slice keeps its bytes and its checksum. Not thread-safe.
+ */
 public final class ChunkConcatenation {
-    private ChunkConcatenation() {}
+    private static final int MAGIC_CHECKSUM = Checksums.computeChecksum(Unpooled.copyInt(ChunkFormat.PARQUET_MAGIC));
 
-    /**
-     * Verifies and joins {@code sources}. The result has their slices in the same order, and its own references to their
-     * content.
-     *
-     * @throws TierstreamException with {@code DATA_CORRUPT} if a slice is damaged, or a footer lists other slices
-     */
-    public static EncodedChunk concatenateChunks(
-            ByteBufAllocator allocator, String objectKey, List<EncodedChunk> sources) {
-        var footer = new ChunkFooter();
-        List<ByteBuf> parts = new ArrayList<>();
-        List<Slice> slices = new ArrayList<>();
-        long fileOffset = Integer.BYTES;
-        for (EncodedChunk source : sources) {
-            List<RowGroup> groups = verifySource(source);
-            long shiftBytes = fileOffset - Integer.BYTES;
-            for (int index = 0; index < groups.size(); index++) {
-                Slice slice = source.slices().get(index);
-                footer.addMovedRowGroup(groups.get(index), shiftBytes);
-                slices.add(slice.withLocation(objectKey, fileOffset));
-                fileOffset += slice.byteLength();
-            }
-            // The first chunk also supplies the magic number.
-            int startIndex = parts.isEmpty() ? 0 : Integer.BYTES;
-            parts.add(source.content().slice(startIndex, Math.toIntExact(fileOffset - shiftBytes) - startIndex));
-        }
-        ByteBuf encodedFooter = footer.encodeFooter();
-        CompositeByteBuf content = allocator.compositeBuffer(parts.size() + 1);
-        parts.forEach(part -> content.addComponent(true, part.retain()));
-        return new EncodedChunk(content.addComponent(true, encodedFooter), slices);
+    private final String objectKey;
+    private final ChunkFooter footer = new ChunkFooter();
+    private final List<Slice> slices = new ArrayList<>();
+    private long fileOffset = Integer.BYTES;
+
+    /** The bytes of a source that the new chunk has, and their CRC32C. */
+    public record SourceRange(long offset, int length, int checksum) {}
+
+    public ChunkConcatenation(String objectKey) {
+        this.objectKey = objectKey;
     }
 
-    private static List<RowGroup> verifySource(EncodedChunk source) {
-        String objectKey = source.slices().get(0).objectKey();
-        List<RowGroup> groups =
-                ChunkMetadata.decodeFooter(objectKey, source.content()).getRowGroups();
-        if (groups.size() != source.slices().size()) {
+    /**
+     * Adds the chunk that has exactly {@code sourceSlices}, in stored order. {@code tail} ends with its footer.
+     *
+     * @throws TierstreamException with {@code DATA_CORRUPT} if the footer is damaged or lists other slices
+     */
+    public SourceRange addChunk(List<Slice> sourceSlices, ByteBuf tail) {
+        String sourceKey = sourceSlices.get(0).objectKey();
+        List<RowGroup> groups = ChunkMetadata.decodeFooter(sourceKey, tail).getRowGroups();
+        if (groups.size() != sourceSlices.size()) {
             throw ChunkMetadata.createCorruptionError(
-                    objectKey,
-                    "rowGroupCount=%d, expected %d"
-                            .formatted(groups.size(), source.slices().size()),
-                    null);
+                    sourceKey, "rowGroupCount=%d, expected %d".formatted(groups.size(), sourceSlices.size()), null);
         }
-        long byteOffset = Integer.BYTES;
+        // The first chunk also supplies the magic number.
+        int startOffset = slices.isEmpty() ? 0 : Integer.BYTES;
+        int checksum = slices.isEmpty() ? MAGIC_CHECKSUM : 0;
+        long shiftBytes = fileOffset - Integer.BYTES;
         for (int index = 0; index < groups.size(); index++) {
-            Slice slice = source.slices().get(index);
-            if (slice.byteOffset() != byteOffset
-                    || byteOffset + slice.byteLength() > source.content().writerIndex()
+            Slice slice = sourceSlices.get(index);
+            if (slice.byteOffset() + shiftBytes != fileOffset
                     || groups.get(index).getNum_rows() != slice.eventCount()) {
                 throw ChunkMetadata.createCorruptionError(
-                        objectKey, "the row group with index=%d does not match %s".formatted(index, slice), null);
+                        sourceKey, "the row group with index=%d does not match %s".formatted(index, slice), null);
             }
-            SliceReader.verifyChecksum(slice, source.content().slice(Math.toIntExact(byteOffset), slice.byteLength()));
-            byteOffset += slice.byteLength();
+            footer.addMovedRowGroup(groups.get(index), shiftBytes);
+            slices.add(slice.withLocation(objectKey, fileOffset));
+            checksum = Checksums.combineChecksums(checksum, slice.checksum(), slice.byteLength());
+            fileOffset += slice.byteLength();
         }
-        return groups;
+        return new SourceRange(startOffset, Math.toIntExact(fileOffset - shiftBytes - startOffset), checksum);
+    }
+
+    /** Returns the slices of the added chunks, in order, with their locations in the new one. */
+    public List<Slice> getSlices() {
+        return List.copyOf(slices);
+    }
+
+    public byte[] encodeFooter() {
+        return ByteBufUtil.getBytes(footer.encodeFooter());
     }
 }

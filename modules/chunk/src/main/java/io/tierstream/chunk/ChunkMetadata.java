@@ -2,11 +2,12 @@ package io.tierstream.chunk;
 
 import com.github.luben.zstd.ZstdException;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufInputStream;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.List;
 import org.apache.parquet.format.ColumnMetaData;
@@ -80,7 +81,9 @@ public final class ChunkMetadata {
     public static ChunkMetadata decodeFooter(String objectKey, ByteBuf tail) {
         int footerLength = getFooterLength(objectKey, tail);
         try {
-            var input = new ByteBufInputStream(tail.slice(tail.writerIndex() - footerLength, footerLength));
+            // Thrift reads single bytes, which from a ByteBuf would dominate the type profiles that appends share.
+            var input = new ByteArrayInputStream(
+                    ByteBufUtil.getBytes(tail, tail.writerIndex() - footerLength, footerLength));
             return new ChunkMetadata(objectKey, Util.readFileMetaData(input).getRow_groups());
         } catch (IOException | IndexOutOfBoundsException exception) {
             throw createCorruptionError(objectKey, String.valueOf(exception.getMessage()), exception);

@@ -13,6 +13,7 @@ import io.tierstream.chunk.EncodedChunk;
 import io.tierstream.chunk.SliceInput;
 import io.tierstream.protocol.event.EventBlock;
 import io.tierstream.protocol.event.EventRecord;
+import io.tierstream.protocol.runtime.ObjectRange;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -94,10 +95,15 @@ class TableUpdateTest {
         commit(BASE_MICROS + 5, Map.of(3L, 0L), Set.of("a", "b"), Map.of());
         List<String> rows = readRows();
 
-        store.putObject(
-                "c",
-                ChunkConcatenation.concatenateChunks(ByteBufAllocator.DEFAULT, "c", sources)
-                        .content());
+        var concatenation = new ChunkConcatenation("c");
+        List<ObjectRange> ranges = new ArrayList<>();
+        for (EncodedChunk source : sources) {
+            String key = source.slices().getFirst().objectKey();
+            var range =
+                    concatenation.addChunk(source.slices(), store.getObject(key).get());
+            ranges.add(new ObjectRange(key, range.offset(), range.length(), range.checksum()));
+        }
+        store.composeObject("c", ranges, concatenation.encodeFooter()).get();
         commit(BASE_MICROS + 5, Map.of(3L, 0L), Set.of("c"), Map.of("a", BASE_MICROS, "b", BASE_MICROS + 50));
 
         assertThat(planChunkKeys(Expressions.alwaysTrue())).containsExactly("c");

@@ -7,7 +7,9 @@ import java.util.function.ToLongFunction;
 
 /**
  * The successful PutObject and GetObject requests and the injected errors since the emulator started, and the objects
- * that it stores now.
+ * that it stores now. Each request that creates a multipart upload, adds a part or completes it counts as a PutObject.
+ *
+ * @param copiedBytes of UploadPartCopy, which {@code putBytes} does not include
  */
 public record EmulatorCounters(
         long putCount,
@@ -16,7 +18,8 @@ public record EmulatorCounters(
         long getBytes,
         long injectedErrorCount,
         long storedObjectCount,
-        long storedBytes) {
+        long storedBytes,
+        long copiedBytes) {
     static EmulatorCounters fromFields(Map<String, String> fields) {
         ToLongFunction<String> parser = name -> Long.parseLong(Objects.requireNonNull(fields.get(name), name));
         return new EmulatorCounters(
@@ -26,7 +29,8 @@ public record EmulatorCounters(
                 parser.applyAsLong("get_bytes"),
                 parser.applyAsLong("injected_error_count"),
                 parser.applyAsLong("stored_object_count"),
-                parser.applyAsLong("stored_bytes"));
+                parser.applyAsLong("stored_bytes"),
+                parser.applyAsLong("copied_bytes"));
     }
 
     Map<String, Object> toFields() {
@@ -38,6 +42,7 @@ public record EmulatorCounters(
         fields.put("injected_error_count", injectedErrorCount);
         fields.put("stored_object_count", storedObjectCount);
         fields.put("stored_bytes", storedBytes);
+        fields.put("copied_bytes", copiedBytes);
         return fields;
     }
 }

@@ -11,7 +11,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -22,17 +21,17 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** PutObject. Streams the body to a temporary file, verifies its length and checksum, syncs it and commits it. */
+/** PutObject and UploadPart. Streams the body to a temporary file, verifies its length and checksum, syncs it and commits it. */
 final class PutObjectOperation implements Operation {
     private static final Logger LOG = LoggerFactory.getLogger(PutObjectOperation.class);
     private static final String DECODED_LENGTH_HEADER = "x-amz-decoded-content-length";
 
     /** One sync of a whole object would delay the syncs of a journal on the same disk by tens of milliseconds. */
-    private static final int MAX_UNSYNCED_BYTES = 2 << 20;
+    static final int MAX_UNSYNCED_BYTES = 2 << 20;
 
-    private final ObjectDirectory objects;
     private final S3Request request;
     private final TransferCounter counter;
+    private final Committer committer;
     private final Map<String, Checksum> checksumsByHeader = new LinkedHashMap<>();
     private final HttpHeaders trailers = new DefaultHttpHeaders();
     private final @Nullable AwsChunkedDecoder chunkedDecoder;
@@ -40,8 +39,14 @@ final class PutObjectOperation implements Operation {
     private final FileChannel channel;
     private long unsyncedBytes;
 
-    PutObjectOperation(ObjectDirectory objects, S3Request request, TransferCounter counter) throws IOException {
-        this.objects = objects;
+    interface Committer {
+        /** Stores the verified and synced {@code uploadFile}, whose path the caller then deletes. Returns the entity tag. */
+        String commitFile(Path uploadFile) throws IOException;
+    }
+
+    PutObjectOperation(ObjectDirectory objects, S3Request request, TransferCounter counter, Committer committer)
+            throws IOException {
+        this.committer = committer;
         this.request = request;
         this.counter = counter;
         objects.resolveObject(request.bucket(), request.key());
@@ -94,17 +99,14 @@ final class PutObjectOperation implements Operation {
     @Override
     public Response execute() throws IOException {
         try {
-            var object = StoredObject.fromAttributes(
-                    request.key(), Files.readAttributes(uploadFile, BasicFileAttributes.class));
-            verifyLength(object.sizeBytes());
-            Response response =
-                    Response.createEmpty(HttpResponseStatus.OK).setHeader(HttpHeaderNames.ETAG, object.getEntityTag());
+            long sizeBytes = channel.size();
+            verifyLength(sizeBytes);
+            Response response = Response.createEmpty(HttpResponseStatus.OK);
             checksumsByHeader.forEach(
                     (header, checksum) -> response.setHeader(header, verifyChecksum(header, checksum)));
             channel.force(false);
-            boolean onlyIfAbsent = request.headers().contains(HttpHeaderNames.IF_NONE_MATCH);
-            objects.commitUpload(uploadFile, request.bucket(), request.key(), onlyIfAbsent);
-            counter.recordTransfer(object.sizeBytes());
+            response.setHeader(HttpHeaderNames.ETAG, committer.commitFile(uploadFile));
+            counter.recordTransfer(sizeBytes);
             return response;
         } finally {
             deleteUploadFile();
@@ -123,12 +125,16 @@ final class PutObjectOperation implements Operation {
         }
     }
 
-    /** Returns the checksum in the form of the header value. */
+    /** Returns {@code checksum} in the form of a header value. */
+    static String formatChecksum(Checksum checksum) {
+        return Base64.getEncoder()
+                .encodeToString(ByteBuffer.allocate(Integer.BYTES)
+                        .putInt((int) checksum.getValue())
+                        .array());
+    }
+
     private String verifyChecksum(String header, Checksum checksum) {
-        byte[] bytes = ByteBuffer.allocate(Integer.BYTES)
-                .putInt((int) checksum.getValue())
-                .array();
-        String actual = Base64.getEncoder().encodeToString(bytes);
+        String actual = formatChecksum(checksum);
         String expected = request.headers().get(header, trailers.get(header, ""));
         if (!actual.equals(expected)) {
             throw new S3Exception(

@@ -1,21 +1,30 @@
 package io.tierstream.s3emulator;
 
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.LongSummaryStatistics;
 
 /** Selects the {@link Operation} for an S3 request, and counts the transfers. Thread-safe. */
 final class S3Operations {
     private final ObjectDirectory objects;
+    private final MultipartUploads multipartUploads;
     private final TransferCounter uploads = new TransferCounter();
     private final TransferCounter downloads = new TransferCounter();
 
     S3Operations(ObjectDirectory objects) {
         this.objects = objects;
+        this.multipartUploads = new MultipartUploads(objects, uploads);
     }
 
     Operation createOperation(S3Request request) throws IOException {
+        Operation multipartOperation = multipartUploads.findOperation(request);
+        if (multipartOperation != null) {
+            return multipartOperation;
+        }
         return request.key().isEmpty() ? createBucketOperation(request) : createObjectOperation(request);
     }
 
@@ -24,7 +33,7 @@ final class S3Operations {
             return new ListObjectsOperation(objects.getBucketDirectory(request.bucket()), request);
         }
         if (request.method().equals("POST") && request.parameters().containsKey("delete")) {
-            return new DeleteObjectsOperation(objects, request.bucket());
+            return DeleteObjectsOperation.create(objects, request.bucket());
         }
         refuseSubresource(request);
         return switch (request.method()) {
@@ -45,7 +54,7 @@ final class S3Operations {
     private Operation createObjectOperation(S3Request request) throws IOException {
         refuseSubresource(request);
         return switch (request.method()) {
-            case "PUT" -> new PutObjectOperation(objects, request, uploads);
+            case "PUT" -> new PutObjectOperation(objects, request, uploads, file -> commitObject(request, file));
             case "GET", "HEAD" -> new GetObjectOperation(objects, request, downloads);
             case "DELETE" ->
                 () -> {
@@ -56,7 +65,15 @@ final class S3Operations {
         };
     }
 
-    /** A query parameter such as {@code uploadId} or {@code tagging} selects another operation on the same path. */
+    private String commitObject(S3Request request, Path uploadFile) throws IOException {
+        var object =
+                StoredObject.fromAttributes(request.key(), Files.readAttributes(uploadFile, BasicFileAttributes.class));
+        boolean onlyIfAbsent = request.headers().contains(HttpHeaderNames.IF_NONE_MATCH);
+        objects.commitUpload(uploadFile, request.bucket(), request.key(), onlyIfAbsent);
+        return object.getEntityTag();
+    }
+
+    /** A query parameter such as {@code tagging} selects another operation on the same path. */
     private static void refuseSubresource(S3Request request) {
         if (!request.parameters().keySet().stream().allMatch(name -> name.regionMatches(true, 0, "x-", 0, 2))) {
             throw createNotImplementedError(request);
@@ -91,6 +108,7 @@ final class S3Operations {
                 downloads.getByteCount(),
                 injectedErrorCount,
                 sizes.getCount(),
-                sizes.getSum());
+                sizes.getSum(),
+                multipartUploads.getCopiedByteCount());
     }
 }

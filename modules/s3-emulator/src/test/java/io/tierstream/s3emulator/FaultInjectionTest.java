@@ -92,7 +92,7 @@ class FaultInjectionTest extends EmulatorTestBase {
         putObject("b/c", "1");
         getObject("a");
 
-        assertThat(admin.getCounters()).isEqualTo(new EmulatorCounters(3, 9, 1, 3, 0, 2, 4));
+        assertThat(admin.getCounters()).isEqualTo(new EmulatorCounters(3, 9, 1, 3, 0, 2, 4, 0));
     }
 
     private CompletableFuture<Void> startUpload(String key, int sizeBytes) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -17,6 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.model.ChecksumAlgorithm;
 import software.amazon.awssdk.services.s3.model.CommonPrefix;
+import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.DeletedObject;
 import software.amazon.awssdk.services.s3.model.EncodingType;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
@@ -167,12 +169,51 @@ class S3ApiTest extends EmulatorTestBase {
     }
 
     @Test
+    void completesAMultipartUploadOnlyIfEveryPartButTheLastHasFiveMebibytes() {
+        putObject("source", "a".repeat(5 << 20) + "bc");
+
+        assertErrorCode("EntityTooSmall", () -> copyRanges("bytes=1-5242879", "bytes=5242881-5242881"));
+        String uploadId = s3.listMultipartUploads(request -> request.bucket(BUCKET))
+                .uploads()
+                .getFirst()
+                .uploadId();
+        s3.abortMultipartUpload(request -> request.bucket(BUCKET).key("copy").uploadId(uploadId));
+        copyRanges("bytes=1-5242880", "bytes=5242881-5242881");
+
+        assertThat(s3.getObjectAsBytes(request -> request.bucket(BUCKET).key("copy"))
+                        .asUtf8String())
+                .isEqualTo("a".repeat((5 << 20) - 1) + "bc");
+    }
+
+    private void copyRanges(String... ranges) {
+        String uploadId = s3.createMultipartUpload(
+                        request -> request.bucket(BUCKET).key("copy"))
+                .uploadId();
+        List<CompletedPart> parts = new ArrayList<>();
+        for (String range : ranges) {
+            int partNumber = parts.size() + 1;
+            String entityTag = s3.uploadPartCopy(request -> request.sourceBucket(BUCKET)
+                            .sourceKey("source")
+                            .copySourceRange(range)
+                            .destinationBucket(BUCKET)
+                            .destinationKey("copy")
+                            .uploadId(uploadId)
+                            .partNumber(partNumber))
+                    .copyPartResult()
+                    .eTag();
+            parts.add(CompletedPart.builder()
+                    .partNumber(partNumber)
+                    .eTag(entityTag)
+                    .build());
+        }
+        s3.completeMultipartUpload(request ->
+                request.bucket(BUCKET).key("copy").uploadId(uploadId).multipartUpload(upload -> upload.parts(parts)));
+    }
+
+    @Test
     void refusesUnsupportedOperationsWithoutChangingTheObject() {
         putObject("key", "content");
 
-        assertErrorCode(
-                "NotImplemented",
-                () -> s3.createMultipartUpload(request -> request.bucket(BUCKET).key("key")));
         assertErrorCode(
                 "NotImplemented",
                 () -> s3.deleteObjectTagging(request -> request.bucket(BUCKET).key("key")));

@@ -28,11 +28,14 @@ import io.tierstream.protocol.model.Slice;
 import io.tierstream.protocol.model.WriterSession;
 import io.tierstream.store.config.CatalogConfig;
 import io.tierstream.store.config.StoreConfig;
+import io.tierstream.testkit.SimulatedObjectStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -41,6 +44,7 @@ class ChunkChangeLogTest extends StoreFixture {
     private static final Duration INTERVAL = Duration.ofSeconds(1);
     private static final Duration DELETION_DELAY = Duration.ofMinutes(1);
     private static final Duration COMPACTION_AGE = Duration.ofHours(1);
+    private static final Duration ORPHAN_DELAY = Duration.ofHours(2);
     private static final long STREAM_ID = STREAM.streamId();
 
     /** Negated, since the fixture's constructor reads it before it is initialized. */
@@ -54,11 +58,11 @@ class ChunkChangeLogTest extends StoreFixture {
                         64,
                         INTERVAL.toNanos(),
                         DELETION_DELAY.toNanos(),
-                        Long.MAX_VALUE / 4,
+                        ORPHAN_DELAY.toNanos(),
                         8 << 10,
                         COMPACTION_AGE.toNanos(),
                         1 << 20)
-                .withTable(32 << 10, !tableDisabled));
+                .withTable(64 << 10, !tableDisabled));
     }
 
     @Test
@@ -172,6 +176,63 @@ class ChunkChangeLogTest extends StoreFixture {
         world.runFor(DELETION_DELAY.multipliedBy(2));
         assertThat(listChunkKeys()).hasSize(1);
         assertThat(readTieredEvents()).hasSize(120).isEqualTo(events);
+    }
+
+    @Test
+    void theObjectStoreCopiesChunksOfItsLeastPartSize() {
+        tierCopyableChunks();
+        List<String> events = readTieredEvents();
+
+        world.runFor(COMPACTION_AGE.plusMinutes(1));
+
+        assertThat(replayChanges()).hasSize(1);
+        assertThat(bucket.getCopiedByteCount())
+                .isEqualTo(Integer.BYTES + getTotals().storedBytes());
+        assertThat(readTieredEvents()).hasSize(72).isEqualTo(events);
+    }
+
+    @Test
+    void aDamagedChunkIsNotMerged() {
+        tierCopyableChunks();
+        Set<String> keys = replayChanges();
+        bucket.findObject(keys.iterator().next())[100]++;
+
+        world.runFor(COMPACTION_AGE.plusMinutes(1));
+
+        assertThat(replayChanges()).isEqualTo(keys);
+        assertThat(listChunkKeys()).containsAll(keys);
+    }
+
+    @Test
+    void aLaterOwnerAbortsAnIncompleteCopy() {
+        tierCopyableChunks();
+        bucket.setUploadRefusal(key -> key.contains("compacted"));
+        world.runFor(COMPACTION_AGE.plusMinutes(1));
+        assertThat(bucket.getIncompleteUploadKeys()).hasSize(1);
+
+        bucket.setUploadRefusal(_ -> false);
+        startNextEpoch();
+        world.runFor(ORPHAN_DELAY.plusMinutes(1));
+
+        assertThat(bucket.getIncompleteUploadKeys()).isEmpty();
+        assertThat(readTieredEvents()).hasSize(72);
+    }
+
+    /** Each is compacted from a small one, and is then above {@link SimulatedObjectStore#MIN_COPY_BYTES}. */
+    private void tierCopyableChunks() {
+        var random = new SplittableRandom(1);
+        for (int index = 0; index < 3; index++) {
+            TestConnection writer = connect().openWriter(new WriterSession("writer-" + index, 1, false));
+            String[] events = new String[24];
+            for (int sequence = 0; sequence < events.length; sequence++) {
+                byte[] key = new byte[220];
+                random.nextBytes(key);
+                events[sequence] = HexFormat.of().formatHex(key) + ":" + sequence;
+            }
+            assertThat(writer.append(ROOT, events)).isNull();
+            flushStream();
+            world.runFor(INTERVAL.multipliedBy(5));
+        }
     }
 
     /** Returns the chunks that the whole log leaves. */

@@ -2,10 +2,13 @@ package io.tierstream.testkit;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.tierstream.protocol.codec.Checksums;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.runtime.ObjectRange;
 import io.tierstream.protocol.runtime.ObjectStore;
+import java.io.ByteArrayOutputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,7 +16,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -26,12 +31,16 @@ import org.jspecify.annotations.Nullable;
  * its process terminates. Replacing an object with different bytes is reported as a defect, since objects are immutable.
  */
 public final class SimulatedObjectStore {
+    /** Scaled down like the chunks of a simulation, so that some are copied and others pass through their node. */
+    public static final int MIN_COPY_BYTES = 8 << 10;
+
     private static final int PAGE_SIZE = 7;
     private static final long MAX_LATE_DELAY_NANOS = Duration.ofSeconds(3).toNanos();
 
     private final SimulatedWorld world;
     private final RandomGenerator random;
     private final NavigableMap<String, byte[]> objects = new TreeMap<>();
+    private final Set<String> incompleteUploadKeys = new TreeSet<>();
     private final Map<Address, Duration> failureDelaysByClient = new HashMap<>();
     private Latency latency = Latency.between(Duration.ofMillis(1), Duration.ofMillis(20));
     private double errorProbability;
@@ -44,6 +53,7 @@ public final class SimulatedObjectStore {
     private boolean writeConditionsIgnored;
     private long putCount;
     private long getCount;
+    private long copiedByteCount;
 
     public SimulatedObjectStore(SimulatedWorld world) {
         this.world = world;
@@ -144,6 +154,34 @@ public final class SimulatedObjectStore {
         return getCount;
     }
 
+    /** Returns the bytes that the store has copied by itself. */
+    public long getCopiedByteCount() {
+        return copiedByteCount;
+    }
+
+    /** Returns the keys of the multipart uploads that have been neither completed nor aborted, in order. */
+    public List<String> getIncompleteUploadKeys() {
+        return List.copyOf(incompleteUploadKeys);
+    }
+
+    private String completeUpload(String key, List<ObjectRange> ranges, byte[] suffix) {
+        if (!incompleteUploadKeys.contains(key) || uploadRefusal.test(key)) {
+            throw new TierstreamException(
+                    ErrorCode.UNAVAILABLE, "the upload of key=%s is aborted or refused".formatted(key));
+        }
+        var content = new ByteArrayOutputStream();
+        for (ObjectRange range : ranges) {
+            byte[] part = readRange(range.key(), range.offset(), range.length());
+            range.verifyChecksum(Checksums.computeChecksum(part));
+            content.writeBytes(part);
+        }
+        copiedByteCount += content.size();
+        content.writeBytes(suffix);
+        storeObject(key, content.toByteArray());
+        incompleteUploadKeys.remove(key);
+        return key;
+    }
+
     private void storeObject(String key, byte[] content) {
         byte[] previous = objects.put(key, content);
         if (previous != null && !Arrays.equals(previous, content)) {
@@ -219,6 +257,28 @@ public final class SimulatedObjectStore {
                 }
                 return absent;
             });
+        }
+
+        @Override
+        public CompletableFuture<Void> composeObject(String key, List<ObjectRange> ranges, byte[] suffix) {
+            if (ranges.stream().anyMatch(range -> range.length() < MIN_COPY_BYTES)) {
+                return ObjectStore.super.composeObject(key, ranges, suffix);
+            }
+            return sendRequest("CREATE UPLOAD", key, () -> incompleteUploadKeys.add(key))
+                    .thenCompose(
+                            ignored -> sendRequest("COMPLETE UPLOAD", key, () -> completeUpload(key, ranges, suffix)))
+                    .thenAccept(ignored -> {});
+        }
+
+        @Override
+        public int getMinCopyBytes() {
+            return MIN_COPY_BYTES;
+        }
+
+        @Override
+        public CompletableFuture<Void> abortUploads(Predicate<String> keyFilter) {
+            return sendRequest("ABORT UPLOADS", "", () -> incompleteUploadKeys.removeIf(keyFilter))
+                    .thenAccept(ignored -> {});
         }
 
         @Override

@@ -209,6 +209,7 @@ public final class Measurement {
             double valueBytes = (double) generator.getSentValueBytes();
             report.putDecimal("object_writes_per_gb", counters.putCount() * 1e9 / valueBytes);
             report.putDecimal("written_bytes_per_value_byte", counters.putBytes() / valueBytes);
+            report.putDecimal("copied_bytes_per_value_byte", counters.copiedBytes() / valueBytes);
         }
     }
 

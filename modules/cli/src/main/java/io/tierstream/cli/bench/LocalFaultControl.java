@@ -142,7 +142,11 @@ final class LocalFaultControl implements FaultControl, AutoCloseable {
     public ObjectStoreCounters getObjectStoreCounters() throws IOException {
         EmulatorCounters counters = cluster.createObjectStoreClient().getCounters();
         return new ObjectStoreCounters(
-                counters.putCount(), counters.putBytes(), counters.getCount(), counters.getBytes());
+                counters.putCount(),
+                counters.putBytes(),
+                counters.getCount(),
+                counters.getBytes(),
+                counters.copiedBytes());
     }
 
     @Override

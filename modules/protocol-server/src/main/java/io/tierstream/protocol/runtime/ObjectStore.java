@@ -3,6 +3,7 @@ package io.tierstream.protocol.runtime;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /**
  * One bucket of immutable objects. Thread-safe and non-blocking.
@@ -21,6 +22,30 @@ public interface ObjectStore {
      * caller's own failed attempt. A deleted key can be created again, so this is not a fence.
      */
     CompletableFuture<Boolean> createObject(String key, ByteBuf content);
+
+    /**
+     * Stores {@code ranges}, of which there is at least one, followed by {@code suffix}. Fails with {@code DATA_CORRUPT} if a
+     * range does not have its checksum. The bytes pass through this process, all at once, unless every range is in the
+     * bucket of {@code key} and has at least {@link #getMinCopyBytes}.
+     */
+    default CompletableFuture<Void> composeObject(String key, List<ObjectRange> ranges, byte[] suffix) {
+        return ObjectRange.composeInMemory(this, key, ranges, suffix);
+    }
+
+    /** Returns the least length of a range that the service copies by itself. */
+    default int getMinCopyBytes() {
+        return Integer.MAX_VALUE;
+    }
+
+    /** Returns which of the store's buckets has {@code key}. */
+    default int getBucketIndex(String key) {
+        return 0;
+    }
+
+    /** Discards what interrupted calls of {@link #composeObject} have left, for the keys that pass {@code keyFilter}. */
+    default CompletableFuture<Void> abortUploads(Predicate<String> keyFilter) {
+        return CompletableFuture.completedFuture(null);
+    }
 
     /** Like {@link #getRange}, for the whole of a small object whose length is unknown. */
     CompletableFuture<ByteBuf> getObject(String key);

@@ -7,6 +7,7 @@ import io.netty.util.ReferenceCountUtil;
 import io.tierstream.client.cluster.Futures;
 import io.tierstream.protocol.model.ProblemCode;
 import io.tierstream.protocol.runtime.Completions;
+import io.tierstream.protocol.runtime.ObjectRange;
 import io.tierstream.protocol.runtime.ObjectStore;
 import io.tierstream.protocol.runtime.ProblemRegistry;
 import java.util.Collection;
@@ -14,6 +15,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
@@ -48,6 +50,28 @@ public final class BucketSet implements ObjectStore {
     @Override
     public CompletableFuture<Boolean> createObject(String key, ByteBuf content) {
         return sendVerified(content, () -> getBucket(key).createObject(key, content));
+    }
+
+    @Override
+    public CompletableFuture<Void> composeObject(String key, List<ObjectRange> ranges, byte[] suffix) {
+        return ranges.stream().allMatch(range -> getBucketIndex(range.key()) == getBucketIndex(key))
+                ? sendVerified(null, () -> getBucket(key).composeObject(key, ranges, suffix))
+                : ObjectStore.super.composeObject(key, ranges, suffix);
+    }
+
+    @Override
+    public int getMinCopyBytes() {
+        return buckets.getFirst().getMinCopyBytes();
+    }
+
+    @Override
+    public CompletableFuture<Void> abortUploads(Predicate<String> keyFilter) {
+        return sendVerified(
+                null,
+                () -> Futures.collectResults(buckets.stream()
+                                .map(bucket -> bucket.abortUploads(keyFilter))
+                                .toList())
+                        .thenAccept(_ -> {}));
     }
 
     @Override
@@ -142,7 +166,8 @@ public final class BucketSet implements ObjectStore {
     }
 
     /** Part of the stored format. The multiplication mixes the checksum, whose bits are linear in those of the key. */
-    private int getBucketIndex(String key) {
+    @Override
+    public int getBucketIndex(String key) {
         if (!key.startsWith(SPREAD_PREFIX)) {
             return 0;
         }

@@ -6,6 +6,7 @@ import io.tierstream.protocol.model.ProblemCode;
 import io.tierstream.protocol.model.WorkReport.Requests;
 import io.tierstream.protocol.runtime.Completions;
 import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.protocol.runtime.ObjectRange;
 import io.tierstream.protocol.runtime.ObjectStore;
 import io.tierstream.protocol.runtime.ProblemRegistry;
 import java.util.LinkedHashMap;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,6 +91,26 @@ public final class ObjectStoreMonitor implements ObjectStore {
     @Override
     public CompletableFuture<Boolean> createObject(String key, ByteBuf content) {
         return observeWrite(delegate.createObject(key, content));
+    }
+
+    @Override
+    public CompletableFuture<Void> composeObject(String key, List<ObjectRange> ranges, byte[] suffix) {
+        return delegate.composeObject(key, ranges, suffix);
+    }
+
+    @Override
+    public int getMinCopyBytes() {
+        return delegate.getMinCopyBytes();
+    }
+
+    @Override
+    public int getBucketIndex(String key) {
+        return delegate.getBucketIndex(key);
+    }
+
+    @Override
+    public CompletableFuture<Void> abortUploads(Predicate<String> keyFilter) {
+        return delegate.abortUploads(keyFilter);
     }
 
     @Override

@@ -10,6 +10,7 @@ import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.netty.NettyRuntime;
 import io.tierstream.protocol.runtime.Completions;
+import io.tierstream.protocol.runtime.ObjectRange;
 import io.tierstream.protocol.runtime.ObjectStore;
 import java.io.IOException;
 import java.security.cert.CertificateException;
@@ -23,6 +24,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -61,6 +63,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     private final ByteBufAllocator allocator;
     private final ExecutorService workers;
     private final S3Transport transport;
+    private final MultipartCopier copier;
 
     /** For each pending request, the action that fails it. */
     private final Set<Runnable> abortActions = ConcurrentHashMap.newKeySet();
@@ -77,6 +80,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
         workers = Executors.newFixedThreadPool(
                 threadCount, BackgroundThreads.wrapFactory(new DefaultThreadFactory("object-store-worker", true)));
         transport = new S3Transport(settings, allocator, threadCount, this::runCompletion);
+        copier = new MultipartCopier(this, bucket);
     }
 
     @Override
@@ -127,14 +131,30 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     }
 
     @Override
+    public CompletableFuture<Void> composeObject(String key, List<ObjectRange> ranges, byte[] suffix) {
+        return ranges.stream().allMatch(range -> range.length() >= getMinCopyBytes())
+                ? copier.composeObject(key, ranges, suffix)
+                : ObjectStore.super.composeObject(key, ranges, suffix);
+    }
+
+    @Override
+    public int getMinCopyBytes() {
+        return MultipartCopier.MIN_PART_BYTES;
+    }
+
+    @Override
+    public CompletableFuture<Void> abortUploads(Predicate<String> keyFilter) {
+        return copier.abortUploads(keyFilter);
+    }
+
+    @Override
     public CompletableFuture<ByteBuf> getObject(String key) {
         return submitRequest(
                 "GET",
                 key,
                 client -> client.getObject(
                                 request -> request.bucket(bucket).key(key), AsyncResponseTransformer.toBytes())
-                        .thenApply(response -> Unpooled.wrappedBuffer(response.asByteArrayUnsafe())),
-                _ -> {});
+                        .thenApply(response -> Unpooled.wrappedBuffer(response.asByteArrayUnsafe())));
     }
 
     @Override
@@ -143,8 +163,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
                 "HEAD",
                 key,
                 client -> client.headObject(request -> request.bucket(bucket).key(key))
-                        .thenApply(HeadObjectResponse::contentLength),
-                _ -> {});
+                        .thenApply(HeadObjectResponse::contentLength));
     }
 
     @Override
@@ -178,7 +197,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
             return CompletableFuture.completedFuture(List.of());
         }
         List<String> sentKeys = List.copyOf(keys);
-        return submitRequest("DELETE", keys.getFirst(), client -> deleteBatch(client, sentKeys), _ -> {});
+        return submitRequest("DELETE", keys.getFirst(), client -> deleteBatch(client, sentKeys));
     }
 
     /** S3 reports failures for each key inside a response with status 200. Only a confirmed key counts as deleted. */
@@ -208,7 +227,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
     @Override
     public CompletableFuture<List<String>> listKeys(String prefix, String startAfter) {
-        return submitRequest("LIST", prefix, client -> listPage(client, prefix, startAfter, ""), _ -> {});
+        return submitRequest("LIST", prefix, client -> listPage(client, prefix, startAfter, ""));
     }
 
     /** S3 may return an empty page before the end, which the caller would take for the end. */
@@ -236,6 +255,12 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     @Override
     public String getUrl(String key) {
         return "s3://" + bucket + "/" + key;
+    }
+
+    /** Starts {@code request}, which holds no buffer, on a worker. */
+    <T> CompletableFuture<T> submitRequest(
+            String method, String key, Function<S3AsyncClient, CompletableFuture<T>> request) {
+        return submitRequest(method, key, request, _ -> {});
     }
 
     /**

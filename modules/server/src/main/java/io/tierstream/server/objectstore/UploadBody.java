@@ -34,10 +34,13 @@ final class UploadBody implements AsyncRequestBody {
 
     /** Returns the value of the {@code x-amz-checksum-crc32c} header. It may read the whole content. */
     String computeChecksum() {
-        byte[] bytes = ByteBuffer.allocate(Integer.BYTES)
-                .putInt(ChecksummedBuffer.getOrComputeChecksum(content))
-                .array();
-        return Base64.getEncoder().encodeToString(bytes);
+        return formatChecksum(ChecksummedBuffer.getOrComputeChecksum(content));
+    }
+
+    static String formatChecksum(int checksum) {
+        return Base64.getEncoder()
+                .encodeToString(
+                        ByteBuffer.allocate(Integer.BYTES).putInt(checksum).array());
     }
 
     void stopPublishing() {

@@ -3,6 +3,9 @@ package io.tierstream.server.objectstore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.buffer.Unpooled;
+import io.tierstream.protocol.codec.Checksums;
+import io.tierstream.protocol.runtime.ObjectRange;
 import io.tierstream.protocol.runtime.ObjectStore;
 import io.tierstream.testkit.Latency;
 import io.tierstream.testkit.SimulatedObjectStore;
@@ -45,6 +48,27 @@ class BucketSetTest {
         assertThat(listAllKeys(openBuckets(0, 1, 2))).isEqualTo(keys);
         assertThat(waitForResult(store.deleteObjects(keys.subList(1, 300)))).isEmpty();
         assertThat(listAllKeys(store)).containsExactly("data/100");
+    }
+
+    @Test
+    void composesWithinABucketByCopiesAndAcrossBucketsThroughTheNode() {
+        ObjectStore store = openBuckets(0, 1);
+        byte[] content = new byte[store.getMinCopyBytes()];
+        waitForResult(store.putObject("data/source", Unpooled.wrappedBuffer(content)));
+        var ranges = List.of(new ObjectRange("data/source", 0, content.length, Checksums.computeChecksum(content)));
+        List<String> keys =
+                IntStream.range(0, 20).mapToObj(index -> "data/" + index).toList();
+
+        keys.forEach(key -> waitForResult(store.composeObject(key, ranges, new byte[1])));
+
+        int sourceIndex = store.getBucketIndex("data/source");
+        long sameBucketCount = keys.stream()
+                .filter(key -> store.getBucketIndex(key) == sourceIndex)
+                .count();
+        assertThat(sameBucketCount).isBetween(1L, 19L);
+        assertThat(buckets.get(sourceIndex).getCopiedByteCount()).isEqualTo(sameBucketCount * content.length);
+        assertThat(keys)
+                .allMatch(key -> buckets.get(store.getBucketIndex(key)).findObject(key).length == content.length + 1);
     }
 
     @Test

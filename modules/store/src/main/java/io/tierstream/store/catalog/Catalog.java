@@ -88,7 +88,7 @@ public final class Catalog {
                 new OrphanCollector(context, updater, verifier, new IncarnationManager(context, garbageCollector));
         lister = new ChunkLister(context, compactor, this::loadSegment, objectStore::getUrl);
         changeLogService = new ChangeLogService(context, garbageCollector, compactor, this::loadSegment);
-        var merger = new ChunkMerger(context, updater, compactor, objectStore, workers);
+        var merger = new ChunkMerger(context, updater, compactor, objectStore);
         long intervalNanos = context.getConfig().intervalNanos();
         long shortDelayNanos = intervalNanos / FLUSH_CHECKS_PER_INTERVAL;
         startTask("index flush", () -> flushIfDue().thenApply(_ -> shortDelayNanos));

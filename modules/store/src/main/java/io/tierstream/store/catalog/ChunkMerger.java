@@ -1,44 +1,43 @@
 package io.tierstream.store.catalog;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import io.tierstream.chunk.ChunkConcatenation;
-import io.tierstream.chunk.EncodedChunk;
 import io.tierstream.protocol.model.Slice;
+import io.tierstream.protocol.runtime.Completions;
+import io.tierstream.protocol.runtime.ObjectRange;
 import io.tierstream.protocol.runtime.ObjectStore;
+import io.tierstream.store.index.BucketClient;
 import io.tierstream.store.index.IndexEntry.SliceEntry;
 import io.tierstream.store.index.Tasks;
 import io.tierstream.store.state.StoredStream;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Executor;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
- * Concatenates a stream's small new chunks into large ones, so that years of history are few enough files for a table. Slices are
- * moved as they are, and at most once. The chunks that wait are known only to this owner, and stay small if it fails.
+ * Concatenates a stream's new chunks into large ones, so that years of history are few enough files for a table. Slices are
+ * moved as they are, and at most once. The object store copies those of a busy stream by itself. The chunks that wait are known
+ * only to this owner, and stay small if it fails.
  */
 final class ChunkMerger {
-    /** Bounds the footer, which a query reads whole, to under 1 MiB. */
-    private static final int MAX_SLICE_COUNT = 1024;
+    /** Bounds the footer, which a query reads whole, to about 3 MiB. */
+    private static final int MAX_SLICE_COUNT = 4096;
 
     /** A chunk is deleted when all its slices have expired, so it spans at most this part of the retention. */
     private static final int RETENTION_DIVISOR = 64;
 
-    /**
-     * A larger chunk comes from a full window of a busy stream. Moving those through the node costs a busy cluster its
-     * latency target (see {@code journal/iceberg.md}).
-     */
-    private static final long MAX_SOURCE_BYTES = 8 << 20;
+    /** The bucket index of the chunks that are too small for the object store to copy. */
+    private static final int ANY_BUCKET = -1;
 
     private static final int CHECKS_PER_INTERVAL = 30;
 
@@ -46,8 +45,10 @@ final class ChunkMerger {
     private final IndexUpdater updater;
     private final Compactor compactor;
     private final ObjectStore objectStore;
-    private final Executor workers;
-    private final Map<Long, Deque<WaitingChunk>> chunksByStreamId = new LinkedHashMap<>();
+    private final Map<MergeGroup, Deque<WaitingChunk>> chunksByGroup = new LinkedHashMap<>();
+
+    /** The chunks that may be merged with each other. The object store copies only within a bucket. */
+    private record MergeGroup(long streamId, int bucketIndex) {}
 
     /** All slices of a chunk, in stored order. */
     private record WaitingChunk(List<SliceEntry> slices, long storedBytes, long addedNanos) {
@@ -56,32 +57,31 @@ final class ChunkMerger {
         }
     }
 
-    ChunkMerger(
-            CatalogContext context,
-            IndexUpdater updater,
-            Compactor compactor,
-            ObjectStore objectStore,
-            Executor workers) {
+    private record Source(WaitingChunk chunk, ByteBuf footer) {}
+
+    private record MergePlan(List<ObjectRange> ranges, byte[] footer, IndexChanges changes) {}
+
+    ChunkMerger(CatalogContext context, IndexUpdater updater, Compactor compactor, ObjectStore objectStore) {
         this.context = context;
         this.updater = updater;
         this.compactor = compactor;
         this.objectStore = objectStore;
-        this.workers = workers;
     }
 
     /** Makes one merged chunk, if any is due. Returns the delay until the next step. */
     CompletableFuture<Long> mergeNextChunks() {
         context.getCatalogState().takeFinalChunks().forEach(this::addChunk);
         long idleNanos = context.getConfig().intervalNanos() / CHECKS_PER_INTERVAL;
-        for (var iterator = chunksByStreamId.entrySet().iterator(); iterator.hasNext(); ) {
+        for (var iterator = chunksByGroup.entrySet().iterator(); iterator.hasNext(); ) {
             var waiting = iterator.next();
-            StoredStream stream = context.getState().findLiveStream(waiting.getKey());
-            List<WaitingChunk> sources = stream == null ? List.of() : takeDueChunks(stream, waiting.getValue());
+            MergeGroup group = waiting.getKey();
+            StoredStream stream = context.getState().findLiveStream(group.streamId);
+            List<WaitingChunk> sources = stream == null ? List.of() : takeDueChunks(stream, group, waiting.getValue());
             if (stream == null || waiting.getValue().isEmpty()) {
                 iterator.remove();
             }
             if (stream != null && sources.size() > 1) {
-                return updater.runExclusively(() -> mergeChunks(stream, sources))
+                return updater.runExclusively(() -> mergeChunks(stream, group, sources))
                         .thenApply(_ -> idleNanos / 4);
             }
         }
@@ -89,26 +89,29 @@ final class ChunkMerger {
     }
 
     private void addChunk(List<SliceEntry> slices) {
-        StoredStream stream =
-                context.getState().findLiveStream(slices.getFirst().streamId());
         long storedBytes =
                 slices.stream().mapToLong(entry -> entry.slice().byteLength()).sum();
-
-        if (stream != null && storedBytes < Math.min(getTargetBytes(stream) / 2, MAX_SOURCE_BYTES)) {
-            chunksByStreamId
-                    .computeIfAbsent(stream.getInfo().streamId(), _ -> new ArrayDeque<>(1))
-                    .addLast(new WaitingChunk(
-                            slices, storedBytes, context.getLoop().getNanos()));
+        var chunk = new WaitingChunk(slices, storedBytes, context.getLoop().getNanos());
+        var group = new MergeGroup(
+                slices.getFirst().streamId(),
+                storedBytes < objectStore.getMinCopyBytes()
+                        ? ANY_BUCKET
+                        : objectStore.getBucketIndex(chunk.getObjectKey()));
+        StoredStream stream = context.getState().findLiveStream(group.streamId);
+        if (stream != null && storedBytes < getTargetBytes(stream, group) / 2) {
+            chunksByGroup.computeIfAbsent(group, _ -> new ArrayDeque<>(1)).addLast(chunk);
         }
     }
 
     /** Removes the oldest chunks, if no more fit into one merged chunk or the first has waited long enough. */
-    private List<WaitingChunk> takeDueChunks(StoredStream stream, Deque<WaitingChunk> waiting) {
-        if (!compactor.mayRewrite(stream)) {
+    private List<WaitingChunk> takeDueChunks(StoredStream stream, MergeGroup group, Deque<WaitingChunk> waiting) {
+        String firstKey = waiting.getFirst().getObjectKey();
+        boolean slowBucket = !objectStore.chooseChunkKey(firstKey).equals(firstKey);
+        if (slowBucket || !compactor.mayRewrite(stream)) {
             return List.of();
         }
         long endNanos = waiting.getFirst().addedNanos + getMaxSpanNanos(stream);
-        long freeBytes = getTargetBytes(stream);
+        long freeBytes = getTargetBytes(stream, group);
         int freeSliceCount = MAX_SLICE_COUNT;
         int count = 0;
         for (WaitingChunk chunk : waiting) {
@@ -124,12 +127,12 @@ final class ChunkMerger {
                 : List.of();
     }
 
-    /** The sources are in memory during a merge, beside the windows that are being tiered. */
-    private long getTargetBytes(StoredStream stream) {
+    /** Sources that the object store cannot copy are in memory during a merge, beside the windows that are being tiered. */
+    private long getTargetBytes(StoredStream stream, MergeGroup group) {
         long retentionBytes = stream.getInfo().config().retentionBytes();
         long targetBytes = Math.min(
                 context.getConfig().mergedChunkBytes(),
-                context.container().budget().getMemoryBytes() / 2);
+                group.bucketIndex == ANY_BUCKET ? context.container().budget().getMemoryBytes() / 2 : Long.MAX_VALUE);
         return retentionBytes == 0 ? targetBytes : Math.min(targetBytes, retentionBytes / RETENTION_DIVISOR);
     }
 
@@ -140,73 +143,85 @@ final class ChunkMerger {
         return retentionNanos == 0 ? ageNanos : Math.min(ageNanos, retentionNanos / RETENTION_DIVISOR);
     }
 
-    private CompletableFuture<Void> mergeChunks(StoredStream stream, List<WaitingChunk> candidates) {
-        return Tasks.mapInParallel(candidates, this::retainIfLive).thenCompose(results -> {
-            List<WaitingChunk> sources =
-                    results.stream().flatMap(Optional::stream).toList();
+    private CompletableFuture<Void> mergeChunks(StoredStream stream, MergeGroup group, List<WaitingChunk> candidates) {
+        BucketClient bucket = context.bucket();
+        return Tasks.mapInParallel(candidates, this::readIfLive).thenCompose(results -> {
+            List<Source> sources = results.stream().flatMap(Optional::stream).toList();
             if (sources.size() < 2) {
                 return CompletableFuture.completedFuture(null);
             }
-            String objectKey = objectStore.chooseChunkKey(
-                    context.keys().createChunkKey(stream.getInfo().streamId()));
-            ByteBufAllocator allocator = context.getLoop().getAllocator();
-            return context.bucket()
-                    .sendRequest(() -> uploadConcatenation(allocator, objectKey, sources))
-                    .thenCompose(slices -> replaceSlices(stream, sources, slices));
+            String objectKey = createChunkKey(group);
+            return bucket.runOnWorker(() -> planMerge(stream, objectKey, sources))
+                    .thenCompose(plan -> bucket.sendRequest(
+                                    () -> objectStore.composeObject(objectKey, plan.ranges, plan.footer))
+                            .thenCompose(_ -> updater.commitChanges(plan.changes)));
         });
     }
 
-    /** Returns {@code chunk} unless one of its slices has expired or, before a recovery, been merged. */
-    private CompletableFuture<Optional<WaitingChunk>> retainIfLive(WaitingChunk chunk) {
+    private String createChunkKey(MergeGroup group) {
+        String key = context.keys().createChunkKey(group.streamId);
+        if (group.bucketIndex == ANY_BUCKET) {
+            return objectStore.chooseChunkKey(key);
+        }
+        while (objectStore.getBucketIndex(key) != group.bucketIndex) {
+            key = context.keys().createChunkKey(group.streamId);
+        }
+        return key;
+    }
+
+    /**
+     * Returns {@code chunk} with its footer, unless one of its slices has expired or, before a recovery, been merged. The index
+     * is searched after the read, so that the searches for all chunks do not delay appends in one step.
+     */
+    private CompletableFuture<Optional<Source>> readIfLive(WaitingChunk chunk) {
+        return readFooter(chunk)
+                .handle((footer, failure) -> isLive(chunk).thenApply(live -> {
+                    if (live && failure != null) {
+                        throw new CompletionException(Completions.unwrapFailure(failure));
+                    }
+                    return live ? Optional.of(new Source(chunk, footer)) : Optional.<Source>empty();
+                }))
+                .thenCompose(Function.identity());
+    }
+
+    private CompletableFuture<Boolean> isLive(WaitingChunk chunk) {
         return Tasks.mapInParallel(chunk.slices, entry -> context.index().findEntry(entry.getKey()))
-                .thenApply(entries -> Optional.of(chunk)
-                        .filter(_ -> entries.stream()
-                                .allMatch(entry -> entry.orElse(null) instanceof SliceEntry live
-                                        && live.slice().objectKey().equals(chunk.getObjectKey()))));
+                .thenApply(entries -> entries.stream()
+                        .allMatch(entry -> entry.orElse(null) instanceof SliceEntry live
+                                && live.slice().objectKey().equals(chunk.getObjectKey())));
     }
 
-    /** Runs outside the loop, and releases its buffers whatever becomes of this owner. */
-    private CompletableFuture<List<Slice>> uploadConcatenation(
-            ByteBufAllocator allocator, String objectKey, List<WaitingChunk> sources) {
-        Queue<ByteBuf> buffers = new ConcurrentLinkedQueue<>();
-        return Tasks.mapInParallel(
-                        sources,
-                        source -> objectStore
-                                .getObjectSize(source.getObjectKey())
-                                .thenCompose(
-                                        size -> objectStore.getRange(source.getObjectKey(), 0, Math.toIntExact(size)))
-                                .thenApply(content -> {
-                                    buffers.add(content);
-                                    return new EncodedChunk(
-                                            content,
-                                            source.slices.stream()
-                                                    .map(SliceEntry::slice)
-                                                    .toList());
-                                }))
-                .thenComposeAsync(
-                        chunks -> {
-                            EncodedChunk merged = ChunkConcatenation.concatenateChunks(allocator, objectKey, chunks);
-                            return objectStore
-                                    .putObject(objectKey, merged.content())
-                                    .thenApply(_ -> merged.slices());
-                        },
-                        workers)
-                .whenComplete((_, _) -> buffers.forEach(ByteBuf::release));
+    private CompletableFuture<ByteBuf> readFooter(WaitingChunk chunk) {
+        String key = chunk.getObjectKey();
+        Slice lastSlice = chunk.slices.getLast().slice();
+        long offset = lastSlice.byteOffset() + lastSlice.byteLength();
+        return context.bucket()
+                .sendRequest(() -> objectStore.getObjectSize(key))
+                .thenCompose(sizeBytes -> context.bucket()
+                        .readRange(
+                                key, offset, Math.clamp(sizeBytes - offset, 1, Integer.MAX_VALUE), footer -> footer));
     }
 
-    private CompletableFuture<Void> replaceSlices(StoredStream stream, List<WaitingChunk> sources, List<Slice> slices) {
+    /** Runs on a worker, and uses only the identity of {@code stream}. */
+    private static MergePlan planMerge(StoredStream stream, String objectKey, List<Source> sources) {
+        var concatenation = new ChunkConcatenation(objectKey);
+        List<ObjectRange> ranges = new ArrayList<>();
+        List<SliceEntry> entries = new ArrayList<>();
+        for (Source source : sources) {
+            var range = concatenation.addChunk(
+                    source.chunk.slices.stream().map(SliceEntry::slice).toList(), source.footer);
+            ranges.add(new ObjectRange(source.chunk.getObjectKey(), range.offset(), range.length(), range.checksum()));
+            entries.addAll(source.chunk.slices);
+        }
         var changes = new IndexChanges();
-        Iterator<Slice> movedSlices = slices.iterator();
-        for (WaitingChunk source : sources) {
-            for (SliceEntry entry : source.slices) {
-                changes.removeSlice(stream, entry);
-                changes.addSlice(
-                        stream,
-                        new SliceEntry(entry.streamId(), entry.segmentId(), movedSlices.next(), SliceEntry.FINAL));
-            }
+        Iterator<Slice> movedSlices = concatenation.getSlices().iterator();
+        for (SliceEntry entry : entries) {
+            changes.removeSlice(stream, entry);
+            changes.addSlice(
+                    stream, new SliceEntry(entry.streamId(), entry.segmentId(), movedSlices.next(), SliceEntry.FINAL));
         }
         // Counts as a compaction for paged listings, without postponing that of the stream's small chunks.
         changes.editStream(stream).compactedUntilMicros = Long.MIN_VALUE + 1;
-        return updater.commitChanges(changes);
+        return new MergePlan(ranges, concatenation.encodeFooter(), changes);
     }
 }

@@ -55,7 +55,8 @@ public final class ObjectScan {
         });
     }
 
-    private boolean isMatch(String key) {
+    /** Thread-safe. */
+    boolean isMatch(String key) {
         int pathIndex = key.indexOf(ObjectKeys.CONTAINER_LABEL);
         String candidate = pathIndex < 0 ? null : paths.floor(key.substring(pathIndex));
         return candidate != null && key.startsWith(candidate, pathIndex);

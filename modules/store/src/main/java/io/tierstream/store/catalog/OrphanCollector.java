@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Lists the chunks and packs of incarnations that ended at least the orphan delay ago, a page at a time, and deletes those that
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * that is absent from it is absent from every later owner's too.
  */
 final class OrphanCollector {
+    private static final Logger LOGGER = LoggerFactory.getLogger(OrphanCollector.class);
     private static final int PAGES_PER_INTERVAL = 30;
 
     private final CatalogContext context;
@@ -55,7 +58,9 @@ final class OrphanCollector {
         }
         if (listedKeys.isEmpty() && current.scan.isFinished()) {
             // The pause bounds the mean request rate, whatever the size of the bucket.
-            return finishPass(current).thenApply(_ -> current.scan.getPageCount() * intervalNanos);
+            return abortUploads(current.scan)
+                    .thenCompose(_ -> finishPass(current))
+                    .thenApply(_ -> current.scan.getPageCount() * intervalNanos);
         }
         CompletableFuture<Void> step = listedKeys.isEmpty() ? listPage(current.scan) : deleteOrphans();
         return step.thenApply(_ -> intervalNanos / PAGES_PER_INTERVAL);
@@ -67,6 +72,17 @@ final class OrphanCollector {
                 .toList();
         pass = paths.isEmpty() ? null : new Pass(new ObjectScan(context.bucket(), paths), paths.size());
         deletionRefused = false;
+    }
+
+    /** A credential without the rights for this must not keep the incarnations forever, so a failure is only logged. */
+    private CompletableFuture<Void> abortUploads(ObjectScan scan) {
+        return context.bucket().abortUploads(scan::isMatch).exceptionally(failure -> {
+            LOGGER.warn(
+                    "Cannot abort the incomplete uploads of containerId={}: {}",
+                    context.keys().getContainerId(),
+                    failure.getMessage());
+            return null;
+        });
     }
 
     /** The incarnations stay for the next pass if the object store has refused to delete one of their orphans. */

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -55,6 +56,11 @@ public final class BucketClient {
         return keys.isEmpty()
                 ? CompletableFuture.completedFuture(List.of())
                 : sendRequest(() -> objectStore.deleteObjects(keys));
+    }
+
+    /** {@code keyFilter} runs on any thread. */
+    public CompletableFuture<Void> abortUploads(Predicate<String> keyFilter) {
+        return sendRequest(() -> objectStore.abortUploads(keyFilter));
     }
 
     public CompletableFuture<List<String>> listKeys(String prefix, String startAfter) {

@@ -9,6 +9,7 @@ import io.tierstream.protocol.model.ProblemCode;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.runtime.Completions;
 import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.protocol.runtime.ObjectRange;
 import io.tierstream.protocol.runtime.ObjectStore;
 import io.tierstream.protocol.runtime.ProblemRegistry;
 import io.tierstream.store.catalog.BucketAccess;
@@ -24,6 +25,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -290,6 +292,26 @@ public final class BucketGuard implements BucketAccess {
                                             && keys.stream().allMatch(BucketGuard::isLineageMark))
                             ? bucket.deleteObjects(keys)
                             : CompletableFuture.failedFuture(createRefusal(owner)));
+        }
+
+        @Override
+        public CompletableFuture<Void> composeObject(String key, List<ObjectRange> ranges, byte[] suffix) {
+            return checkUpload(key).thenCompose(_ -> bucket.composeObject(key, ranges, suffix));
+        }
+
+        @Override
+        public int getMinCopyBytes() {
+            return bucket.getMinCopyBytes();
+        }
+
+        @Override
+        public int getBucketIndex(String key) {
+            return bucket.getBucketIndex(key);
+        }
+
+        @Override
+        public CompletableFuture<Void> abortUploads(Predicate<String> keyFilter) {
+            return checkOwner().thenCompose(_ -> bucket.abortUploads(keyFilter));
         }
 
         @Override
