@@ -59,7 +59,8 @@ final class NodeCommand implements Callable<Integer> {
             return ExitCode.OK;
         }
         CompletableFuture<?> warmUp = config.hasRole(NodeInfo.Role.STORE) && config.getValue(Settings.WARM_UP)
-                ? NodeWarmUp.startInBackground(config.getValue(Settings.KAFKA_PORT) > 0)
+                ? NodeWarmUp.startInBackground(
+                        config.getValue(Settings.KAFKA_PORT) > 0, config.getValue(Settings.TABLE_ENABLED))
                 : CompletableFuture.completedFuture(null);
         try {
             NodeProcess.runUntilTerminated(config, warmUp);

@@ -57,16 +57,30 @@ final class NodeWarmUp {
 
     private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
 
+    private interface Task {
+        void run() throws IOException;
+    }
+
     private NodeWarmUp() {}
 
-    static CompletableFuture<?> startInBackground(boolean kafkaEnabled) {
+    /** The result does not wait for the tables, which a takeover does not need. */
+    static CompletableFuture<?> startInBackground(boolean kafkaEnabled, boolean tableEnabled) {
+        if (tableEnabled) {
+            var _ = startThread("table", () -> TableWarmUp.runRounds(NodeWarmUp::logFailure));
+        }
+        return startThread("load", () -> {
+            runRounds(NodeWarmUp::logFailure);
+            if (kafkaEnabled) {
+                runKafkaRound(NodeWarmUp::logFailure);
+            }
+        });
+    }
+
+    private static CompletableFuture<?> startThread(String name, Task task) {
         var completion = new CompletableFuture<Void>();
-        Thread.ofPlatform().name(ScratchCluster.THREAD_PREFIX + "load").daemon().start(() -> {
+        Thread.ofPlatform().name(ScratchCluster.THREAD_PREFIX + name).daemon().start(() -> {
             try {
-                runRounds(NodeWarmUp::logFailure);
-                if (kafkaEnabled) {
-                    runKafkaRound(NodeWarmUp::logFailure);
-                }
+                task.run();
             } catch (IOException | TierstreamException exception) {
                 logFailure(exception);
             } finally {

@@ -16,6 +16,15 @@ class NodeWarmUpTest {
     }
 
     @Test
+    void writesATableOfMergedChunks() throws IOException {
+        List<Throwable> errors = new CopyOnWriteArrayList<>();
+
+        assertThat(TableWarmUp.runRounds(errors::add)).isTrue();
+
+        assertThat(errors).isEmpty();
+    }
+
+    @Test
     void appendsAndReadsAcrossRecoveries() throws IOException {
         List<Throwable> errors = new CopyOnWriteArrayList<>();
 

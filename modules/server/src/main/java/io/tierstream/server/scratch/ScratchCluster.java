@@ -2,6 +2,8 @@ package io.tierstream.server.scratch;
 
 import io.tierstream.client.reader.ReadMemory;
 import io.tierstream.controller.config.ControllerConfig;
+import io.tierstream.iceberg.IcebergService;
+import io.tierstream.iceberg.TableConfig;
 import io.tierstream.journal.JournalConfig;
 import io.tierstream.kafka.KafkaConfig;
 import io.tierstream.kafka.KafkaListener;
@@ -22,6 +24,7 @@ import io.tierstream.store.config.StoreConfig;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -57,6 +60,14 @@ public final class ScratchCluster {
             CatalogConfig.DEFAULT.compactionAgeNanos(),
             0);
 
+    /** Has tables, and merges a few chunks whose values compress to almost nothing. */
+    private static final CatalogConfig TABLE_CATALOG_CONFIG = CatalogConfig.create(
+                    TimeUnit.MILLISECONDS.toNanos(100),
+                    CatalogConfig.DEFAULT.deletionDelayNanos(),
+                    CatalogConfig.DEFAULT.compactionAgeNanos(),
+                    0)
+            .withTable(4 << 10, true);
+
     private final MemoryDisk disk = new MemoryDisk();
     private final MemoryObjectStore objectStore = new MemoryObjectStore();
     private final MemoryConsensus consensus = new MemoryConsensus(NODE_ID);
@@ -70,7 +81,12 @@ public final class ScratchCluster {
 
     /** Starts the node, which recovers the data of earlier calls, passes its endpoint to {@code load}, and stops it. */
     public void runNode(Consumer<String> load) throws IOException {
-        runNode(0, load);
+        runNode(0, CATALOG_CONFIG, load);
+    }
+
+    /** As {@link #runNode(Consumer)} with Iceberg tables and merged chunks. */
+    public void runTableNode(Consumer<String> load) throws IOException {
+        runNode(0, TABLE_CATALOG_CONFIG, load);
     }
 
     /** As {@link #runNode(Consumer)} with a Kafka listener, whose endpoint is the second argument of {@code load}. */
@@ -79,10 +95,10 @@ public final class ScratchCluster {
         try (var socket = new ServerSocket(0, 1, InetAddress.ofLiteral(HOST))) {
             kafkaPort = socket.getLocalPort();
         }
-        runNode(kafkaPort, endpoint -> load.accept(endpoint, new Address(HOST, kafkaPort).toString()));
+        runNode(kafkaPort, CATALOG_CONFIG, endpoint -> load.accept(endpoint, new Address(HOST, kafkaPort).toString()));
     }
 
-    private void runNode(int kafkaPort, Consumer<String> load) throws IOException {
+    private void runNode(int kafkaPort, CatalogConfig catalog, Consumer<String> load) throws IOException {
         try (var runtime = new NettyRuntime(errorHandler)) {
             // A node that does not recognize its own address connects to itself through sockets. Runs alternate,
             // so that both kinds of connection, and the encoding of every recovery message, are compiled.
@@ -95,7 +111,7 @@ public final class ScratchCluster {
                     objectStore,
                     consensus,
                     runtime.createLoop(THREAD_PREFIX + "tiering"));
-            NodeSpec spec = createSpec(address, kafkaPort);
+            NodeSpec spec = createSpec(address, kafkaPort, catalog);
             Consumer<ClusterView> viewListener = kafkaPort == 0
                     ? _ -> {}
                     : new KafkaListener(
@@ -105,10 +121,21 @@ public final class ScratchCluster {
                             EdgeSecurity.DISABLED,
                             resources.workers(),
                             new ReadMemory(MEMORY_BYTES))::onViewChanged;
-            var assembly = new NodeAssembly(spec, resources, new AssemblyListener(viewListener));
+            var tables = new IcebergService(
+                    runtime.createLoop(THREAD_PREFIX + "iceberg"),
+                    server,
+                    spec.self(),
+                    new TableConfig(
+                            catalog.tableEnabled(),
+                            Duration.ofNanos(catalog.intervalNanos()),
+                            Duration.ofNanos(catalog.deletionDelayNanos())),
+                    _ -> objectStore);
+            var assembly = new NodeAssembly(
+                    spec, resources, new AssemblyListener(viewListener.andThen(tables::onViewChanged)));
             try {
                 load.accept(address.toString());
             } finally {
+                tables.close();
                 var closed = new CompletableFuture<Boolean>();
                 assembly.close(() -> closed.complete(true));
                 closed.completeOnTimeout(false, CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
@@ -117,7 +144,7 @@ public final class ScratchCluster {
         }
     }
 
-    private NodeSpec createSpec(Address address, int kafkaPort) {
+    private NodeSpec createSpec(Address address, int kafkaPort, CatalogConfig catalog) {
         return new NodeSpec(
                 new NodeInfo(NODE_ID, ++incarnation, address, "scratch", List.of(Role.values()), 1, kafkaPort, null),
                 "",
@@ -125,7 +152,7 @@ public final class ScratchCluster {
                 ControllerConfig.createDefault(List.of(new ControllerConfig.Voter(NODE_ID, address))),
                 JournalConfig.createDefault(1, JournalConfig.MIN_CAPACITY_BYTES),
                 StoreConfig.createDefault(MEMORY_BYTES)
-                        .withCatalog(CATALOG_CONFIG)
+                        .withCatalog(catalog)
                         .withCheckpointIntervalBytes(CHECKPOINT_INTERVAL_BYTES),
                 HistoryConfig.createDefault(MEMORY_BYTES));
     }
