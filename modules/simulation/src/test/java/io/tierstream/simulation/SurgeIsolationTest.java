@@ -127,7 +127,7 @@ class SurgeIsolationTest {
 
         List<Duration> latencies = runSteadyLoad(writers, 4 << 10, Duration.ofSeconds(10));
 
-        assertThat(latencies.getLast()).isLessThan(Duration.ofMillis(1000));
+        assertThat(latencies.getLast()).isLessThan(Duration.ofSeconds(1));
     }
 
     /** A stream that is alone on its node is not gated. */
