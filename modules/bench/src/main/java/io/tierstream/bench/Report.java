@@ -24,6 +24,13 @@ public final class Report {
         fields.put(name, Double.isFinite(value) ? roundDecimal(value) : null);
     }
 
+    /** Sets {@code verdict}, which names the missed targets, and prints it. Unlike a violation, a miss is no failure. */
+    public void putVerdict(List<String> missedTargets) {
+        String verdict = missedTargets.isEmpty() ? "held" : "MISSED: " + String.join(", ", missedTargets);
+        fields.put("verdict", verdict);
+        System.err.println("Verdict: " + verdict);
+    }
+
     /** Counts {@code count} violations of a promise, of which {@code examples} describes some. */
     public synchronized void addViolations(long count, List<String> examples) {
         violationCount += count;

@@ -8,6 +8,7 @@ import io.tierstream.bench.Report;
 import io.tierstream.bench.load.LatencyRecorder;
 import io.tierstream.bench.load.RunClock;
 import io.tierstream.protocol.message.MetricsMessage.ContainerMetrics;
+import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.TierstreamException;
@@ -15,13 +16,17 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Short writer sessions beside a steady bystander stream. At even intervals it samples the deduplication state, the
@@ -36,6 +41,10 @@ public final class WriterChurnScenario {
     private static final Duration RESEND_DURATION = Duration.ofSeconds(2);
 
     private static final int WINDOW_SECONDS = 10;
+    private static final double MAX_P99_MILLIS = 20;
+
+    /** What the later half of the samples may be of the earlier half. State that followed the sessions would exceed it. */
+    private static final double MAX_GROWTH_FACTOR = 1.5;
 
     /** The bystander's load ends with the sessions, or after this multiple of their scheduled time and recoveries. */
     private static final int MAX_DURATION_FACTOR = 4;
@@ -88,7 +97,12 @@ public final class WriterChurnScenario {
             report.put("session_count", churn.sessionCount());
             report.put("sessions_per_s", churn.sessionCount() / (endSecond - startSecond));
             report.put("verified_session_event_count", scenario.writers.verifyEvents());
-            scenario.addBystanderFigures(report, bystander.getGenerator().getAppendLatencies(), startSecond, endSecond);
+            List<String> missedTargets = new ArrayList<>(listGrowingFields(samples));
+            if (!scenario.addBystanderFigures(
+                    report, bystander.getGenerator().getAppendLatencies(), startSecond, endSecond)) {
+                missedTargets.add("worst_undisturbed_window_p99_ms");
+            }
+            report.putVerdict(missedTargets);
             report.put("samples", samples);
             return report;
         }
@@ -137,7 +151,8 @@ public final class WriterChurnScenario {
 
         int victimId = faults.getNodeIds().stream()
                 .filter(nodeId -> nodeId != snapshot.getLeaderId())
-                .findFirst()
+                .max(Comparator.comparingLong(
+                        nodeId -> countWriterEntries(snapshot.status().view(), metrics, nodeId)))
                 .orElseThrow();
         int startSecond = getSecond();
         writers.takeMaxLatencyMillis();
@@ -158,13 +173,42 @@ public final class WriterChurnScenario {
         return sample;
     }
 
-    private void addBystanderFigures(Report report, LatencyRecorder latencies, long startSecond, long endSecond) {
-        double worstMillis = 0;
+    private static long countWriterEntries(ClusterView view, List<ContainerMetrics> metrics, int nodeId) {
+        return metrics.stream()
+                .filter(container ->
+                        view.containers().get(container.containerId()).nodeId() == nodeId)
+                .mapToLong(ContainerMetrics::writerSlotCount)
+                .sum();
+    }
+
+    /** Returns the fields that have not leveled off. A single sample shows no growth. */
+    private static List<String> listGrowingFields(List<Map<String, Object>> samples) {
+        int middleIndex = Math.ceilDiv(samples.size(), 2);
+        return Stream.of("live_heap_bytes", "checkpoint_bytes", "failover_ms")
+                .filter(name -> findMaxValue(samples.subList(middleIndex, samples.size()), name)
+                        > MAX_GROWTH_FACTOR * findMaxValue(samples.subList(0, middleIndex), name))
+                .toList();
+    }
+
+    private static double findMaxValue(List<Map<String, Object>> samples, String name) {
+        return samples.stream()
+                .mapToDouble(sample -> ((Number) Objects.requireNonNull(sample.get(name))).doubleValue())
+                .max()
+                .orElse(0);
+    }
+
+    /** Returns whether every window is within the target. */
+    private boolean addBystanderFigures(Report report, LatencyRecorder latencies, long startSecond, long endSecond) {
+        List<Double> windowMillis = new ArrayList<>();
         for (long second = startSecond; second < endSecond; second += WINDOW_SECONDS) {
-            worstMillis = Math.max(worstMillis, getUndisturbedP99Millis(latencies, second, second + WINDOW_SECONDS));
+            windowMillis.add(getUndisturbedP99Millis(latencies, second, second + WINDOW_SECONDS));
         }
+        double worstMillis = Collections.max(windowMillis);
         report.putDecimal("undisturbed_p99_ms", getUndisturbedP99Millis(latencies, startSecond, endSecond));
         report.putDecimal("worst_undisturbed_window_p99_ms", worstMillis);
+        report.put("undisturbed_window_p99_ms", windowMillis);
+        report.put("disturbed_s", disturbedSeconds.cardinality());
+        return worstMillis <= MAX_P99_MILLIS;
     }
 
     private double getUndisturbedP99Millis(LatencyRecorder latencies, long fromSecond, long toSecond) {

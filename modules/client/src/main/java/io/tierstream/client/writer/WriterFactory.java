@@ -20,6 +20,7 @@ public final class WriterFactory {
 
     private final ClusterClient cluster;
     private final long maxBatchDelayNanos;
+    private final LayoutRequests layoutRequests;
     private final RequestTimer timer;
     private final ChannelPool sharedChannels;
     private final EventRouter router = new EventRouter();
@@ -32,6 +33,7 @@ public final class WriterFactory {
     public WriterFactory(ClusterClient cluster, Duration maxBatchDelay) {
         this.cluster = cluster;
         this.maxBatchDelayNanos = maxBatchDelay.toNanos();
+        this.layoutRequests = new LayoutRequests(cluster);
         this.timer = new RequestTimer(cluster.getLoop());
         this.sharedChannels = new ChannelPool(cluster, maxBatchDelayNanos, timer);
     }
@@ -52,7 +54,8 @@ public final class WriterFactory {
      * the writer may then fail with {@code BATCH_EXPIRED}.
      */
     public CompletableFuture<StreamWriter> openWriter(String streamName, WriterOptions options, int windowSeconds) {
-        return cluster.fetchCurrentLayout(streamName, false)
+        return layoutRequests
+                .fetchCurrentLayout(streamName)
                 .thenCompose(layout -> createSession(options, windowSeconds).thenApply(session -> {
                     ChannelPool channels = options.dedicatedConnections()
                             ? new ChannelPool(cluster, maxBatchDelayNanos, timer)

@@ -3,6 +3,7 @@ package io.tierstream.simulation.group;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.client.GroupOptions;
+import io.tierstream.testkit.SimulatedNetwork;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -48,6 +49,30 @@ class MemberFailureTest extends GroupFixture {
 
         assertDeliveredOnceInOrder();
         assertThat(first.member.getMemberId()).isEqualTo(memberId);
+    }
+
+    /** The member gives up its silent connection, and the coordinator learns of that only when the network heals. */
+    @Test
+    void keepsTheSegmentsOfAMemberThroughAShortNetworkBreak() {
+        createStream(List.of());
+        var isolated = new Member(GroupOptions.DEFAULT.withManualCommit(true));
+        long memberId = isolated.member.getMemberId();
+        storeKeys(List.of("a"));
+        assertThat(isolated.pollOnce()).hasSize(1);
+        startMember();
+
+        world.getNetwork().partition(List.of(isolated.process.getAddress()), cluster.getAddresses());
+        world.runFor(Duration.ofMillis(4500));
+        // The next connection comes a second after the old one's FIN, as it does when TCP has backed off.
+        isolated.process.pause();
+        world.runFor(SimulatedNetwork.CONNECT_TIMEOUT.plusMillis(100));
+        world.getNetwork().heal();
+        world.runFor(Duration.ofSeconds(1));
+        isolated.process.resume();
+        awaitResult(isolated.member.commit());
+
+        assertDeliveredOnceInOrder();
+        assertThat(isolated.member.getMemberId()).isEqualTo(memberId);
     }
 
     private void assertDeliveredWithin(Duration maxDelay) {

@@ -39,6 +39,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A session has a shorter timeout after a sign that its member has failed: its connection has closed, or a member of the
  * same name has joined. Any message of the member restores the full timeout, and both signs together end the session at once.
+ * A close at the end of a silence is no such sign: a member gives up its connection during a network break, and the close
+ * arrives when that has healed.
  *
  * <p>A segment moves in three steps: it is revoked, its member releases it at the processed offset, and it is assigned
  * there in a new generation. Only attached members receive or lose segments.
@@ -49,6 +51,9 @@ final class GroupCoordinator {
 
     /** Four heartbeat intervals, within which a running member shows that another only shares its name. */
     private static final long REPLACED_MEMBER_TIMEOUT_MILLIS = 1000;
+
+    /** A running member sends at least every 250 ms. A silence of this length also explains a close for as long after it. */
+    private static final long NETWORK_BREAK_MILLIS = 1000;
 
     private final GroupLog log;
     private final GroupKey key;
@@ -68,6 +73,10 @@ final class GroupCoordinator {
 
         long lastContactTick;
         long timeoutMillis;
+
+        /** The tick before which a close counts as a part of a network break. */
+        long breakEndTick;
+
         boolean connectionClosed;
         boolean backlogged;
 
@@ -128,8 +137,10 @@ final class GroupCoordinator {
         if (session != null) {
             session.connection = null;
             session.connectionClosed = true;
-            session.limitTimeout(
-                    tickCount, Limits.computeReconnectTimeoutMillis(session.member.sessionTimeoutMillis()));
+            if (tickCount >= session.breakEndTick) {
+                session.limitTimeout(
+                        tickCount, Limits.computeReconnectTimeoutMillis(session.member.sessionTimeoutMillis()));
+            }
         }
     }
 
@@ -196,6 +207,9 @@ final class GroupCoordinator {
         tickCount++;
         for (Session session : List.copyOf(sessions.values())) {
             long silenceMillis = (tickCount - session.lastContactTick - 1) * TICK_MILLIS;
+            if (silenceMillis >= NETWORK_BREAK_MILLIS) {
+                session.breakEndTick = tickCount + NETWORK_BREAK_MILLIS / TICK_MILLIS;
+            }
             if (silenceMillis >= session.timeoutMillis && log.hasSpace()) {
                 removeMember(session.member.memberId());
             }
