@@ -10,18 +10,16 @@ import io.tierstream.protocol.model.Slice;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.runtime.EventLoop;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
-import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -53,26 +51,29 @@ final class SlicePipeline {
     private final Queue<Run> runsByTime = new PriorityQueue<>(
             Comparator.comparingLong((Run run) -> run.unrequested.element().firstAppendTimeMicros())
                     .thenComparingLong(run -> run.cursor.getSegmentId()));
-    /** In request order. */
-    private final List<Undecoded> undecodedReads = new ArrayList<>();
+    /** The fetched slices whose run has no earlier one that is still undecoded, in request order. */
+    private final NavigableSet<Undecoded> decodableReads = new TreeSet<>(Comparator.comparingLong(Undecoded::number));
 
-    /** The number of {@code undecodedReads} in each object, by its key. */
+    /** The number of undecoded reads in each object, by its key. */
     private final Map<String, Integer> readCountsByObject = new HashMap<>();
 
+    private long requestCount;
+    private int undecodedCount;
     private boolean advanceScheduled;
     private long reservedBytes;
-    /** The part of {@code reservedBytes} that {@code undecodedReads} hold. */
+    /** The part of {@code reservedBytes} that undecoded reads hold. */
     private long undecodedBytes;
 
     private boolean closed;
 
-    private record Undecoded(Run run, Read read, SliceFetcher.Fetch fetch, SliceDecoder decoder) {}
+    private record Undecoded(long number, Run run, Read read, SliceFetcher.Fetch fetch, SliceDecoder decoder) {}
 
     /** The slices of one {@link TieredSlices} message. */
     private static final class Run {
         final SegmentCursor cursor;
         final Deque<Slice> unrequested;
         final Deque<Read> reads = new ArrayDeque<>();
+        final Deque<Undecoded> undecodedReads = new ArrayDeque<>();
         /** The offset that follows the requested slices. */
         long requestedOffset;
 
@@ -130,7 +131,7 @@ final class SlicePipeline {
         }
         closed = true;
         runsByTime.clear();
-        undecodedReads.clear();
+        decodableReads.clear();
         fetcher.close();
     }
 
@@ -159,9 +160,7 @@ final class SlicePipeline {
     }
 
     private void requestSlices() {
-        for (Run run = runsByTime.peek();
-                run != null && undecodedReads.size() < MAX_FETCH_COUNT;
-                run = runsByTime.peek()) {
+        for (Run run = runsByTime.peek(); run != null && undecodedCount < MAX_FETCH_COUNT; run = runsByTime.peek()) {
             Slice slice = run.unrequested.element();
             boolean needed = !run.abandoned
                     && run.cursor.getSegment().range().overlaps(filter.getRoutingRange())
@@ -211,19 +210,24 @@ final class SlicePipeline {
         undecodedBytes += read.slice.byteLength();
         readCountsByObject.merge(read.slice.objectKey(), 1, Integer::sum);
         KeyRange keys = filter.findPartialKeyRange(run.cursor.getSegment());
-        undecodedReads.add(
-                new Undecoded(run, read, fetcher.startFetch(read.slice, keys, this::scheduleAdvance), decoder));
+        SliceFetcher.Fetch fetch = fetcher.startFetch(read.slice, keys, () -> {
+            offerFirstRead(run);
+            scheduleAdvance();
+        });
+        run.undecodedReads.add(new Undecoded(requestCount++, run, read, fetch, decoder));
+        undecodedCount++;
     }
 
-    /** Decodes the fetched slices, oldest request first, whose run has no earlier slice still on its way. */
+    private void offerFirstRead(Run run) {
+        Undecoded first = run.undecodedReads.peek();
+        if (first != null && first.fetch().isComplete()) {
+            decodableReads.add(first);
+        }
+    }
+
     private void startDecoding() {
-        Set<Run> waitingRuns = new HashSet<>();
-        for (Iterator<Undecoded> iterator = undecodedReads.iterator(); iterator.hasNext(); ) {
-            Undecoded next = iterator.next();
-            if (!next.fetch().isComplete() || waitingRuns.contains(next.run())) {
-                waitingRuns.add(next.run());
-                continue;
-            }
+        while (!decodableReads.isEmpty()) {
+            Undecoded next = decodableReads.first();
             Read read = next.read();
             long decodedBytes = (long) (estimateBytes(read.slice) * next.fetch().getFetchedFraction());
             if (reservedBytes > undecodedBytes && reservedBytes - read.reservedBytes + decodedBytes > budgetBytes) {
@@ -233,7 +237,10 @@ final class SlicePipeline {
                     && !sharedMemory.tryStartDecoding(read.reservedBytes, decodedBytes, this::advanceReads)) {
                 return;
             }
-            iterator.remove();
+            decodableReads.remove(next);
+            next.run().undecodedReads.remove();
+            undecodedCount--;
+            offerFirstRead(next.run());
             readCountsByObject.computeIfPresent(read.slice.objectKey(), (key, count) -> count == 1 ? null : count - 1);
             undecodedBytes -= read.reservedBytes;
             resizeReservation(read, decodedBytes);
