@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -99,17 +100,18 @@ class IcebergTableIT {
         return settings;
     }
 
-    /** Tiers chunks that are too large for compaction, until two of them have been concatenated. */
+    /** Tiers chunks that are large enough for a multipart copy, until MinIO has concatenated two of them. */
     private void mergeLargeChunks(HistoryFixture fixture) throws InterruptedException {
         Admin admin = fixture.client().getAdmin();
+        var random = new SplittableRandom(1);
         for (int index = 0;
                 admin.listChunkUrls(STREAM_NAME, Bytes.EMPTY, null, null).size() >= index;
                 index++) {
             try (EventWriter writer = fixture.client().createWriter(STREAM_NAME)) {
                 for (int key = 0; key < 50; key++) {
-                    var _ = writer.append(
-                            "k" + key % 10,
-                            ("large-" + index + "-" + key).repeat(10_000).getBytes(UTF_8));
+                    byte[] value = new byte[110_000];
+                    random.nextBytes(value);
+                    var _ = writer.append("k" + key % 10, value);
                 }
             }
             admin.flushStream(STREAM_NAME);

@@ -39,9 +39,10 @@ import org.apache.iceberg.expressions.Expressions;
 import org.junit.jupiter.api.Test;
 
 /**
- * Plans a query and commits a version over the generated metadata of 2 GB/s of telemetry: 192 containers, each of which
- * makes a chunk of 128 MiB in two minutes. Only the manifests near the query and the end have all their entries; the others
- * have their first and last, and must not be read.
+ * Plans a query and commits a version over the generated metadata of 2 GB/s of telemetry, which is stored at 1 MB/s by each of
+ * 192 containers. As {@code ChunkMerger} leaves them, an hour of a container is 29 merged chunks of 118 to 133 MB, and the one
+ * window that spans its start. Only the manifests near the query and the end have all their entries; the others have their
+ * first and last, and must not be read.
  *
  * <p>{@code -Dtable.days=730} generates two years, and {@code -Dtable.export-directory=DIR} writes the objects there.
  */
@@ -172,9 +173,9 @@ class LongHistoryTest {
                 0,
                 new Bounds<>(times.min() - random.nextInt(1 << 30), times.max() - random.nextInt(1 << 20)),
                 0);
-        String key = "data/stream-7/container-%d/%016x/compacted-%d-stream-7.parquet"
+        String key = "data/stream-7/container-%d/%016x/compacted-%d.parquet"
                 .formatted(containerId, new SplittableRandom(containerId).nextLong(), startMicros / CHUNK_MICROS);
-        return TableSchema.describeChunk(bucket.getUrl(key), (128 << 20) - random.nextInt(13 << 20), List.of(slice));
+        return TableSchema.describeChunk(bucket.getUrl(key), random.nextInt(118_000_000, 133_000_000), List.of(slice));
     }
 
     private void exportObjects() throws IOException {

@@ -30,12 +30,14 @@ import io.tierstream.store.config.CatalogConfig;
 import io.tierstream.store.config.StoreConfig;
 import io.tierstream.testkit.SimulatedObjectStore;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -189,6 +191,20 @@ class ChunkChangeLogTest extends StoreFixture {
         assertThat(bucket.getCopiedByteCount())
                 .isEqualTo(Integer.BYTES + getTotals().storedBytes());
         assertThat(readTieredEvents()).hasSize(72).isEqualTo(events);
+    }
+
+    @Test
+    void copiedChunksOfDifferentHoursAreNotMerged() {
+        long hourMicros = TimeUnit.HOURS.toMicros(1);
+        long nowMicros = node.createEventLoop().getWallTimeMicros();
+        // The chunks are a little over five intervals apart, so the hour ends between the second and the third.
+        world.runFor(Duration.of(2 * hourMicros - nowMicros % hourMicros, ChronoUnit.MICROS)
+                .minus(INTERVAL.multipliedBy(8)));
+        tierCopyableChunks();
+
+        world.runFor(COMPACTION_AGE.plusMinutes(1));
+
+        assertThat(replayChanges()).hasSize(2);
     }
 
     @Test

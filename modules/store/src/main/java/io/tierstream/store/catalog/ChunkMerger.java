@@ -2,6 +2,7 @@ package io.tierstream.store.catalog;
 
 import io.netty.buffer.ByteBuf;
 import io.tierstream.chunk.ChunkConcatenation;
+import io.tierstream.chunk.ChunkMetadata.Bounds;
 import io.tierstream.protocol.model.Slice;
 import io.tierstream.protocol.runtime.Completions;
 import io.tierstream.protocol.runtime.ObjectRange;
@@ -16,13 +17,17 @@ import java.util.Deque;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Concatenates a stream's new chunks into large ones, so that years of history are few enough files for a table. Slices are
@@ -50,8 +55,16 @@ final class ChunkMerger {
     /** The chunks that may be merged with each other. The object store copies only within a bucket. */
     private record MergeGroup(long streamId, int bucketIndex) {}
 
-    /** All slices of a chunk, in stored order. */
-    private record WaitingChunk(List<SliceEntry> slices, long storedBytes, long addedNanos) {
+    /**
+     * All slices of a chunk, in stored order.
+     *
+     * @param hours those of its append times, if it may be merged only with chunks of the same
+     */
+    private record WaitingChunk(
+            List<SliceEntry> slices,
+            long storedBytes,
+            long addedNanos,
+            @Nullable Bounds<Long> hours) {
         String getObjectKey() {
             return slices.getFirst().slice().objectKey();
         }
@@ -91,16 +104,25 @@ final class ChunkMerger {
     private void addChunk(List<SliceEntry> slices) {
         long storedBytes =
                 slices.stream().mapToLong(entry -> entry.slice().byteLength()).sum();
-        var chunk = new WaitingChunk(slices, storedBytes, context.getLoop().getNanos());
+        boolean copyable = storedBytes >= objectStore.getMinCopyBytes();
+        var chunk =
+                new WaitingChunk(slices, storedBytes, context.getLoop().getNanos(), copyable ? getHours(slices) : null);
         var group = new MergeGroup(
-                slices.getFirst().streamId(),
-                storedBytes < objectStore.getMinCopyBytes()
-                        ? ANY_BUCKET
-                        : objectStore.getBucketIndex(chunk.getObjectKey()));
+                slices.getFirst().streamId(), copyable ? objectStore.getBucketIndex(chunk.getObjectKey()) : ANY_BUCKET);
         StoredStream stream = context.getState().findLiveStream(group.streamId);
         if (stream != null && storedBytes < getTargetBytes(stream, group) / 2) {
             chunksByGroup.computeIfAbsent(group, _ -> new ArrayDeque<>(1)).addLast(chunk);
         }
+    }
+
+    /** A chunk that spans two hours is in a coarse partition of the table, whose every file a query must evaluate. */
+    private static Bounds<Long> getHours(List<SliceEntry> slices) {
+        LongSummaryStatistics hours = slices.stream()
+                .flatMapToLong(entry -> LongStream.of(
+                        entry.slice().firstAppendTimeMicros(), entry.slice().lastAppendTimeMicros()))
+                .map(TimeUnit.MICROSECONDS::toHours)
+                .summaryStatistics();
+        return new Bounds<>(hours.getMin(), hours.getMax());
     }
 
     /** Removes the oldest chunks, if no more fit into one merged chunk or the first has waited long enough. */
@@ -117,7 +139,8 @@ final class ChunkMerger {
         for (WaitingChunk chunk : waiting) {
             freeBytes -= chunk.storedBytes;
             freeSliceCount -= chunk.slices.size();
-            if (count > 0 && (freeBytes < 0 || freeSliceCount < 0 || chunk.addedNanos - endNanos > 0)) {
+            boolean later = chunk.addedNanos - endNanos > 0 || !Objects.equals(chunk.hours, waiting.getFirst().hours);
+            if (count > 0 && (freeBytes < 0 || freeSliceCount < 0 || later)) {
                 break;
             }
             count++;
