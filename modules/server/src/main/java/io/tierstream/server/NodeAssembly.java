@@ -337,8 +337,11 @@ public final class NodeAssembly {
 
         @Override
         public List<ContainerStatus> getContainerStatuses() {
-            return store == null || requireNonNull(bucket).isFirstCheckPending()
-                    ? List.of()
+            if (store == null) {
+                return List.of();
+            }
+            return requireNonNull(bucket).isFirstCheckPending()
+                    ? store.getHandedOverStatuses()
                     : store.getContainerStatuses();
         }
 

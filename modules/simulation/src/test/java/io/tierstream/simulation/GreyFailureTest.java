@@ -11,6 +11,7 @@ import io.tierstream.simulation.cluster.SimulatedNode;
 import io.tierstream.testkit.Latency;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -123,6 +124,21 @@ class GreyFailureTest {
         assertThat(load.fetchOwners()).isEqualTo(owners);
         assertThat(load.fetchStatus().problems()).isEmpty();
         assertThat(load.countMissingEvents()).isZero();
+    }
+
+    @Test
+    void storeThatRestartsDuringOutageGetsItsContainersBack() {
+        var load = new LoadedCluster(1, 3, BYTES_PER_SECOND / 10);
+        SimulatedNode node = load.chooseVoter(false);
+        node.getProcess().kill();
+        load.cluster.getObjectStore().setOutage(true);
+        load.runLoad(Duration.ofSeconds(1));
+
+        node.start();
+        load.runLoad(Duration.ofSeconds(8));
+
+        assertThat(load.fetchStatus().problems()).noneMatch(problem -> problem.code() == ProblemCode.NODE_ON_PROBATION);
+        assertThat(load.countContainers(node)).isEqualTo(2);
     }
 
     @ParameterizedTest

@@ -55,6 +55,7 @@ public final class Container implements ContainerLog.Listener {
     private final SteadyRates steadyRates;
     private final String clusterId;
     private final Ownership ownership;
+    private final boolean handedOver;
     private final BucketAccess bucketAccess;
     private final TieringTarget target;
     private final Consumer<ContainerStatus> statusListener;
@@ -78,13 +79,19 @@ public final class Container implements ContainerLog.Listener {
     private boolean logRecovered;
     private boolean closed;
 
-    /** Starts recovery and accepts connections. {@code statusListener} is called on {@code sharedLoop}. */
+    /**
+     * Starts recovery and accepts connections. {@code statusListener} is called on {@code sharedLoop}.
+     *
+     * @param handedOver whether the previous owner still runs, so that the log is no old copy and the container is ready
+     *     without waiting for the object store
+     */
     public Container(
             EventLoop sharedLoop,
             AppendClock clock,
             StoreEnvironment environment,
             Ownership ownership,
             ClusterView view,
+            boolean handedOver,
             Consumer<ContainerStatus> statusListener) {
         this.loop = new ScopedEventLoop(sharedLoop);
         this.clock = clock;
@@ -94,6 +101,7 @@ public final class Container implements ContainerLog.Listener {
         this.steadyRates = environment.steadyRates();
         this.clusterId = view.clusterId();
         this.ownership = ownership;
+        this.handedOver = handedOver;
         this.statusListener = statusListener;
         this.startNanos = loop.getNanos();
         int containerId = ownership.containerId();
@@ -263,7 +271,7 @@ public final class Container implements ContainerLog.Listener {
         statusListener.accept(new ContainerStatus(
                 ownership.containerId(),
                 ownership.epoch(),
-                services != null && !(bucketAccess.isStartingUp() && services.isBucketCheckPending()),
+                services != null && (handedOver || !bucketAccess.isStartingUp() || !services.isBucketCheckPending()),
                 state.getActiveSegmentCount(),
                 state.getUntieredBytes(),
                 log.getAwaitedCondition()));
