@@ -24,7 +24,7 @@ import java.util.concurrent.TimeUnit;
  * @param endpoints the value of {@code TIERSTREAM_ENDPOINTS}, or empty
  */
 record CommandRunner(Path workingDirectory, String endpoints) {
-    private static final long TIMEOUT_SECONDS = 360;
+    private static final long TIMEOUT_SECONDS = 180;
     private static final long EXIT_TIMEOUT_SECONDS = 20;
     private static final ObjectMapper MAPPER =
             new ObjectMapper().enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);

@@ -182,8 +182,8 @@ public final class SegmentStore {
 
         void start(ClusterView view) {
             AppendClock clock = Objects.requireNonNull(clocksByLoop.get(loop));
-            loop.execute(
-                    () -> container = new Container(loop, clock, environment, ownership, view, handedOver, this::recordStatus));
+            loop.execute(() -> container =
+                    new Container(loop, clock, environment, ownership, view, handedOver, this::recordStatus));
         }
 
         Commits getCommits() {

@@ -39,8 +39,12 @@ public final class FailoverScenario {
     /** About how long the phases last at the full scale, for the estimates of disk space. */
     private static final Duration EXPECTED_PHASES_DURATION = Duration.ofSeconds(130);
 
-    /** At a low rate each event is a synced write of its own, which the journal pads to 4 KiB. */
-    private static final long MIN_JOURNAL_BYTES = 1L << 30;
+    private static final long MIN_JOURNAL_BYTES = 256 << 20;
+
+    /** The journal pads each synced write to a block. At a low rate, each event is a write of its own. */
+    private static final long JOURNAL_BLOCK_BYTES = 4096;
+
+    private static final long MAX_JOURNAL_WRITES_PER_SECOND = 5000;
 
     /** Holds the full backlog of three nodes, and what arrives during the faults. Files are created only as needed. */
     private static final long MAX_JOURNAL_BYTES = 13L << 30;
@@ -61,11 +65,14 @@ public final class FailoverScenario {
                     scale.historyReaderCount());
         }
         long appendedBytes = options.withDuration(EXPECTED_PHASES_DURATION).estimateAppendedBytes();
+        long paddingBytes = JOURNAL_BLOCK_BYTES
+                * Math.min(options.rate(), MAX_JOURNAL_WRITES_PER_SECOND)
+                * options.warmup().plus(EXPECTED_PHASES_DURATION).toSeconds();
         Map<String, String> settings = Map.of(
                 "scaling.merge-delay",
                 "1d",
                 "journal.capacity",
-                Long.toString(Math.clamp(appendedBytes, MIN_JOURNAL_BYTES, MAX_JOURNAL_BYTES)));
+                Long.toString(Math.clamp(appendedBytes + paddingBytes, MIN_JOURNAL_BYTES, MAX_JOURNAL_BYTES)));
         try (BenchCluster cluster = launcher.launchCluster(settings, appendedBytes)) {
             FaultControl faults = cluster.findFaultControl()
                     .filter(control -> control.getNodeIds().size() >= MIN_NODE_COUNT)
