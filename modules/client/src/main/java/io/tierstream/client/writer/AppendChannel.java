@@ -51,6 +51,9 @@ final class AppendChannel implements OwnerConnection.Listener {
 
     private static final int MAX_REQUESTS_IN_FLIGHT = 4;
 
+    /** Rounds already limit the rate of small requests, which so need not wait for a slow container. */
+    private static final int MAX_PACED_REQUESTS_IN_FLIGHT = 12;
+
     /** The request size from which more batching saves too little to justify a delay. */
     private static final int EFFICIENT_REQUEST_BYTES = 256 << 10;
 
@@ -240,10 +243,24 @@ final class AppendChannel implements OwnerConnection.Listener {
     }
 
     private boolean canSend() {
-        return !sendOrder.isEmpty()
-                && !stampRequested
-                && sentRequests.size() < (probing ? 1 : MAX_REQUESTS_IN_FLIGHT)
-                && connection.isConnected();
+        return !sendOrder.isEmpty() && !stampRequested && isWindowOpen() && connection.isConnected();
+    }
+
+    private boolean isWindowOpen() {
+        if (probing) {
+            return sentRequests.isEmpty();
+        }
+        if (sentRequests.size() < MAX_REQUESTS_IN_FLIGHT) {
+            return true;
+        }
+        if (sentRequests.size() >= MAX_PACED_REQUESTS_IN_FLIGHT || !pacer.isPacing()) {
+            return false;
+        }
+        long byteCount = 0;
+        for (SentRequest request : sentRequests) {
+            byteCount += request.byteCount();
+        }
+        return byteCount < (MAX_REQUESTS_IN_FLIGHT - 1L) * sizer.getMaxBytes();
     }
 
     private boolean isRequestDue() {
@@ -325,8 +342,8 @@ final class AppendChannel implements OwnerConnection.Listener {
             }
         }
         selectedQueues.clear();
-        sentRequests.add(
-                new SentRequest(sentBatches.getEndNumber(), requestEventCount, nowNanos - maxAgeNanos, nowNanos));
+        sentRequests.add(new SentRequest(
+                sentBatches.getEndNumber(), requestEventCount, requestBytes, nowNanos - maxAgeNanos, nowNanos));
         pacer.recordRequest(requestEventCount);
         boolean packed = batches.readableBytes() < requestBytes;
         ByteBuf compressed = packed ? null : compressor.tryCompressIfIdle(loop::getCpuPercent, batches);

@@ -157,6 +157,18 @@ class WriterFlowTest {
     }
 
     @Test
+    void keepsSendingSmallPacedRequestsWhileResultsAreLate() {
+        cluster.createStream();
+        RecordingWriter writer = openConnectedWriter();
+        countRequestsForSteadyLoad(writer);
+        fixture.world.runUntil(writer::isFullyAcknowledged, Duration.ofSeconds(1));
+
+        cluster.silentContainerIds.add(0);
+
+        assertThat(countRequestsForSteadyLoad(writer)).isEqualTo(12);
+    }
+
+    @Test
     void sendsSmallRequestsAtFirstAndWhileTheContainerMakesThemWait() {
         cluster.createStream();
         RecordingWriter writer = fixture.openWriter(WriterOptions.DEFAULT);

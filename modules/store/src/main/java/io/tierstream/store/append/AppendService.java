@@ -108,12 +108,18 @@ public final class AppendService {
         return batchingLevel.getPercent();
     }
 
+    public int getSlowNetworkPercent() {
+        return batchingLevel.getSlowNetworkPercent();
+    }
+
     public boolean isPacing() {
         return throttle.isPacing();
     }
 
     /** Resumes the paused connections whose turn has come. */
     public void onCommitted() {
+        batchingLevel.recordCommit(context.writer().getCommitMeter().getTransitMicros());
+        context.writer().setSlowNetworkPercent(batchingLevel.getSlowNetworkPercent());
         gate.onCommitted();
     }
 

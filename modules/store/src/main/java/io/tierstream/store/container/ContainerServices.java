@@ -150,7 +150,7 @@ final class ContainerServices {
 
     void onCommitted(long endIndex) {
         context.writer().onCommitted(endIndex);
-        readService.onCommitted(appendService.getBatchingPercent());
+        readService.onCommitted(appendService.getBatchingPercent(), appendService.getSlowNetworkPercent());
         appendService.onCommitted();
         tierer.advanceTiering();
         truncator.advanceTruncation();

@@ -72,6 +72,11 @@ public final class CommitMeter {
         return commitNanos - commitCutNanos;
     }
 
+    /** Returns the part of {@link #getQuorumNanos} that was not the sync. */
+    public int getTransitMicros() {
+        return splitDuration(commitCutNanos, commitCutNanos).replicaMicros();
+    }
+
     /** Returns the stages of a request that arrived at {@code arrivalNanos}, and that the latest commit has completed. */
     public AppendTimes computeTimes(long arrivalNanos) {
         return splitDuration(arrivalNanos, commitCutNanos);

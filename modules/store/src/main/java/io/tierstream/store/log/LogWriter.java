@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LogWriter {
     private static final int MAX_PIPELINED_PARTIAL_ENTRIES = 3;
+    private static final int EXTRA_ENTRIES_ON_SLOW_NETWORK = 5;
     private static final long PIPELINED_CUT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     /** Makes a page of writer entries about a tenth of a full entry. */
@@ -66,6 +67,7 @@ public final class LogWriter {
     private long lastCutNanos;
     private int nextSessionNumber;
     private long minCutIntervalNanos;
+    private int maxPartialEntryCount = MAX_PIPELINED_PARTIAL_ENTRIES;
     private boolean flushScheduled;
 
     private record CommitTask(long endIndex, Runnable task) {}
@@ -105,6 +107,11 @@ public final class LogWriter {
     /** Delays the cut of an entry that is not full, since each entry costs a send and a sync on every replica. */
     public void setMinCutInterval(long intervalNanos) {
         minCutIntervalNanos = intervalNanos;
+    }
+
+    /** Lets more entries be in flight, so that the open one does not wait for a long round trip. */
+    public void setSlowNetworkPercent(int percent) {
+        maxPartialEntryCount = MAX_PIPELINED_PARTIAL_ENTRIES + EXTRA_ENTRIES_ON_SLOW_NETWORK * percent / 100;
     }
 
     /** Returns the index below which every entry is committed. */
@@ -313,7 +320,7 @@ public final class LogWriter {
     }
 
     private boolean isPipelinedCutDue() {
-        return openIndex - committedIndex < MAX_PIPELINED_PARTIAL_ENTRIES
+        return openIndex - committedIndex < maxPartialEntryCount
                 && loop.getNanos() - lastCutNanos >= PIPELINED_CUT_INTERVAL_NANOS;
     }
 

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** The readers of a container. */
 public final class ReadService {
     private static final long MAX_PUSH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+    private static final long SLOW_NETWORK_PUSH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
     /** Recent entries stay cached in packed form too, in this part of the container's memory. */
     private static final int PACKED_CACHE_DIVISOR = 32;
@@ -49,14 +50,15 @@ public final class ReadService {
 
     /**
      * Pushes newly committed events and seals to every reader that has credit. A push costs a socket call for each reader, so
-     * pushes are at least {@code batchingPercent} of {@link #MAX_PUSH_INTERVAL_NANOS} apart.
+     * pushes are at least {@code batchingPercent} of {@link #MAX_PUSH_INTERVAL_NANOS} apart, and further on a slow network.
      */
-    public void onCommitted(int batchingPercent) {
+    public void onCommitted(int batchingPercent, int slowNetworkPercent) {
         if (pushTimer != null) {
             return;
         }
         long delayNanos = lastPushNanos
                 + MAX_PUSH_INTERVAL_NANOS * batchingPercent / 100
+                + SLOW_NETWORK_PUSH_INTERVAL_NANOS * slowNetworkPercent / 100
                 - context.loop().getNanos();
         if (delayNanos > 0 && !cursors.isEmpty()) {
             pushTimer = context.loop().schedule(delayNanos, this::pushEvents);

@@ -27,6 +27,20 @@ class BatchingLevelTest {
         assertThat(level.getPercent()).isZero();
     }
 
+    @ParameterizedTest
+    @CsvSource({"40, 3000, 60, 0", "40, 7000, 100, 100", "21, 7000, 50, 50", "5, 7000, 0, 0"})
+    void growsWithTheTransitTimeOnlyWhileBusy(
+            int eventsPerMilli, int transitMicros, int expectedPercent, int expectedSlowNetworkPercent) {
+        for (int index = 0; index < 1000; index++) {
+            level.recordCommit(transitMicros);
+        }
+
+        recordOneSecond(eventsPerMilli);
+
+        assertThat(level.getPercent()).isEqualTo(expectedPercent);
+        assertThat(level.getSlowNetworkPercent()).isEqualTo(expectedSlowNetworkPercent);
+    }
+
     private void recordOneSecond(int eventsPerMilli) {
         for (int millis = 0; millis < 1000; millis++) {
             level.recordEvents(eventsPerMilli, TimeUnit.MILLISECONDS.toNanos(millis));
