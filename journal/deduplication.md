@@ -80,6 +80,41 @@ average of 60 to 140, so it reached 19,700 sessions a second and its times say l
 
 An entry costs about 225 bytes here: its slot, the table's free slots, and an id that only one segment uses.
 
+## A bystander beside 750,000 entries
+
+The state had leveled off, but another stream's worst window had a p99 of 105 to 150 ms. A run of 2.8 million sessions with collector logs, outlier
+lines and a profile showed that the encoding on a worker had fixed one cause of seven. One container held 26 MB of the 40 MB.
+
+| Cause | Measured | Now |
+| --- | --- | --- |
+| A checkpoint before a move or on request was still encoded on the loop | 1.5 to 1.9 s. The node then went on probation, and its containers moved again | Pages |
+| The worker built objects for all entries, for each checkpoint and each manifest | Young pauses of 30 to 170 ms, and one of 441 ms that failed the node over | Pages; manifests have no entries |
+| The finished checkpoint entered the log at once | 63 to 66 ms on each replica's loop | Pages of about 50 KB, 3 ms apart |
+| An expiry pass rebuilt a segment's whole table | 12 to 29 ms, and all slots reallocated every 2 s | Shards of 512 writers, with deletion in place |
+| Each id was two objects, in arrays that were rehashed | Not measured by itself | Cells in byte arrays, with linear hashing |
+| A replay ran to its end in one step | 0.9 to 1.9 s, for the other containers of the loop too | Steps of 128 KiB |
+| A handoff page of 4 MiB sorted all entries first | `ActivateSegment` took 381 ms in an earlier run | Pages of 128 KiB in hash order |
+
+**A checkpoint no longer has a snapshot of the writers.** Its pages are read from the live tables and logged between the appends. A recovery applies
+the checkpoint, and then replays blocks and pages in log order. A page replaces what the replay knows of its writers, and carries the segment's
+horizon for those that expired before their turn. The checkpoint counts only once its last record is logged, and pages of an abandoned one are true anyway.
+
+Copy-on-write pages were the alternative, and were rejected by reasoning: random writes would copy every page within milliseconds, and the collector would then
+copy those again. Small streams could have kept their entries inline, but one path means that every test and simulator seed runs it.
+
+The price is loop time, since the encoding has left the worker: 2% of the container loops' CPU time in one profile at 100,000 events/s. A replay costs about 2.5 µs an
+entry, mostly in cache misses. A planned move of such a container stalls its keys for that long too, since its checkpoint outlasts the 150 ms that a move waits.
+The checkpoint that spends the journal's final reserve is still written in one step, while appends are refused anyway.
+
+| Version, on 22 cores of a busy host | Worst undisturbed window's p99, ms | Longest stall, ms |
+| --- | --- | --- |
+| Before | 38, and over 1,000 while the containers kept moving | 2,605 |
+| Shards and pages, with a simulator running on the other cores | 33 | 3,015 |
+| Also one layout request for the writers that open within 1 ms | 11 | 1,417 |
+
+These are single runs, so the last gain may be the host's. The benchmark had killed the first node that did not lead, which after the first sample owned only idle
+containers: its failovers of 19 to 41 ms measured nothing. It now kills the one with the most entries.
+
 ## The resulting rules
 
 A writer has an id, a session epoch and one increasing sequence. Each segment keeps *writer entries*: a session, a key range
@@ -89,7 +124,7 @@ discarding a new event:
 1. Batches carry an attempt and a counter, and a segment accepts them only in order. A resend starts a new attempt at the oldest
    unacknowledged event.
 2. A writer that learns of a successor resends every unacknowledged event of its range, from all parents, in sequence order.
-3. A successor inherits its parents' entries, clipped to its range, and never changes them. They travel in pages of 4 MiB.
+3. A successor inherits its parents' entries, clipped to its range, and never changes them. They travel in pages of 128 KiB.
 
 An entry expires after a window without an append, measured by monotonic clocks. A named writer's window is 7 days, and a batch that
 was first sent longer ago is refused. An anonymous session's window is 1.5 times its delivery timeout, and at least 4 s more than it.
@@ -99,5 +134,5 @@ carries the stamp from when its events were first sent. An entry keeps the stamp
 its window raises the segment's *expiry horizon*, which checkpoints keep and successors inherit. The segment refuses a batch whose stamp
 plus window is not beyond the horizon. A wrong or stopped clock can cause such a refusal, but never a duplicate.
 
-A segment keeps its writers in a flat table of 64-byte slots. Only key ranges of more than 28 bytes, and a writer's further entries,
+A segment keeps its writers in shards of 64-byte slots. Only key ranges of more than 28 bytes, and a writer's further entries,
 are separate objects.

@@ -39,7 +39,7 @@ object storage and committed. The checker's `durability` covers kills, pauses, p
 | An `append` that throws stores nothing | An event whose future fails may be stored. Resending it without caller sequences can duplicate it | Checker `exactly_once`; `TierstreamClientTest` |
 | At an invalid line, the lines before it are stored, and none after it | | `StreamCommandsIT`, `HttpIT` |
 | A reader group delivers every event, and none again after its commit | At least once: see what is delivered again | Checker `group_delivery`; simulator; chaos; `GroupScenarioTest` |
-| A group repeats nothing when members join and leave, segments scale or nodes fail | No member closes without a commit, is silent for its `sessionTimeout`, or takes over 500 ms to replace a closed connection to a running coordinator | Checker `group_delivery`; `GroupScenarioTest` |
+| A group repeats nothing when members join and leave, segments scale or nodes fail | No member closes without a commit, is silent for its `sessionTimeout`, or takes over 500 ms to replace a working connection that was reset, to a running coordinator | Checker `group_delivery`; `GroupScenarioTest` |
 | A Kafka group's committed offsets survive failures | For 30 days after its last member or commit | Checker `group_delivery`; `KafkaFaultIT` |
 
 ## Reads

@@ -181,3 +181,7 @@ A closed connection does not prove a crash, since a member also reconnects after
 250 ms, so the session ends after 500 ms, and the member stops returning events at the same time. Names need not be unique, so a join
 under the same name gives an attached member 1 s to send a heartbeat. In the simulator, the pause of a killed member's segments fell
 from 10.1 s to under 1 s, and to under 200 ms when it rejoins.
+
+That was wrong for a network break. The member gives up a connection after 4 s of silence, its close arrives when the network heals, and the next SYN
+can be a second later. A close now shortens the session only if the member was not silent for a second just before it. A message that announces the
+close was the alternative, but a reset can overtake it. A reset followed by a break of over 500 ms still looks like a crash.

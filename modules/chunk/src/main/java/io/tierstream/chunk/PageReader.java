@@ -9,8 +9,10 @@ import java.io.IOException;
 import org.apache.parquet.format.DataPageHeaderV2;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.PageHeader;
-import org.apache.parquet.format.Util;
 import org.jspecify.annotations.Nullable;
+import shaded.parquet.org.apache.thrift.TException;
+import shaded.parquet.org.apache.thrift.protocol.TCompactProtocol;
+import shaded.parquet.org.apache.thrift.transport.TIOStreamTransport;
 
 /**
  * Reads the consecutive pages of one slice. It skips page CRCs, because the slice checksum covers the same bytes. It owns
@@ -36,6 +38,7 @@ final class PageReader implements AutoCloseable {
     }
 
     private final ByteBuf input;
+    private @Nullable TCompactProtocol protocol;
     private @Nullable ZstdDecompressCtx context;
     private byte[] compressedBody = {};
     private byte[] body = {};
@@ -116,10 +119,17 @@ final class PageReader implements AutoCloseable {
         return bodyLength;
     }
 
+    /** Parquet's own method builds a protocol and formats an unused message for each header, which dominates a small slice. */
     private PageHeader readHeader() throws IOException {
         try {
-            return Util.readPageHeader(new ByteBufInputStream(input));
-        } catch (RuntimeException exception) {
+            if (protocol == null) {
+                protocol = new TCompactProtocol(new TIOStreamTransport(new ByteBufInputStream(input)));
+            }
+            var header = new PageHeader();
+            header.read(protocol);
+            SliceChecks.checkRange("compressed_page_size", header.getCompressed_page_size(), 0, input.readableBytes());
+            return header;
+        } catch (TException | RuntimeException exception) {
             // The library reports some malformed headers with unchecked exceptions.
             throw new IOException("malformed page header: " + exception.getMessage(), exception);
         }

@@ -17,9 +17,6 @@ import io.tierstream.protocol.rpc.Backoff;
 import io.tierstream.protocol.rpc.RequestChannel;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.Service;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +48,7 @@ final class HistoryClient implements ViewTracker.Listener {
     private final EventLoop loop;
     private final ViewTracker viewTracker;
     private final Map<Address, Source> sources = new LinkedHashMap<>();
+    private List<Address> addresses;
     private int fetchCount;
     private boolean pollScheduled;
     /** A slowly decaying maximum of response times, so that a busy service is not mistaken for a paused one. */
@@ -67,11 +65,18 @@ final class HistoryClient implements ViewTracker.Listener {
             this.channel = channel;
             this.avoidanceEndNanos = nowNanos;
         }
+
+        boolean isPreferredTo(Source other, long nowNanos) {
+            int order = Long.compare(
+                    Math.max(avoidanceEndNanos - nowNanos, 0), Math.max(other.avoidanceEndNanos - nowNanos, 0));
+            return order == 0 ? requestedBytes / EQUAL_LOAD_BYTES < other.requestedBytes / EQUAL_LOAD_BYTES : order < 0;
+        }
     }
 
     HistoryClient(ClusterClient cluster) {
         this.loop = cluster.getLoop();
         this.viewTracker = cluster.getViewTracker();
+        this.addresses = findAddresses(viewTracker.getView());
         viewTracker.addListener(this);
     }
 
@@ -90,7 +95,7 @@ final class HistoryClient implements ViewTracker.Listener {
 
     @Override
     public void onViewChanged(ClusterView view) {
-        List<Address> addresses = findAddresses(view);
+        addresses = findAddresses(view);
         for (Source source : List.copyOf(sources.values())) {
             if (!addresses.contains(source.channel.getAddress())) {
                 sources.remove(source.channel.getAddress());
@@ -117,16 +122,15 @@ final class HistoryClient implements ViewTracker.Listener {
      */
     private @Nullable Source selectSource(Slice slice) {
         long nowNanos = loop.getNanos();
-        List<Source> candidates = new ArrayList<>();
-        for (Address address : findAddresses(viewTracker.getView())) {
-            candidates.add(sources.computeIfAbsent(
-                    address, key -> new Source(new RequestChannel(loop, key, Service.HISTORY), nowNanos)));
+        int rotation = slice.objectKey().hashCode() + (int) (slice.byteOffset() / AFFINITY_BYTES);
+        Source best = null;
+        for (int index = 0; index < addresses.size(); index++) {
+            Source source = sources.computeIfAbsent(
+                    addresses.get(Math.floorMod((long) index - rotation, addresses.size())),
+                    key -> new Source(new RequestChannel(loop, key, Service.HISTORY), nowNanos));
+            best = best == null || source.isPreferredTo(best, nowNanos) ? source : best;
         }
-        Collections.rotate(candidates, slice.objectKey().hashCode() + (int) (slice.byteOffset() / AFFINITY_BYTES));
-        return candidates.stream()
-                .min(Comparator.comparingLong((Source source) -> Math.max(source.avoidanceEndNanos - nowNanos, 0))
-                        .thenComparingLong(source -> source.requestedBytes / EQUAL_LOAD_BYTES))
-                .orElse(null);
+        return best;
     }
 
     private void schedulePoll() {
