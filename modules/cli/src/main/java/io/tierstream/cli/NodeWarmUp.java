@@ -3,6 +3,8 @@ package io.tierstream.cli;
 import io.tierstream.client.ClientOptions;
 import io.tierstream.client.EventReader;
 import io.tierstream.client.EventWriter;
+import io.tierstream.client.GroupOptions;
+import io.tierstream.client.GroupStart;
 import io.tierstream.client.ReaderOptions;
 import io.tierstream.client.TierstreamClient;
 import io.tierstream.client.WriterOptions;
@@ -25,18 +27,20 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs appends, tail reads, tiering, seeks and recoveries on a {@link ScratchCluster} while a node starts. Without it, the first
+ * Runs appends, tail reads, tiering, seeks, a reader group and recoveries on a {@link ScratchCluster} while a node starts. Without it, the first
  * container that a node takes over waits for class loading and the interpreter, which makes the stall several times as
  * long (see {@code journal/failover.md}). A failure is logged, and does not affect the node.
  */
 final class NodeWarmUp {
     private static final Logger LOGGER = LoggerFactory.getLogger(NodeWarmUp.class);
     private static final String STREAM_NAME = "warm-up";
+    private static final String GROUP_NAME = "warm-up-group";
     private static final String TOPIC_NAME = "warm-up-topic";
     private static final int PARTITION_COUNT = 8;
     private static final Duration KAFKA_ROUND_DURATION = Duration.ofMillis(1500);
     private static final int MAX_ROUND_COUNT = 10;
     private static final int HISTORY_ROUND_COUNT = 2;
+    private static final int GROUP_ROUND_INDEX = 1;
     private static final int SEGMENT_COUNT = 256;
     private static final int KEY_COUNT = 8 * SEGMENT_COUNT;
     private static final int WRITER_COUNT = 16;
@@ -113,6 +117,9 @@ final class NodeWarmUp {
                     if (roundIndex < HISTORY_ROUND_COUNT) {
                         readCount.addAndGet(readHistory(client, startTime));
                     }
+                    if (roundIndex == GROUP_ROUND_INDEX) {
+                        readCount.addAndGet(readAsGroup(client, startTime));
+                    }
                 }
             });
             if (round == 0) {
@@ -151,6 +158,19 @@ final class NodeWarmUp {
         ReaderOptions options = ReaderOptions.DEFAULT.withFromTime(fromTime).withKeyPrefix(HISTORY_KEY_PREFIX);
         try (EventReader reader = client.createReader(STREAM_NAME, options)) {
             return reader.poll(POLL_TIMEOUT).size();
+        }
+    }
+
+    /** A coordinator shares its loop with appends, which would wait for the first group's classes. */
+    private static long readAsGroup(TierstreamClient client, Instant fromTime) {
+        GroupOptions options = GroupOptions.DEFAULT
+                .withFollow(false)
+                .withStart(new GroupStart.Time(fromTime))
+                .withSelection(ReaderOptions.DEFAULT.withKeyPrefix(HISTORY_KEY_PREFIX));
+        try (EventReader first = client.joinReaderGroup(STREAM_NAME, GROUP_NAME, options);
+                EventReader second = client.joinReaderGroup(STREAM_NAME, GROUP_NAME, options)) {
+            return (long) first.poll(POLL_TIMEOUT).size()
+                    + second.poll(Duration.ZERO).size();
         }
     }
 

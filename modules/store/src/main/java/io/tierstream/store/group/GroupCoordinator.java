@@ -65,6 +65,9 @@ final class GroupCoordinator {
     private long tickCount;
     private boolean membershipChanged;
 
+    /** After the first in a tick, assignments wait for the next: members that leave together would pass segments on to each other. */
+    private int removalCount;
+
     private static final class Session {
         final MemberInfo member;
 
@@ -184,6 +187,7 @@ final class GroupCoordinator {
             log.appendRecord(key, new MemberRemoved(memberId));
             disconnectMember(session, Failure.of(createExpiredException(session.member)));
             membershipChanged = true;
+            removalCount++;
             assignSegments();
         }
     }
@@ -214,6 +218,7 @@ final class GroupCoordinator {
                 removeMember(session.member.memberId());
             }
         }
+        removalCount = 0;
         assignSegments();
         boolean intervalEnded = tickCount % TICKS_PER_BALANCE_INTERVAL == 0;
         if (intervalEnded) {
@@ -252,7 +257,7 @@ final class GroupCoordinator {
 
     private void assignSegments() {
         GroupState group = getGroup();
-        if (group.getUnassignedSegmentIds().isEmpty() || !log.hasSpace()) {
+        if (removalCount > 1 || group.getUnassignedSegmentIds().isEmpty() || !log.hasSpace()) {
             return;
         }
         BalancePlanner planner = createPlanner(_ -> false);
