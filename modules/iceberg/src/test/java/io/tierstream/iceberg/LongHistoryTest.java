@@ -26,6 +26,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.DataFile;
@@ -40,9 +41,9 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Plans a query and commits a version over the generated metadata of 2 GB/s of telemetry, which is stored at 1 MB/s by each of
- * 192 containers. As {@code ChunkMerger} leaves them, an hour of a container is 29 merged chunks of 118 to 133 MB, and the one
- * window that spans its start. Only the manifests near the query and the end have all their entries; the others have their
- * first and last, and must not be read.
+ * 192 containers. As {@code ChunkMerger} leaves them, an hour of a container is 30 chunks, all but the last of 118 to 133 MB.
+ * Compaction also joins a container's smallest windows across midnight, here on every fourth day. Only the manifests near the
+ * query and the end have all their entries; the others have their first and last, and must not be read.
  *
  * <p>{@code -Dtable.days=730} generates two years, and {@code -Dtable.export-directory=DIR} writes the objects there.
  */
@@ -52,8 +53,8 @@ class LongHistoryTest {
     private static final long CHUNK_MICROS = TimeUnit.MINUTES.toMicros(2);
     private static final long HOUR_MICROS = TimeUnit.HOURS.toMicros(1);
 
-    /** The chunks of each container that lie within one hour; one more spans its start. */
-    private static final int CHUNKS_PER_HOUR = 29;
+    private static final int CHUNKS_PER_HOUR = 30;
+    private static final int CHUNKS_PER_COMPACTION = 4 * 24 * CHUNKS_PER_HOUR;
 
     /** About as many as have the target size of a manifest. */
     private static final int FILES_PER_MANIFEST = 15_700;
@@ -85,7 +86,7 @@ class LongHistoryTest {
         long planMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
 
         // Each chunk has three neighbouring regions.
-        assertThat(tasks).hasSize(3 * CONTAINER_COUNT / 8 * (CHUNKS_PER_HOUR + 2));
+        assertThat(tasks).hasSize(3 * CONTAINER_COUNT / 8 * CHUNKS_PER_HOUR);
         assertThat(store.readKeys).hasSizeLessThan(10);
         List<Long> commitMillis =
                 IntStream.range(0, 12).mapToObj(this::commitChunk).toList();
@@ -116,13 +117,16 @@ class LongHistoryTest {
         StoredTable table = StoredTable.loadNewest(bucket, KEYS);
         AppendFiles append = table.openTable().newFastAppend();
         Map<Integer, List<Long>> startTimesBySpecId = new TreeMap<>();
-        for (long timeMicros = START_MICROS - CHUNK_MICROS / 2;
-                timeMicros + CHUNK_MICROS < END_MICROS;
-                timeMicros += CHUNK_MICROS) {
-            startTimesBySpecId
-                    .computeIfAbsent(describeChunk(timeMicros, 0).specId(), _ -> new ArrayList<>())
-                    .add(timeMicros);
-        }
+        LongStream.range(0, (END_MICROS - START_MICROS) / CHUNK_MICROS)
+                .flatMap(index -> {
+                    long timeMicros = START_MICROS + index * CHUNK_MICROS;
+                    return index % CHUNKS_PER_COMPACTION == 0
+                            ? LongStream.of(timeMicros - CHUNK_MICROS / 2, timeMicros)
+                            : LongStream.of(timeMicros);
+                })
+                .forEach(timeMicros -> startTimesBySpecId
+                        .computeIfAbsent(describeChunk(timeMicros, 0).specId(), _ -> new ArrayList<>())
+                        .add(timeMicros));
         for (var spec : startTimesBySpecId.entrySet()) {
             for (List<Long> times : spec.getValue().stream()
                     .gather(Gatherers.windowFixed(FILES_PER_MANIFEST / CONTAINER_COUNT))
@@ -159,7 +163,7 @@ class LongHistoryTest {
         var random = new SplittableRandom(startMicros + containerId);
         int region = containerId % 8;
         var times = new Bounds<>(
-                startMicros + random.nextInt(1_000_000), startMicros + CHUNK_MICROS - random.nextInt(1_000_000));
+                startMicros + random.nextInt(1_000_000), startMicros + CHUNK_MICROS - 1 - random.nextInt(1_000_000));
         var keys = new Bounds<>(
                 Bytes.ofUtf8("region-%d/truck-%d".formatted(region, random.nextInt(4000))),
                 Bytes.ofUtf8("region-%d/truck-%d".formatted(region + 2, random.nextInt(4000))));

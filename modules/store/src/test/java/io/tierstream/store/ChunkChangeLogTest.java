@@ -30,14 +30,12 @@ import io.tierstream.store.config.CatalogConfig;
 import io.tierstream.store.config.StoreConfig;
 import io.tierstream.testkit.SimulatedObjectStore;
 import java.time.Duration;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -194,12 +192,9 @@ class ChunkChangeLogTest extends StoreFixture {
     }
 
     @Test
-    void copiedChunksOfDifferentHoursAreNotMerged() {
-        long hourMicros = TimeUnit.HOURS.toMicros(1);
-        long nowMicros = node.createEventLoop().getWallTimeMicros();
+    void chunksOfABusyStreamAreMergedOnlyWithinAnHour() {
         // The chunks are a little over five intervals apart, so the hour ends between the second and the third.
-        world.runFor(Duration.of(2 * hourMicros - nowMicros % hourMicros, ChronoUnit.MICROS)
-                .minus(INTERVAL.multipliedBy(8)));
+        runUntilBeforeHour(INTERVAL.multipliedBy(8));
         tierCopyableChunks();
 
         world.runFor(COMPACTION_AGE.plusMinutes(1));

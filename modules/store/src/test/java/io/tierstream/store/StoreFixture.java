@@ -37,6 +37,8 @@ import io.tierstream.testkit.SimulatedObjectStore;
 import io.tierstream.testkit.SimulatedProcess;
 import io.tierstream.testkit.SimulatedWorld;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -207,6 +209,14 @@ abstract class StoreFixture {
                     .isNull();
         }
         return events;
+    }
+
+    /** Runs until {@code margin} before the start of an hour of the node's wall clock. */
+    void runUntilBeforeHour(Duration margin) {
+        Instant now = Instant.EPOCH.plus(node.createEventLoop().getWallTimeMicros(), ChronoUnit.MICROS);
+        world.runFor(Duration.between(now, now.truncatedTo(ChronoUnit.HOURS))
+                .plusHours(2)
+                .minus(margin));
     }
 
     void flushStream() {

@@ -121,6 +121,24 @@ class TieringTest extends StoreFixture {
     }
 
     @Test
+    void theFirstAppendOfAnHourStartsAWindow() {
+        runUntilBeforeHour(Duration.ofSeconds(5));
+        TestConnection writer = connect().openWriter(SESSION);
+        writer.append(ROOT, "a:1");
+        long eventBytes = getTotals().untieredBytes();
+        world.runFor(Duration.ofSeconds(10));
+
+        writer.append(ROOT, "a:2");
+        world.runFor(Duration.ofSeconds(1));
+        writer.append(ROOT, "a:3");
+        startNextEpoch();
+        world.runFor(Duration.ofSeconds(1));
+
+        assertThat(getTotals().storedBytes()).isPositive();
+        assertThat(getTotals().untieredBytes()).isEqualTo(2 * eventBytes);
+    }
+
+    @Test
     void tiersAnIdleWindowByAge() {
         connect().openWriter(SESSION).append(ROOT, "a:1");
         world.runFor(WINDOW_AGE.dividedBy(11));

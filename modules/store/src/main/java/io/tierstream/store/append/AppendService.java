@@ -33,6 +33,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Decides on each batch of a container: refuses it, or appends those of its events that are not duplicates. */
@@ -44,6 +45,8 @@ public final class AppendService {
     private static final long MAX_POLL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     private static final long MAX_CUT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+    private static final long HOUR_MICROS = TimeUnit.HOURS.toMicros(1);
 
     private static final Failure OUT_OF_ORDER =
             new Failure(ErrorCode.OUT_OF_ORDER, "the batch does not follow the last accepted batch of its attempt");
@@ -62,9 +65,11 @@ public final class AppendService {
     private final DictionaryTable dictionaries = new DictionaryTable();
     private final KeyScanner scanner = new KeyScanner();
     private final InputGate gate;
+    private final LongConsumer hourListener;
     private final Map<Long, Set<AppendConnection>> connectionsByAwaitedSegment = new TreeMap<>();
     private long nowNanos;
     private long appendTimeMicros;
+    private long nextHourMicros;
     private int stamp;
 
     /** The stream of the latest accepted batch, which stands for its request. */
@@ -74,12 +79,15 @@ public final class AppendService {
     private record AcceptedBatch(
             LoggedSession session, Segment segment, SegmentWriter writer, ByteBuf buffer, int index) {}
 
+    /** {@code hourListener} gets the start of each hour of append time, before the first append in it. */
     public AppendService(
             ContainerContext context,
             LoadMeter loadMeter,
             WriterMemory writerMemory,
             SteadyRates steadyRates,
-            Executor workers) {
+            Executor workers,
+            LongConsumer hourListener) {
+        this.hourListener = hourListener;
         this.trainer = new DictionaryTrainer(context, workers);
         this.context = context;
         this.gate = new InputGate(context, steadyRates);
@@ -206,6 +214,10 @@ public final class AppendService {
         long clockMicros = clock.getTimeMicros();
         appendTimeMicros = Math.max(clockMicros, context.state().getMinAppendTimeMicros());
         stamp = stampClock.getStamp(nowNanos, clockMicros);
+        if (appendTimeMicros >= nextHourMicros) {
+            nextHourMicros = (appendTimeMicros / HOUR_MICROS + 1) * HOUR_MICROS;
+            hourListener.accept(nextHourMicros - HOUR_MICROS);
+        }
     }
 
     private void appendPackedBatch(

@@ -19,7 +19,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -27,7 +26,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Concatenates a stream's new chunks into large ones, so that years of history are few enough files for a table. Slices are
@@ -44,6 +42,9 @@ final class ChunkMerger {
     /** The bucket index of the chunks that are too small for the object store to copy. */
     private static final int ANY_BUCKET = -1;
 
+    /** A chunk that spans less time is of a busy stream, and is merged only within its hour. */
+    private static final long MAX_BUSY_SPAN_MICROS = TimeUnit.MINUTES.toMicros(1);
+
     private static final int CHECKS_PER_INTERVAL = 30;
 
     private final CatalogContext context;
@@ -53,18 +54,14 @@ final class ChunkMerger {
     private final Map<MergeGroup, Deque<WaitingChunk>> chunksByGroup = new LinkedHashMap<>();
 
     /** The chunks that may be merged with each other. The object store copies only within a bucket. */
-    private record MergeGroup(long streamId, int bucketIndex) {}
+    private record MergeGroup(long streamId, int bucketIndex, boolean busy) {}
 
     /**
      * All slices of a chunk, in stored order.
      *
-     * @param hours those of its append times, if it may be merged only with chunks of the same
+     * @param hours the first and the last hour of its append times
      */
-    private record WaitingChunk(
-            List<SliceEntry> slices,
-            long storedBytes,
-            long addedNanos,
-            @Nullable Bounds<Long> hours) {
+    private record WaitingChunk(List<SliceEntry> slices, long storedBytes, long addedNanos, Bounds<Long> hours) {
         String getObjectKey() {
             return slices.getFirst().slice().objectKey();
         }
@@ -104,25 +101,23 @@ final class ChunkMerger {
     private void addChunk(List<SliceEntry> slices) {
         long storedBytes =
                 slices.stream().mapToLong(entry -> entry.slice().byteLength()).sum();
-        boolean copyable = storedBytes >= objectStore.getMinCopyBytes();
-        var chunk =
-                new WaitingChunk(slices, storedBytes, context.getLoop().getNanos(), copyable ? getHours(slices) : null);
+        LongSummaryStatistics times = slices.stream()
+                .flatMapToLong(entry -> LongStream.of(
+                        entry.slice().firstAppendTimeMicros(), entry.slice().lastAppendTimeMicros()))
+                .summaryStatistics();
+        var hours = new Bounds<>(
+                TimeUnit.MICROSECONDS.toHours(times.getMin()), TimeUnit.MICROSECONDS.toHours(times.getMax()));
+        var chunk = new WaitingChunk(slices, storedBytes, context.getLoop().getNanos(), hours);
         var group = new MergeGroup(
-                slices.getFirst().streamId(), copyable ? objectStore.getBucketIndex(chunk.getObjectKey()) : ANY_BUCKET);
+                slices.getFirst().streamId(),
+                storedBytes < objectStore.getMinCopyBytes()
+                        ? ANY_BUCKET
+                        : objectStore.getBucketIndex(chunk.getObjectKey()),
+                times.getMax() - times.getMin() < MAX_BUSY_SPAN_MICROS);
         StoredStream stream = context.getState().findLiveStream(group.streamId);
         if (stream != null && storedBytes < getTargetBytes(stream, group) / 2) {
             chunksByGroup.computeIfAbsent(group, _ -> new ArrayDeque<>(1)).addLast(chunk);
         }
-    }
-
-    /** A chunk that spans two hours is in a coarse partition of the table, whose every file a query must evaluate. */
-    private static Bounds<Long> getHours(List<SliceEntry> slices) {
-        LongSummaryStatistics hours = slices.stream()
-                .flatMapToLong(entry -> LongStream.of(
-                        entry.slice().firstAppendTimeMicros(), entry.slice().lastAppendTimeMicros()))
-                .map(TimeUnit.MICROSECONDS::toHours)
-                .summaryStatistics();
-        return new Bounds<>(hours.getMin(), hours.getMax());
     }
 
     /** Removes the oldest chunks, if no more fit into one merged chunk or the first has waited long enough. */
@@ -139,7 +134,9 @@ final class ChunkMerger {
         for (WaitingChunk chunk : waiting) {
             freeBytes -= chunk.storedBytes;
             freeSliceCount -= chunk.slices.size();
-            boolean later = chunk.addedNanos - endNanos > 0 || !Objects.equals(chunk.hours, waiting.getFirst().hours);
+            // A chunk that spans two hours is in a coarse partition of the table, whose every file a query evaluates.
+            boolean later =
+                    chunk.addedNanos - endNanos > 0 || (group.busy && !chunk.hours.equals(waiting.getFirst().hours));
             if (count > 0 && (freeBytes < 0 || freeSliceCount < 0 || later)) {
                 break;
             }

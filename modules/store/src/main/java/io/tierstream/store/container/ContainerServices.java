@@ -101,10 +101,11 @@ final class ContainerServices {
         this.catalog = new Catalog(context, access, target.objectStore(), target.workers(), target.keys());
         this.commitProbe = new CommitProbe(context);
         this.loadMeter = new LoadMeter(context.loop());
-        this.appendService = new AppendService(context, loadMeter, writerMemory, steadyRates, target.workers());
+        this.tierer = new Tierer(context, target, catalog.awaitOpened());
+        this.appendService =
+                new AppendService(context, loadMeter, writerMemory, steadyRates, target.workers(), tierer::startHour);
         this.partitionAppender = new PartitionAppender(context, appendService);
         this.readService = new ReadService(context, catalog, subscriptionLimit);
-        this.tierer = new Tierer(context, target, catalog.awaitOpened());
         this.truncator = new LogTruncator(context, catalog.getBucket());
         this.lifecycle = new SegmentLifecycle(context, appendService, readService);
         this.queries = new StreamQueries(context.state());

@@ -84,6 +84,14 @@ public final class Tierer {
         startUploads();
     }
 
+    /** Closes the open window if it has events before {@code hourMicros}, so that its chunks lie in one partition of a table. */
+    public void startHour(long hourMicros) {
+        Window window = context.state().findOpenWindow();
+        if (window != null && window.getMinAppendTimeMicros() < hourMicros) {
+            closeWindowBelow(Long.MAX_VALUE);
+        }
+    }
+
     /** Closes the open window if it starts below {@code endIndex}. */
     public void closeWindowBelow(long endIndex) {
         Window window = context.state().findOpenWindow();
