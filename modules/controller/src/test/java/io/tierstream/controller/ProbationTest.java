@@ -153,6 +153,22 @@ class ProbationTest {
         assertThat(cluster.countContainers(victim)).isZero();
     }
 
+    @Test
+    void oneSlowLinkStartsNoProbationOfAStoreThatCommitsPromptly() {
+        List<TestNode> others = cluster.nodes.values().stream()
+                .filter(node -> !node.equals(victim))
+                .toList();
+        var accusation =
+                new WorkReport(new Commits(5, 40_000_000, List.of(victim.info.nodeId())), Requests.IDLE, Requests.IDLE);
+        victim.work = createReport(5, 10_000_000);
+
+        others.getFirst().work = accusation;
+        assertViewIsStable();
+
+        others.getLast().work = accusation;
+        assertThat(cluster.runUntil(() -> cluster.countContainers(victim) == 0)).isLessThan(Duration.ofSeconds(3));
+    }
+
     private static WorkReport createUploadReport(long failingMillis, long successAgeMillis, long pendingMillis) {
         return new WorkReport(
                 Commits.IDLE, Requests.IDLE, new Requests(failingMillis, successAgeMillis, pendingMillis));

@@ -3,9 +3,9 @@ package io.tierstream.controller.membership;
 import io.tierstream.protocol.model.WorkReport;
 import io.tierstream.protocol.model.WorkReport.Requests;
 import java.util.Collection;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +34,9 @@ final class WorkComparison {
     /** Covers the time in which a restarted store has only recent uploads, which are not known to be slow yet. */
     private static final long SLOW_UPLOAD_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(15);
 
-    private final Set<Integer> laggingNodeIds = new HashSet<>();
+    /** For each node, the number of prompt stores that report its replica as lagging. */
+    private final Map<Integer, Integer> lagReportCounts = new HashMap<>();
+
     private Collection<WorkReport> reports = List.of();
     private long timeNanos;
     private double peakBytesPerSecond;
@@ -68,13 +70,13 @@ final class WorkComparison {
         peakBytesPerSecond *= StrictMath.exp((double) (timeNanos - nowNanos) / PEAK_DECAY_NANOS);
         timeNanos = nowNanos;
         promptStoreCount = 0;
-        laggingNodeIds.clear();
+        lagReportCounts.clear();
         for (WorkReport report : reports) {
             peakBytesPerSecond =
                     Math.max(peakBytesPerSecond, (double) report.commits().bytesPerSecond());
             if (isPrompt(report)) {
                 promptStoreCount++;
-                laggingNodeIds.addAll(report.commits().laggingNodeIds());
+                report.commits().laggingNodeIds().forEach(nodeId -> lagReportCounts.merge(nodeId, 1, Integer::sum));
             }
         }
         if (reports.stream().filter(WorkComparison::isSlow).count() > reports.size() / 2) {
@@ -99,7 +101,7 @@ final class WorkComparison {
         boolean saturated = report.commits().bytesPerSecond() > SATURATED_RATE_FRACTION * peakBytesPerSecond;
         if (outlier && !saturated) {
             return Symptom.SLOW_COMMITS;
-        } else if (othersPrompt && !saturated && laggingNodeIds.contains(nodeId)) {
+        } else if (othersPrompt && !saturated && isReplicaLagging(nodeId, report)) {
             return Symptom.LAGGING_REPLICA;
         } else if (othersPrompt && recovering) {
             return Symptom.SLOW_RECOVERY;
@@ -108,6 +110,14 @@ final class WorkComparison {
             return Symptom.OBJECT_STORE;
         }
         return null;
+    }
+
+    /** A single report can be caused by the reporter's own link, and the prompt commits of the node itself refute it. */
+    private boolean isReplicaLagging(int nodeId, WorkReport report) {
+        boolean commitsPromptly = isPrompt(report)
+                && report.commits().bytesPerSecond() > 0
+                && !report.commits().laggingNodeIds().contains(nodeId);
+        return lagReportCounts.getOrDefault(nodeId, 0) >= (commitsPromptly ? 2 : 1);
     }
 
     private long countFasterStores(WorkReport slowReport) {
