@@ -28,7 +28,7 @@ bin/tierstream bench direct-writers --rate 500000 --dir /dev/shm
   checked again from object storage.
 - A run that appends over 32 GB gets a retention of 10 s (`fleet`: 25 s), which bounds its disk use; `--retention` sets
   another. The final check then covers what is left, and a consumer that lags by more than the retention fails the run.
-  A local cluster then gets `catalog.interval=2s` and `catalog.deletion-delay=1s`; set them yourself with `--endpoints`.
+  A local cluster then gets `catalog.interval=5s` and `catalog.deletion-delay=1s`; set them yourself with `--endpoints`.
 - The cold replay reads one region at five times its rate, then the next region, so that no slice comes from a
   cache. A pass covers what `--retention` leaves after `--replay-age` and 10 s, and at least 5 s.
   It is checked for bytes, order and gaps. It reads events older than `--replay-age`; at a low rate, set that above

@@ -162,17 +162,23 @@ start right after the last restart.
 
 ### Large chunks
 
-A window of telemetry makes a chunk of about 13 MB. Each container therefore concatenates a stream's new chunks up to
-`compaction.chunk-size`, 128 MiB, or 1,024 slices. It copies the slices as they are under one footer, so the stored bytes, the row groups
-and the ranges that a replay fetches stay the same. The cost is one more read and one more write of each stored byte, which for telemetry is
-a tenth of the appended bytes, and the sources stay for the deletion delay. In 100 s of `bench ingest --payload telemetry`,
-`written_bytes_per_value_byte` was 0.199 instead of 0.111, with the last chunks still waiting.
+A window of telemetry makes a chunk of about 15 MB. Each container therefore concatenates a stream's new chunks up to
+`compaction.chunk-size`, 128 MiB, or 4,096 slices. The slices stay as they are under one new footer, so the stored bytes, the row groups
+and the ranges that a replay fetches stay the same. The sources stay for the deletion delay. [iceberg.md](iceberg.md) has the costs.
+
+| Sources | How they are joined | How the copy is verified |
+| --- | --- | --- |
+| At least 5 MiB each, in one bucket | Each is a part of a multipart upload, by `UploadPartCopy`; the footer is the last part. | The service's CRC32C of each part must be that of its slices in the index. A service that reports none, such as MinIO, has the copy read back. |
+| Smaller | Through the node, up to an eighth of `memory.budget` divided among its containers. | The node checks the slices, and the service checks the upload. |
+
+The index names the copy only after that. A failed upload is aborted at once, and one that a crash has left is aborted with the orphans of its
+incarnation. A chunk that spans less than a minute is merged only within its hour, and windows close at the hour.
 
 | Not merged | Reason |
 | --- | --- |
-| A chunk of half that size, or of an eighth if it did not compress to half | The gain is small against moving its bytes. |
+| A chunk of half that size | The gain is small against moving its bytes. |
 | Chunks further apart than `compaction.max-age`, or than 1/64 of the retention in time or size | A chunk is deleted only when all its slices have expired. |
-| Chunks that were waiting at a failover, and the tiered history of release 0.1.0 | The list of waiting chunks is in memory. |
+| Chunks that were waiting at a failover or whose merge failed, and the tiered history of release 0.1.0 | The list of waiting chunks is in memory. |
 
 ### Tables
 
@@ -191,20 +197,8 @@ which takes memory and time in proportion to their number.
 A file belongs to one partition, but a chunk can span any boundary in time. A table therefore has partition specs by hour, day, month and
 year of `append_time`, and an unpartitioned one. Each chunk uses the finest that contains it.
 
-`LongHistoryTest` generates the metadata of 2 GB/s of telemetry, plans a query for one region and one hour, and commits 12 versions. Only the
-manifests that those read have all their entries. The figures are from one run on an overloaded machine, with the objects in memory; pyiceberg
-read the same objects from MinIO three times.
-
-```
-mvn -q -Dquick -pl modules/iceberg -am test -Dtest=LongHistoryTest -Dtable.days=730
-```
-
-| | 73 days | Two years | Target |
-| --- | --- | --- | --- |
-| Files | 10 million | 101 million, in 6,492 manifests | |
-| Planning with the Java library, which Spark uses | 1.7 s | 2.3 s | 10 s: met |
-| Planning with pyiceberg 0.11 | not measured | 13 to 18 s, of which 11 to 12 s are CPU | 10 s: missed |
-| A commit, median | 0.29 s | 0.31 s | No slower: nearly, since each rewrites the list of manifests |
+`LongHistoryTest` generates the metadata of 2 GB/s of telemetry, plans a query for one region and one hour, and commits 12 versions.
+[iceberg.md](iceberg.md) has its figures.
 
 ### Without the cluster
 

@@ -6,6 +6,7 @@ import io.tierstream.protocol.model.ProblemCode;
 import io.tierstream.protocol.model.WorkReport.Requests;
 import io.tierstream.protocol.runtime.Completions;
 import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.protocol.runtime.ForwardingObjectStore;
 import io.tierstream.protocol.runtime.ObjectRange;
 import io.tierstream.protocol.runtime.ObjectStore;
 import io.tierstream.protocol.runtime.ProblemRegistry;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * a small object each second, so that an idle node knows too. Its clock counts timer ticks, and so excludes pauses of the
  * process. Requests may come from any thread; the other methods are confined to the loop.
  */
-public final class ObjectStoreMonitor implements ObjectStore {
+public final class ObjectStoreMonitor extends ForwardingObjectStore {
     /** Any key would do, since "not found" is an answer too. */
     private static final String PROBE_KEY = "owner/0";
 
@@ -36,7 +37,6 @@ public final class ObjectStoreMonitor implements ObjectStore {
 
     private static final long NEVER = -1;
 
-    private final ObjectStore delegate;
     private final EventLoop loop;
     private final ProblemRegistry.Reporter reporter;
 
@@ -54,7 +54,7 @@ public final class ObjectStoreMonitor implements ObjectStore {
     private boolean stopped;
 
     public ObjectStoreMonitor(ObjectStore delegate, EventLoop loop) {
-        this.delegate = delegate;
+        super(delegate);
         this.loop = loop;
         this.reporter = loop.getProblemRegistry().createReporter(ProblemCode.OBJECT_STORE_FAILING);
         loop.execute(this::runTick);
@@ -99,16 +99,6 @@ public final class ObjectStoreMonitor implements ObjectStore {
     }
 
     @Override
-    public int getMinCopyBytes() {
-        return delegate.getMinCopyBytes();
-    }
-
-    @Override
-    public int getBucketIndex(String key) {
-        return delegate.getBucketIndex(key);
-    }
-
-    @Override
     public CompletableFuture<Void> abortUploads(Predicate<String> keyFilter) {
         return delegate.abortUploads(keyFilter);
     }
@@ -136,16 +126,6 @@ public final class ObjectStoreMonitor implements ObjectStore {
     @Override
     public CompletableFuture<List<String>> listKeys(String prefix, String startAfter) {
         return delegate.listKeys(prefix, startAfter);
-    }
-
-    @Override
-    public String getUrl(String key) {
-        return delegate.getUrl(key);
-    }
-
-    @Override
-    public String chooseChunkKey(String key) {
-        return delegate.chooseChunkKey(key);
     }
 
     private long getAgeMillis(long timeMillis) {

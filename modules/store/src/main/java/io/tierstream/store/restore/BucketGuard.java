@@ -9,6 +9,7 @@ import io.tierstream.protocol.model.ProblemCode;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.runtime.Completions;
 import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.protocol.runtime.ForwardingObjectStore;
 import io.tierstream.protocol.runtime.ObjectRange;
 import io.tierstream.protocol.runtime.ObjectStore;
 import io.tierstream.protocol.runtime.ProblemRegistry;
@@ -267,10 +268,11 @@ public final class BucketGuard implements BucketAccess {
         return new TierstreamException(ErrorCode.FOREIGN_BUCKET, message);
     }
 
-    private final class ContainerBucket implements ObjectStore {
+    private final class ContainerBucket extends ForwardingObjectStore {
         private final long generation;
 
         ContainerBucket(long generation) {
+            super(bucket);
             this.generation = generation;
         }
 
@@ -300,16 +302,6 @@ public final class BucketGuard implements BucketAccess {
         }
 
         @Override
-        public int getMinCopyBytes() {
-            return bucket.getMinCopyBytes();
-        }
-
-        @Override
-        public int getBucketIndex(String key) {
-            return bucket.getBucketIndex(key);
-        }
-
-        @Override
         public CompletableFuture<Void> abortUploads(Predicate<String> keyFilter) {
             return checkOwner().thenCompose(_ -> bucket.abortUploads(keyFilter));
         }
@@ -332,16 +324,6 @@ public final class BucketGuard implements BucketAccess {
         @Override
         public CompletableFuture<List<String>> listKeys(String prefix, String startAfter) {
             return bucket.listKeys(prefix, startAfter);
-        }
-
-        @Override
-        public String chooseChunkKey(String key) {
-            return bucket.chooseChunkKey(key);
-        }
-
-        @Override
-        public String getUrl(String key) {
-            return bucket.getUrl(key);
         }
 
         private <T> CompletableFuture<T> runUpload(String key, ByteBuf content, Supplier<CompletableFuture<T>> upload) {
