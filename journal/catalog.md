@@ -176,7 +176,7 @@ incarnation. A chunk that spans less than a minute is merged only within its hou
 
 | Not merged | Reason |
 | --- | --- |
-| A chunk of half that size | The gain is small against moving its bytes. |
+| A chunk of half that size, or of a sixteenth if it did not compress to half | The gain is small against moving its bytes. |
 | Chunks further apart than `compaction.max-age`, or than 1/64 of the retention in time or size | A chunk is deleted only when all its slices have expired. |
 | Chunks that were waiting at a failover or whose merge failed, and the tiered history of release 0.1.0 | The list of waiting chunks is in memory. |
 

@@ -248,7 +248,7 @@ public final class Settings {
             "compaction.chunk-size",
             SettingType.ofSize("0B", "1GiB"),
             "128MiB",
-            "A stream's chunks below half of this stored size are concatenated up to it. 0 disables that.");
+            "A stream's chunks are concatenated up to this stored size if they have less than half of it, or a sixteenth for incompressible events. 0 disables that.");
 
     public static final Setting<Boolean> TABLE_ENABLED = define(
             "table.enabled",

@@ -39,6 +39,12 @@ final class ChunkMerger {
     /** A chunk is deleted when all its slices have expired, so it spans at most this part of the retention. */
     private static final int RETENTION_DIVISOR = 64;
 
+    /**
+     * A chunk that did not compress to half is merged only below this part of the target size. A larger one comes from a
+     * window of a busy stream, and merging those would write every appended byte twice to halve the number of files.
+     */
+    private static final int INCOMPRESSIBLE_DIVISOR = 16;
+
     /** The bucket index of the chunks that are too small for the object store to copy. */
     private static final int ANY_BUCKET = -1;
 
@@ -115,7 +121,10 @@ final class ChunkMerger {
                         : objectStore.getBucketIndex(chunk.getObjectKey()),
                 times.getMax() - times.getMin() < MAX_BUSY_SPAN_MICROS);
         StoredStream stream = context.getState().findLiveStream(group.streamId);
-        if (stream != null && storedBytes < getTargetBytes(stream, group) / 2) {
+        long recordBytes =
+                slices.stream().mapToLong(entry -> entry.slice().recordBytes()).sum();
+        int divisor = storedBytes < recordBytes / 2 ? 2 : INCOMPRESSIBLE_DIVISOR;
+        if (stream != null && storedBytes < getTargetBytes(stream, group) / divisor) {
             chunksByGroup.computeIfAbsent(group, _ -> new ArrayDeque<>(1)).addLast(chunk);
         }
     }
