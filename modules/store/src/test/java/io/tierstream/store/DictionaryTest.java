@@ -13,6 +13,8 @@ import io.tierstream.protocol.message.AppendMessage.DictionaryOffered;
 import io.tierstream.protocol.message.AppendMessage.SetDictionary;
 import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.ReadMessage.DictionaryDefined;
+import io.tierstream.protocol.message.ReadMessage.Events;
+import io.tierstream.protocol.message.ReadMessage.GrantCredit;
 import io.tierstream.protocol.message.ReadMessage.TieredSlices;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ErrorCode;
@@ -70,6 +72,26 @@ class DictionaryTest extends StoreFixture {
                         .slices())
                 .extracting(Slice::eventCount)
                 .containsExactly(EVENT_COUNT);
+    }
+
+    @Test
+    void keepsValuesPackedForAReaderThatLags() {
+        TestConnection reader = connect().subscribe(ROOT, 0, 1);
+        TestConnection writer = openWriter(SESSION, DICTIONARY);
+        int batchCount = 40;
+        for (int index = 0; index < batchCount; index++) {
+            writer.send(
+                    new Append(encodeBatch(ROOT, index + 1, index * EVENT_COUNT, TEMPLATE, DICTIONARY)),
+                    Duration.ofMillis(10));
+        }
+
+        reader.send(new GrantCredit(UNLIMITED_CREDIT));
+
+        int pushedBytes = reader.received.getMessages(Events.class).stream()
+                .mapToInt(events -> events.blocks().readableBytes())
+                .sum();
+        assertThat(pushedBytes).isLessThan(batchCount * EVENT_COUNT * TEMPLATE.length() / 5);
+        assertThat(reader.getEvents()).hasSize(batchCount * EVENT_COUNT);
     }
 
     @Test

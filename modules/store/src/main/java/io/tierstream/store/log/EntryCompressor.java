@@ -70,6 +70,10 @@ public final class EntryCompressor {
         return packedEntries.get(entryIndex);
     }
 
+    public long getPackedBytes() {
+        return packedBytes;
+    }
+
     /** See {@link PackedBlocks#addBlock}. */
     void addBlock(ByteBuf entry, int blockIndex, @Nullable PackedSource source) {
         packedBlocks.addBlock(entry, blockIndex, source);

@@ -133,6 +133,10 @@ public final class ReadCursor {
         unresolvedIds.remove(segmentId);
     }
 
+    long getNextIndex() {
+        return nextIndex;
+    }
+
     void invalidateSubscription(long segmentId) {
         if (subscriptions.containsKey(segmentId)) {
             unresolvedIds.add(segmentId);

@@ -17,6 +17,9 @@ public final class ReadService {
     /** Recent entries stay cached in packed form too, in this part of the container's memory. */
     private static final int PACKED_CACHE_DIVISOR = 32;
 
+    /** They stay in this part while a reader has yet to receive them. Plain, they could saturate its link for good. */
+    private static final int LAGGING_PACKED_CACHE_DIVISOR = 4;
+
     private final ContainerContext context;
     private final Catalog catalog;
     private final JournalReadQueue journalReads;
@@ -70,13 +73,15 @@ public final class ReadService {
     private void pushEvents() {
         pushTimer = null;
         lastPushNanos = context.loop().getNanos();
+        long committedIndex = context.writer().getCommittedIndex();
+        long neededIndex = committedIndex;
         for (ReadCursor cursor : cursors) {
             cursor.sendAvailable();
+            neededIndex = Math.min(neededIndex, cursor.getNextIndex());
         }
-        context.writer()
-                .getCompressor()
-                .releaseBlocks(
-                        context.writer().getCommittedIndex(), context.budget().getMemoryBytes() / PACKED_CACHE_DIVISOR);
+        long memoryBytes = context.budget().getMemoryBytes();
+        context.writer().getCompressor().releaseBlocks(neededIndex, memoryBytes / PACKED_CACHE_DIVISOR);
+        context.writer().getCompressor().releaseBlocks(committedIndex, memoryBytes / LAGGING_PACKED_CACHE_DIVISOR);
     }
 
     /** Called when a seal has been added to the log. Readers learn of it when it has committed. */
