@@ -31,11 +31,13 @@ import io.tierstream.store.config.StoreConfig;
 import io.tierstream.testkit.SimulatedObjectStore;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -203,6 +205,15 @@ class ChunkChangeLogTest extends StoreFixture {
     }
 
     @Test
+    void largeChunksThatDidNotCompressToHalfAreNotMerged() {
+        tierChunks(Base64.getEncoder()::encodeToString);
+
+        world.runFor(COMPACTION_AGE.plusMinutes(1));
+
+        assertThat(replayChanges()).hasSize(3);
+    }
+
+    @Test
     void aDamagedChunkIsNotMerged() {
         tierCopyableChunks();
         Set<String> keys = replayChanges();
@@ -231,6 +242,11 @@ class ChunkChangeLogTest extends StoreFixture {
 
     /** Each is compacted from a small one, and is then above {@link SimulatedObjectStore#MIN_COPY_BYTES}. */
     private void tierCopyableChunks() {
+        tierChunks(HexFormat.of()::formatHex);
+    }
+
+    /** Tiers three chunks of events whose keys and values are random bytes in {@code encoding}. */
+    private void tierChunks(Function<byte[], String> encoding) {
         var random = new SplittableRandom(1);
         for (int index = 0; index < 3; index++) {
             TestConnection writer = connect().openWriter(new WriterSession("writer-" + index, 1, false));
@@ -238,7 +254,7 @@ class ChunkChangeLogTest extends StoreFixture {
             for (int sequence = 0; sequence < events.length; sequence++) {
                 byte[] key = new byte[220];
                 random.nextBytes(key);
-                events[sequence] = HexFormat.of().formatHex(key) + ":" + sequence;
+                events[sequence] = encoding.apply(key) + ":" + sequence;
             }
             assertThat(writer.append(ROOT, events)).isNull();
             flushStream();
