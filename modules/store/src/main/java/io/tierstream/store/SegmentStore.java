@@ -39,6 +39,9 @@ public final class SegmentStore {
     /** A container that reports this late has a blocked loop, and commits nothing. */
     private static final long MAX_SAMPLE_AGE_MILLIS = 1000;
 
+    /** The load that every container counts for, so that those whose load is not known yet are spread too. */
+    private static final long IDLE_CONTAINER_BYTES_PER_SECOND = 10_000_000;
+
     private final NodeInfo self;
     private final List<EventLoop> loops;
     private final Map<EventLoop, AppendClock> clocksByLoop = new HashMap<>();
@@ -158,7 +161,8 @@ public final class SegmentStore {
                 loops,
                 Comparator.comparingLong(loop -> containers.values().stream()
                         .filter(owned -> owned.loop.equals(loop))
-                        .count()));
+                        .mapToLong(owned -> IDLE_CONTAINER_BYTES_PER_SECOND + owned.commits.bytesPerSecond())
+                        .sum()));
     }
 
     private final class OwnedContainer {

@@ -35,6 +35,9 @@ public final class LogRecovery {
     /** Other containers share the loop, so a long replay yields to them after this many bytes. */
     private static final int STEP_BYTES = 128 << 10;
 
+    /** After a longer wait for the loop, a step is longer too, so that a busy loop does not multiply the recovery time. */
+    private static final int WAITED_NANOS_PER_STEP_BYTE = 8;
+
     private final EventLoop loop;
     private final EntryLoader loader;
     private final ContainerState state;
@@ -116,17 +119,19 @@ public final class LogRecovery {
                 readRange(index, rangeEndIndex);
             }
             if (!stepScheduled) {
-                runStep();
+                runStep(STEP_BYTES);
             }
         });
     }
 
-    private void runStep() {
+    private void runStep(long maxBytes) {
         stepScheduled = false;
         for (int byteCount = 0; loadedEntries.containsKey(getAwaitedIndex()); ) {
-            if (byteCount >= STEP_BYTES) {
+            if (byteCount >= maxBytes) {
                 stepScheduled = true;
-                loop.execute(this::runStep);
+                long yieldNanos = loop.getNanos();
+                loop.execute(() ->
+                        runStep(Math.max(STEP_BYTES, (loop.getNanos() - yieldNanos) / WAITED_NANOS_PER_STEP_BYTE)));
                 return;
             }
             byteCount += loadedEntries.get(getAwaitedIndex()).readableBytes();
