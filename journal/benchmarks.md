@@ -126,7 +126,7 @@ together, and there must be at least one writer for each.
 
 ```sh
 start=$(($(date +%s) + 60))    # the same number on every machine
-bin/tierstream bench fleet --endpoints node1:7400,node2:7400 --rate 2000000 --writers 200 --duration 10m \
+bin/tierstream bench fleet --endpoints server-a:7400,server-b:7400 --rate 2000000 --writers 200 --duration 10m \
     --shard 17/100 --start-at "$start" --result shard-17.json
 bin/tierstream bench combine shard-*.json --plot fleet.svg    # after copying the files to one machine
 ```

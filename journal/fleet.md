@@ -164,12 +164,98 @@ Run 24 has no such line, and its longest `client_queue` was 758 ms.
 
 The servers' cores were not exhausted. In run 9, each container loop used 0.39 to 0.60 cores and waited up to 0.23 in the run queue, and a machine used 2.4 of 4.
 
-**The suspected cause, not tested, is the surge gate.** `SteadyRates` does not count a paused stream's bytes, so the main stream loses its steady limit once it
+**The suspected cause, confirmed below, was the surge gate.** `SteadyRates` does not count a paused stream's bytes, so the main stream loses its steady limit once it
 is paused. The wait in the container, 41 to 53 ms at the median in the saturated `fleet` runs, can then shrink requests to 32 KiB, of which four are in flight.
 The network is the other candidate: servers sent 105 MB/s in run 9, and Kafka's 100 MB/s in run 20. A run without the gate would decide.
 
 In run 30, with a slower ramp, the median shard had a p99 of 270 ms, against 2,957 in run 25. One generator, which also had the slowest round trip,
 fell 14 s behind and decided the combined figure. Generators used under 5 of 8 cores, but lost up to 2 to steal, so single slow ones affect all these runs.
+
+## The stalls, and what else was ours
+
+These runs are of `bench fleet` with telemetry, between `70d213b1` and `52a7d083`. Where a table compares variants, a prototype switched them
+every 10 s within one run, because two clusters of the same shape differ more than any variant.
+
+### The surge gate
+
+The suspicion was right, and virtual time reproduces it (`SurgeIsolationTest`, with the gate's limits at an eighth). There were two causes.
+
+- **A pause lowered the limit.** A paused stream's bytes did not count, so its steady rate decayed, and it was paused more. Now a pause only keeps the rate
+  from rising. After a disk stall of 1 s on a noisy network, the median fell from 166 to 45 ms by this alone.
+- **The window compared with the best 50 ms ever seen.** Under load, every interval looked congested, and the window stayed at its floor of 33 MB/s.
+  The base is now a mean, and it is reset when 1 s at the floor has not lowered the latency. A stream that starts at full rate while round trips grow
+  had not caught up 5 s after its end; its longest wait is now 594 ms.
+
+Connections take equal turns, and their requests shrink to 32 KiB, so the whole backlog fell on the writers of the hottest keys. That order stays:
+serving the oldest events first would let one writer's backlog delay all others. A stream that is alone on its node is no longer gated. Its
+queue at the replicas can then delay a stream that only other nodes own.
+
+| Six servers | Offered/s | Acknowledged/s | p50, p99, maximum ms | Window p99s |
+| --- | --- | --- | --- | --- |
+| 4 cores, before (run 9) | 600,000 | 492,933 | 3,031, 25,821, 40,894 | |
+| 4 cores, after; other machines | 600,000 | 579,824 | 1,163, 17,302, 34,865 | 19,137, 18,874, 11,993 |
+| 8 cores, after | 600,000 | 618,917, catching up | 40, 2,245, 8,356 | 4,145, 434, 120 |
+| 4 cores, before | 250,000 | 250,171 | 38, 297, 1,262 | 375, 145, 289 |
+| 8 cores, before | 250,000 | 250,035 | 24, 67, 186 | 74, 61, 62 |
+| 4 cores, before | 60,000 | 59,971 | 16, 45, 106 | 42, 45, 48 |
+| 8 cores, before | 60,000 | 59,981 | 10, 25, 159 | 34, 22, 21 |
+
+Four runs at 400,000/s never began, because their shards missed `--start-at`. With 4 cores, the tunnel's threads preempt the container's loop, which waited
+in the run queue for 0.6 to 1.0 times its CPU time during slow commits. With 8 cores it was 0.1 to 0.2 times.
+
+### Packets cost more than bytes
+
+A server sent 11,000 to 18,000 packets a second at 10,000 events/s and at 42,000 alike, mostly results. The bare round trip depends on that number.
+Each cell is the range of the six generators' p99, in ms, beside the bytes of 42,000 events/s a server.
+
+| Sends a second, each way, between a server and the generators | 4 cores | 8 cores |
+| --- | --- | --- |
+| No traffic | 5.6 to 7.0 | 3.4 to 6.7 |
+| 300 | 7.9 to 10.7 | 4.4 to 7.7 |
+| 1,200 | 8.0 to 9.3 | 5.4 to 9.5 |
+| 5,000 | 13.9 to 15.9 | 6.4 to 11.3 |
+
+So longer rounds pay for themselves. The cells below are the p99 of each 10 s phase, at 250,000 events/s on six servers. "Longer" is rounds of 8 ms instead of 4.8,
+pushes 8 ms apart instead of 1.8, entries 2 ms apart, and eight entries and eight requests in flight.
+
+| Variant | 8 cores | Packets a second | 4 cores |
+| --- | --- | --- | --- |
+| Before | 47, 45, 46, 36 | 21,500 | 221, 254, 155, 116 |
+| **Longer** | 34, 39, 31, 34 | 14,900 | 152, 116, 100, 103 |
+| Longer, and uploads paced at 20 MB/s | 36, 40, 34, 32 | 14,900 | 225, 208, 137, 117 |
+| The same with pushes 16 ms apart, entries 3 ms apart and half the polls | 38, 37, 30, 34 | 13,600 | 285, 122, 130, 87 |
+
+An earlier run changed one thing at a time, in two rounds, but a generator's steal spoiled the second. In the first, against 52 ms, 16 requests in flight gave 52,
+paced uploads 52, no poll delays 57, eight entries in flight 53, and rounds of 12 ms 43. On 48 servers, the medians of three phases were:
+
+| Variant, each adding to the previous | p50 ms |
+| --- | --- |
+| Before | 31.9, 28.5, 27.9 |
+| Rounds of 8 ms, entries 2 ms apart, pushes 3 ms apart | 29.6, 26.6, 27.4 |
+| Pushes 8 ms apart | 28.4, 24.1, 25.5 |
+| Eight entries in flight | 25.2, 23.6, 26.1 |
+| Eight requests in flight | 27.6, 25.0, 24.2 |
+
+A busy container now goes to these values as its commits' mean transit time rises from 3.5 to 5.5 ms. The least transit time was tried as the signal, and
+varied from 0 to 10 ms on one server. More requests in flight showed no gain by themselves. They were kept because `client_queue` had a p99 of 27 ms on the
+quietest generators, where four requests cover 32 ms.
+
+**Wrong guesses.** Uploads were the first suspect, and pacing them gained nothing, so it was not kept. On slow servers, TCP BBR paced replica connections at
+19 MB/s with 2 MB unsent. Switching our sockets to CUBIC for 30 s at a time, on 12 servers at 700,000 events/s, gave window p99s of 138 to 1,368 ms against
+135 to 258. The queue was in the tunnel, and BBR had only found it.
+
+### Four faults that needed load on many machines
+
+- **No slow store was relieved any more.** A store counted with its fastest container, and since [container packing](container-packing.md) each has an idle one,
+  whose latency is zero. It now counts with its loaded ones, from 20 ms instead of 60. On 48 servers, most of those with over 15% steal then carried 18,000 to 33,000 events/s, and the others 44,000.
+- **Healthy nodes were put on probation**, five times in 50 s on 48 servers, as lagging replicas. Where the logs name the owner, it was a single one. Each move stalled keys for up to 1.5 s.
+  A node that commits promptly itself now needs two such reports.
+- **A lagging tail reader got plain values**, four times the bytes. On 12 four-core servers at 700,000 events/s, the slowest ones sent 110 to 159 MB/s instead of 85 to 97,
+  and keys waited 6.8 s. Entries now stay packed while a reader needs them, and the generators received 52 MB/s instead of 71. Some tail readers still stayed 4 s behind in that run. **Why is not known.**
+- **A failover took 4.2 s** in that run, and keys waited 20 s, because the new owner was saturated. The replay yielded after each entry to a loop whose iterations took 50 ms; its steps now grow with that wait.
+  On 48 servers, an adopted container joined the loaded loop while the other was idle. Loops are now chosen by load. The new owner is still the first by id, whatever its speed.
+
+In the first run on 48 servers, one of 32 generators lost 2.9 cores to steal and had a p99 of 2,736 ms, against 67 to 88 on 30 others. The combined p99 was 324 ms. In the second, it missed the start.
 
 ## Runs on release 0.1.0
 

@@ -57,6 +57,6 @@ One real run followed, at a load average of 71 (`--phases calm,split_burst --sca
 ## Open
 
 - **Events of several MB are not fragmented.** The gate admits one at a time to a container, but each still occupies its log and the replicas in one piece.
-- A surge inside a stream that has a steady rate uses that stream's limit, 40 ms of its rate, until the rate has decayed (a time constant of 4 s).
+- A surge inside a stream that has a steady rate keeps that stream's limit, 40 ms of its rate ([fleet.md](fleet.md) has the reason).
 - Writers that share a connection share its pauses. Appends through `AppendToPartitions` do not pass the gate.
 - No cause was found for delays from short-lived streams and mass reconnects, or for the stall when a node returns. They need a quiet machine.
