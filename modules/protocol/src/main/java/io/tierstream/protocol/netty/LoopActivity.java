@@ -55,6 +55,11 @@ final class LoopActivity {
         stepType = type;
     }
 
+    /** Returns whether a step has started since the last iteration ended. */
+    boolean isBusy() {
+        return busy;
+    }
+
     /** Ends an iteration, and returns its duration without the wait for input. */
     long finishIteration(long nowNanos) {
         if (!busy) {

@@ -112,6 +112,9 @@ final class LoopExecutor extends SingleThreadIoEventLoop {
 
     @Override
     protected int runIo() {
+        if (activity.isBusy()) {
+            finishIteration(); // Netty has run a timer since the previous call, and the wait is no part of that step.
+        }
         if (!hasTasks()) {
             LockSupport.parkNanos(moderator.getNextPollNanos() - System.nanoTime());
         }
@@ -124,12 +127,16 @@ final class LoopExecutor extends SingleThreadIoEventLoop {
         for (Runnable flushTask = flushTasks.poll(); flushTask != null; flushTask = flushTasks.poll()) {
             runReportingErrors(flushTask);
         }
+        finishIteration();
+        return eventCount;
+    }
+
+    private void finishIteration() {
         long nowNanos = System.nanoTime();
         long busyNanos = activity.finishIteration(nowNanos);
         if (outlierLog.get().admitOutlier(busyNanos, nowNanos)) {
             outlierLog.get().logOutlier(busyNanos, activity.describeActivity(busyNanos, nowNanos));
         }
-        return eventCount;
     }
 
     private ThreadCounters.Totals readCounters() {
