@@ -53,6 +53,7 @@ public final class FileDisk implements Disk, AutoCloseable {
             System.getProperty("os.name").equals("Linux") ? new HugePages() : null;
     private final ExecutorService writeThreads = createThreads("journal-write-", WRITE_THREAD_COUNT);
     private final ExecutorService readThreads = createThreads("journal-read-", READ_THREAD_COUNT);
+    private final BufferReserve hugeBuffers = new BufferReserve(this::allocateHugePage, readThreads);
     private final Map<String, Executor> writeQueues = new HashMap<>();
     /** Each operation holds the read lock, so that an open can wait for those of the session before it. */
     private final ReadWriteLock operationLock = new ReentrantReadWriteLock();
@@ -118,11 +119,14 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     @Override
     public ByteBuf allocateBuffer(int capacity) {
-        if (hugePages == null || capacity % HugePages.PAGE_BYTES != 0) {
-            return allocateAligned(capacity, BLOCK_BYTES);
+        return capacity == HugePages.PAGE_BYTES ? hugeBuffers.takeBuffer() : allocateAligned(capacity, BLOCK_BYTES);
+    }
+
+    private ByteBuf allocateHugePage() {
+        ByteBuf buffer = allocateAligned(HugePages.PAGE_BYTES, HugePages.PAGE_BYTES);
+        if (hugePages != null) {
+            hugePages.remapBuffer(buffer.nioBuffer(0, HugePages.PAGE_BYTES));
         }
-        ByteBuf buffer = allocateAligned(capacity, HugePages.PAGE_BYTES);
-        hugePages.remapBuffer(buffer.nioBuffer(0, capacity));
         return buffer;
     }
 
@@ -173,6 +177,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     public void close() {
         closed = true;
         sessionStopped.set(true);
+        hugeBuffers.close();
         writeThreads.shutdown();
         readThreads.shutdown();
         try {
