@@ -4,7 +4,6 @@ import io.tierstream.store.log.ContainerContext;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -48,6 +47,9 @@ public final class InputGate {
     /** In the order of their turns. */
     private final Map<Input, Pause> pauses = new LinkedHashMap<>();
 
+    /** The resumed connections that have not been read yet. */
+    private final Map<Input, Turn> turns = new LinkedHashMap<>();
+
     private long intervalStartNanos;
     private long latencySumNanos;
     private int latencyCount;
@@ -58,8 +60,14 @@ public final class InputGate {
         void setReadPaused(boolean paused);
     }
 
-    /** {@code flow} is null if only the container's limit applies. */
-    private record Pause(@Nullable Flow flow, long requestBytes, long startNanos) {}
+    /**
+     * {@code flow} is null if only the container's limit applies.
+     *
+     * @param readBytes all requests of the read that caused the pause, which the next read is expected to equal
+     */
+    private record Pause(@Nullable Flow flow, long readBytes, long startNanos) {}
+
+    private record Turn(Flow flow, long expectedBytes, long startNanos) {}
 
     /** One stream's recent appends. */
     private static final class Flow {
@@ -70,7 +78,7 @@ public final class InputGate {
         int pauseCount;
         boolean pausedInInterval;
 
-        /** The expected requests of the connections that the present round has resumed. */
+        /** The expected bytes of its {@link #turns}. */
         long resumedBytes;
 
         Flow(long streamId) {
@@ -102,6 +110,7 @@ public final class InputGate {
     /** Counts a request that has added {@code byteCount} to the log, and pauses its connection if a limit is reached. */
     public void recordRequest(Input input, long streamId, long byteCount, long nowNanos) {
         Flow flow = chargeFlow(streamId, byteCount);
+        endTurn(input);
         if (byteCount >= largeRequestBytes
                 && (flow.pauseCount > 0 || isOverLimit(flow, flow.uncommittedBytes, nowNanos))
                 && nowNanos - startNanos > GRACE_NANOS) {
@@ -113,6 +122,7 @@ public final class InputGate {
     }
 
     public void removeInput(Input input) {
+        endTurn(input);
         Pause pause = pauses.remove(input);
         if (pause != null && pause.flow != null) {
             pause.flow.pauseCount--;
@@ -173,7 +183,10 @@ public final class InputGate {
     }
 
     private void pauseInput(Input input, Pause pause) {
-        if (pauses.putIfAbsent(input, pause) == null) {
+        Pause earlier = pauses.putIfAbsent(input, pause);
+        if (earlier != null) {
+            pauses.put(input, new Pause(earlier.flow, earlier.readBytes + pause.readBytes, earlier.startNanos));
+        } else {
             input.setReadPaused(true);
             if (pause.flow != null) {
                 pause.flow.pauseCount++;
@@ -186,7 +199,6 @@ public final class InputGate {
         if (pauses.isEmpty() || isBacklogFull()) {
             return;
         }
-        List<Flow> resumedFlows = new ArrayList<>();
         for (Iterator<Map.Entry<Input, Pause>> iterator = pauses.entrySet().iterator(); iterator.hasNext(); ) {
             Map.Entry<Input, Pause> entry = iterator.next();
             Flow flow = entry.getValue().flow;
@@ -196,20 +208,42 @@ public final class InputGate {
                     continue;
                 }
                 flow.pauseCount--;
-                flow.resumedBytes += entry.getValue().requestBytes;
-                resumedFlows.add(flow);
+                flow.resumedBytes += entry.getValue().readBytes;
+                turns.put(entry.getKey(), new Turn(flow, entry.getValue().readBytes, nowNanos));
             }
             entry.getKey().setReadPaused(false);
             iterator.remove();
         }
-        resumedFlows.forEach(flow -> flow.resumedBytes = 0);
-        if (!resumedFlows.isEmpty() && !pauses.isEmpty() && !recheckScheduled) {
+        scheduleRecheck();
+    }
+
+    private void endTurn(Input input) {
+        Turn turn = turns.isEmpty() ? null : turns.remove(input);
+        if (turn != null) {
+            turn.flow.resumedBytes -= turn.expectedBytes;
+        }
+    }
+
+    /** A timer can run before the loop polls its sockets again, but a task that the timer submits runs after that. */
+    private void scheduleRecheck() {
+        if (!turns.isEmpty() && !recheckScheduled) {
             recheckScheduled = true;
             context.loop().schedule(RECHECK_NANOS, () -> {
-                recheckScheduled = false;
-                resumeInputs(context.loop().getNanos());
+                long timerNanos = context.loop().getNanos();
+                context.loop().execute(() -> endUnusedTurns(timerNanos));
             });
         }
+    }
+
+    private void endUnusedTurns(long beforeNanos) {
+        recheckScheduled = false;
+        for (Map.Entry<Input, Turn> entry : List.copyOf(turns.entrySet())) {
+            if (entry.getValue().startNanos - beforeNanos < 0) {
+                endTurn(entry.getKey());
+            }
+        }
+        resumeInputs(context.loop().getNanos());
+        scheduleRecheck();
     }
 
     private void finishInterval(long nowNanos) {
@@ -231,7 +265,7 @@ public final class InputGate {
             flow.pausedInInterval = flow.pauseCount > 0;
         }
         if (latencyCount > 0) {
-            window.recordInterval((double) latencySumNanos / latencyCount, nowNanos - intervalStartNanos, limiting);
+            window.recordInterval((double) latencySumNanos / latencyCount, context.loop().getCpuPercent(), nowNanos - intervalStartNanos, limiting);
         }
         intervalStartNanos = nowNanos;
         latencySumNanos = 0;

@@ -8,6 +8,10 @@ package io.tierstream.store.throttle;
 final class SurgeWindow {
     private static final double TOLERATED_DELAY_NANOS = 3e6;
     private static final double TOLERATED_LATENCY_FACTOR = 1.5;
+
+    /** A busier loop has long iterations well before the mean latency shows it. The controller adds a container below this. */
+    private static final int MAX_CPU_PERCENT = 80;
+
     private static final double GROWTH_FACTOR = 1.25;
     private static final double SHRINK_FACTOR = 0.7;
 
@@ -37,7 +41,7 @@ final class SurgeWindow {
     private double floorMinLatencyNanos = Double.POSITIVE_INFINITY;
 
     SurgeWindow(long maxUncommittedBytes) {
-        minBytes = maxUncommittedBytes / 64.0;
+        minBytes = maxUncommittedBytes / 256.0;
         initialBytes = maxUncommittedBytes / 32.0;
         maxBytes = maxUncommittedBytes;
         guaranteedBytesPerSecond = 2.0 * maxUncommittedBytes;
@@ -55,12 +59,15 @@ final class SurgeWindow {
         }
     }
 
-    /** Adapts to an interval with the mean commit latency {@code latencyNanos}. {@code limiting} tells whether a writer was paused. */
-    void recordInterval(double latencyNanos, long intervalNanos, boolean limiting) {
+    /**
+     * Adapts to an interval with the mean commit latency {@code latencyNanos}, in which the loop used {@code cpuPercent} of a
+     * core. {@code limiting} tells whether a writer was paused.
+     */
+    void recordInterval(double latencyNanos, int cpuPercent, long intervalNanos, boolean limiting) {
         adaptBaseLatency(latencyNanos, intervalNanos, limiting);
         if (!limiting) {
             windowBytes += (initialBytes - windowBytes) * (1 - SHRINK_FACTOR);
-        } else if (latencyNanos > baseLatencyNanos * TOLERATED_LATENCY_FACTOR + TOLERATED_DELAY_NANOS) {
+        } else if (cpuPercent > MAX_CPU_PERCENT || latencyNanos > baseLatencyNanos * TOLERATED_LATENCY_FACTOR + TOLERATED_DELAY_NANOS) {
             windowBytes *= SHRINK_FACTOR;
         } else {
             windowBytes *= GROWTH_FACTOR;

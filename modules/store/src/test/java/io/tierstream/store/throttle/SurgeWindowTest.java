@@ -19,7 +19,7 @@ class SurgeWindowTest {
     @Test
     void settlesWhereItsOwnQueueAddsFewMilliseconds() {
         double bytesPerNano = 0.2;
-        window.recordInterval(1e6, INTERVAL_NANOS, false);
+        window.recordInterval(1e6, 0, INTERVAL_NANOS, false);
         for (int index = 0; index < 12_000; index++) {
             runIntervals(1, 1e6 + window.getBytes() / bytesPerNano);
             assertThat(window.getBytes() / bytesPerNano).isBetween(2e6, 5e6);
@@ -28,7 +28,7 @@ class SurgeWindowTest {
 
     @Test
     void keepsGuaranteedRateWhenSomethingElseSlowsCommits() {
-        window.recordInterval(1e6, INTERVAL_NANOS, false);
+        window.recordInterval(1e6, 0, INTERVAL_NANOS, false);
 
         runIntervals(20, 100e6);
 
@@ -37,7 +37,7 @@ class SurgeWindowTest {
 
     @Test
     void growsAgainWhenShrinkingDoesNotLowerLatency() {
-        window.recordInterval(1e6, INTERVAL_NANOS, false);
+        window.recordInterval(1e6, 0, INTERVAL_NANOS, false);
 
         runIntervals(50, 15e6);
 
@@ -46,7 +46,7 @@ class SurgeWindowTest {
 
     @Test
     void staysSmallWhileOversizedRequestsCauseLatency() {
-        window.recordInterval(1e6, INTERVAL_NANOS, false);
+        window.recordInterval(1e6, 0, INTERVAL_NANOS, false);
 
         for (int index = 0; index < 50; index++) {
             window.recordRequest(4 << 20);
@@ -56,9 +56,20 @@ class SurgeWindowTest {
         assertThat(window.getBytes()).isLessThan(1 << 20);
     }
 
+    @Test
+    void shrinksWhileLoopIsNearlySaturated() {
+        runIntervals(30, 1e6);
+
+        for (int index = 0; index < 20; index++) {
+            window.recordInterval(1e6, 90, INTERVAL_NANOS, true);
+        }
+
+        assertThat(window.getBytes()).isEqualTo(64 << 10);
+    }
+
     private void runIntervals(int count, double latencyNanos) {
         for (int index = 0; index < count; index++) {
-            window.recordInterval(latencyNanos, INTERVAL_NANOS, true);
+            window.recordInterval(latencyNanos, 0, INTERVAL_NANOS, true);
         }
     }
 }
