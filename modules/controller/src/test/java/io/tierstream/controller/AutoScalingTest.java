@@ -60,6 +60,25 @@ class AutoScalingTest {
     }
 
     @Test
+    void newLoadMovesAwayFromSteadyStream() {
+        cluster.createStream("fleet");
+        setUniformLoad("region", 2000, 100e6);
+        runForSeconds(15);
+        long epoch = getLayout().epoch();
+
+        // Each stream has the same load, and half of a container's load has to move.
+        cluster.createStream("replay");
+        cluster.createStream("backlog");
+        runForSeconds(5);
+        containers.cpuPercent = _ -> 90;
+        runForSeconds(10);
+
+        assertThat(getLayout().epoch()).isEqualTo(epoch);
+        assertThat(cluster.getLayout("backlog").segments())
+                .anyMatch(segment -> !getUsedContainerIds().contains(segment.containerId()));
+    }
+
+    @Test
     void spreadsAHighLoadOverAllContainers() {
         cluster.createStream("fleet");
         setUniformLoad("region", 20_000, 900e6);

@@ -125,7 +125,11 @@ public final class ScalingPolicy {
         double containerLoad = 0;
         for (SegmentLoad segmentLoad : report.segments()) {
             containerLoad += getLoad(segmentLoad, report);
-            measured.add(new StoreBalancer.MeasuredSegment(segmentLoad.segmentId(), getLoad(segmentLoad, report)));
+            Segment segment = catalog.findSegment(segmentLoad.segmentId());
+            // A replaced segment cannot move, but its load still counts.
+            long streamId = segment == null ? -1 : segment.streamId();
+            measured.add(
+                    new StoreBalancer.MeasuredSegment(streamId, segmentLoad.segmentId(), getLoad(segmentLoad, report)));
         }
         placement.recordReport(containerId, containerLoad, report);
         balancer.recordLoads(containerId, measured);

@@ -46,9 +46,9 @@ final class StoreBalancer {
     private int imbalancedRoundCount;
     private int unevenRoundCount;
 
-    record MeasuredSegment(long segmentId, double load) {}
+    record MeasuredSegment(long streamId, long segmentId, double load) {}
 
-    /** The load of a store or a container as it will be after the moves planned so far, and its unmoved segments by load. */
+    /** The load of a store or a container as it will be after the moves planned so far, and its unmoved segments. */
     private static final class Bin {
         final double capacity;
         final List<MeasuredSegment> segments;
@@ -131,7 +131,7 @@ final class StoreBalancer {
 
     private void addBalancingMoves(List<Bin> bins, List<StartEpoch> moves) {
         List<Bin> sources = new ArrayList<>(bins);
-        sources.forEach(source -> source.segments.sort(Comparator.comparingDouble(MeasuredSegment::load)));
+        sources.forEach(source -> sortByPreference(source.segments));
         while (!sources.isEmpty() && moves.size() < MAX_MOVES_PER_ROUND) {
             Bin source = Collections.max(sources, BY_UTILIZATION);
             StartEpoch move = planMove(source, Collections.min(bins, BY_UTILIZATION));
@@ -141,6 +141,18 @@ final class StoreBalancer {
                 moves.add(move);
             }
         }
+    }
+
+    /**
+     * Puts the segments to move first at the end: the largest of the stream with the newest segment. A move pauses keys, and
+     * should pause those of the stream whose load has changed.
+     */
+    private static void sortByPreference(List<MeasuredSegment> segments) {
+        Map<Long, Long> newestIdsByStream = new HashMap<>();
+        segments.forEach(segment -> newestIdsByStream.merge(segment.streamId, segment.segmentId, Math::max));
+        segments.sort(Comparator.<MeasuredSegment>comparingLong(
+                        segment -> newestIdsByStream.getOrDefault(segment.streamId, 0L))
+                .thenComparingDouble(MeasuredSegment::load));
     }
 
     /** An idle segment causes no requests, and so stays where it is. */
@@ -155,16 +167,17 @@ final class StoreBalancer {
         }
     }
 
-    /** Moves the largest segment that leaves {@code source} at least as loaded as {@code target}. */
+    /** Moves the most preferred segment that leaves {@code source} at least as loaded as {@code target}. */
     private @Nullable StartEpoch planMove(Bin source, Bin target) {
         double difference = source.getUtilization() - target.getUtilization();
         if (difference < Math.max(MIN_IMBALANCE_LOAD, target.getUtilization() * (MIN_IMBALANCE_RATIO - 1)) / 4) {
             return null;
         }
         double maxLoad = difference / (1.0 / source.capacity + 1.0 / target.capacity);
-        while (!source.segments.isEmpty() && source.segments.getLast().load >= maxLoad * MIN_MOVE_FRACTION) {
+        while (!source.segments.isEmpty()) {
             MeasuredSegment candidate = source.segments.removeLast();
-            StartEpoch move = candidate.load <= maxLoad ? tryMove(candidate, target.loadAssigner) : null;
+            boolean fits = candidate.load >= maxLoad * MIN_MOVE_FRACTION && candidate.load <= maxLoad;
+            StartEpoch move = fits ? tryMove(candidate, target.loadAssigner) : null;
             if (move != null) {
                 source.load -= candidate.load;
                 target.load += candidate.load;

@@ -265,7 +265,11 @@ public final class InputGate {
             flow.pausedInInterval = flow.pauseCount > 0;
         }
         if (latencyCount > 0) {
-            window.recordInterval((double) latencySumNanos / latencyCount, context.loop().getCpuPercent(), nowNanos - intervalStartNanos, limiting);
+            window.recordInterval(
+                    (double) latencySumNanos / latencyCount,
+                    context.loop().getCpuPercent(),
+                    nowNanos - intervalStartNanos,
+                    limiting);
         }
         intervalStartNanos = nowNanos;
         latencySumNanos = 0;

@@ -67,7 +67,8 @@ final class SurgeWindow {
         adaptBaseLatency(latencyNanos, intervalNanos, limiting);
         if (!limiting) {
             windowBytes += (initialBytes - windowBytes) * (1 - SHRINK_FACTOR);
-        } else if (cpuPercent > MAX_CPU_PERCENT || latencyNanos > baseLatencyNanos * TOLERATED_LATENCY_FACTOR + TOLERATED_DELAY_NANOS) {
+        } else if (cpuPercent > MAX_CPU_PERCENT
+                || latencyNanos > baseLatencyNanos * TOLERATED_LATENCY_FACTOR + TOLERATED_DELAY_NANOS) {
             windowBytes *= SHRINK_FACTOR;
         } else {
             windowBytes *= GROWTH_FACTOR;
