@@ -6,7 +6,7 @@ import java.util.Deque;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Runs the scans of a container's lagging readers in order, in short time slices with equally long pauses. However many readers
+ * Runs the scans and index lookups of a container's lagging readers in order, in short time slices with equally long pauses. However many readers
  * lag, an append then waits for one slice at most. Confined to the container's loop.
  */
 final class CatchUpQueue {

@@ -227,7 +227,7 @@ public final class ReadCursor {
             if (subscription.needsLookup(context.state(), segment)) {
                 subscriptions.remove(subscription.getSegmentId());
                 lookups.put(subscription.getSegmentId(), subscription);
-                context.loop().execute(() -> startLookup(subscription));
+                catchUps.addTask(() -> startLookup(subscription));
             } else if (segment != null) {
                 ReadMessage finalMessage = subscription.findSegmentEnd(segment);
                 if (finalMessage == null) {
