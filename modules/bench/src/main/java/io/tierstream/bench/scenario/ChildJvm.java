@@ -15,10 +15,12 @@ import java.util.List;
 final class ChildJvm {
     private ChildJvm() {}
 
-    static Process startProcess(Class<?> mainClass) throws IOException {
+    /** {@code jvmOptions} override those of this JVM. */
+    static Process startProcess(Class<?> mainClass, String... jvmOptions) throws IOException {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
+        command.addAll(List.of(jvmOptions));
         command.addAll(List.of("-cp", System.getProperty("java.class.path"), mainClass.getName()));
         return new ProcessBuilder(command)
                 .redirectError(ProcessBuilder.Redirect.INHERIT)

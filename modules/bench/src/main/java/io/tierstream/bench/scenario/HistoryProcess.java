@@ -23,7 +23,9 @@ final class HistoryProcess implements AutoCloseable {
         this.options = options;
         this.run = run;
         this.cluster = cluster;
-        this.process = ChildJvm.startProcess(HistoryProcess.class);
+        // The readers' pauses are not measured, and collecting their buffers concurrently would take the cluster's
+        // cores.
+        this.process = ChildJvm.startProcess(HistoryProcess.class, "-XX:-UseZGC");
     }
 
     /** The entry point of the child. */
