@@ -11,11 +11,13 @@ import io.tierstream.protocol.netty.Tls;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.security.TokenLoop;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,22 +29,27 @@ final class NetworkClient implements TierstreamClient {
 
     private final NettyRuntime runtime;
     private final List<ClientLoop> loops = new CopyOnWriteArrayList<>();
+
+    /** Created on demand. Readers share no loop with writers, so that a replay does not delay appends. */
+    private final List<ClientLoop> readerLoops = new CopyOnWriteArrayList<>();
+
+    private final List<Address> endpoints;
+    private final ClientOptions options;
     private final ThreadPoolExecutor decoders;
     private final Admin admin;
     private final AtomicInteger writerCount = new AtomicInteger();
-    private final AtomicInteger readerCount = new AtomicInteger();
+    private int readerCount;
+    private boolean aborted;
+    private volatile @Nullable ClusterView initialView;
 
     private NetworkClient(List<Address> endpoints, ClientOptions options) {
+        this.endpoints = endpoints;
+        this.options = options;
         Credentials credentials = options.credentials();
         runtime = new NettyRuntime(
                 this::handleFatalError, credentials == null ? null : Tls.createForClient(credentials.caFile()));
         for (int index = 0; index < options.threadCount(); index++) {
-            EventLoop loop = runtime.createLoop("tierstream-client-" + index);
-            loops.add(new ClientLoop(
-                    credentials == null ? loop : new TokenLoop(loop, credentials.token()),
-                    endpoints,
-                    options,
-                    () -> !runtime.isLoopThread()));
+            loops.add(createLoop("tierstream-client-" + index));
         }
         int decoderCount = Math.min(Runtime.getRuntime().availableProcessors(), MAX_DECODER_THREAD_COUNT);
         decoders = new ThreadPoolExecutor(
@@ -64,9 +71,8 @@ final class NetworkClient implements TierstreamClient {
             ClientLoop firstLoop = client.loops.get(0);
             ClusterView view =
                     firstLoop.runOperation(() -> firstLoop.getCluster().connect(options.connectTimeout()));
-            for (ClientLoop loop : client.loops) {
-                loop.getLoop().execute(() -> loop.getCluster().getViewTracker().offerView(view));
-            }
+            client.initialView = view;
+            client.loops.forEach(client::offerInitialView);
             return client;
         } catch (TierstreamException exception) {
             client.close();
@@ -108,9 +114,31 @@ final class NetworkClient implements TierstreamClient {
         decoders.shutdown();
     }
 
-    /** Assigns loops in descending order, so that the first reader does not share a thread with the first writer. */
-    private ClientLoop selectReaderLoop() {
-        return loops.get(Math.floorMod(-readerCount.incrementAndGet(), loops.size()));
+    private ClientLoop createLoop(String threadName) {
+        EventLoop loop = runtime.createLoop(threadName);
+        Credentials credentials = options.credentials();
+        return new ClientLoop(
+                credentials == null ? loop : new TokenLoop(loop, credentials.token()),
+                endpoints,
+                options,
+                () -> !runtime.isLoopThread());
+    }
+
+    private void offerInitialView(ClientLoop loop) {
+        ClusterView view = Objects.requireNonNull(initialView);
+        loop.getLoop().execute(() -> loop.getCluster().getViewTracker().offerView(view));
+    }
+
+    private synchronized ClientLoop selectReaderLoop() {
+        if (aborted) {
+            return loops.get(0); // It refuses every operation with the cause.
+        }
+        int index = Math.floorMod(readerCount++, loops.size());
+        if (index == readerLoops.size()) {
+            readerLoops.add(createLoop("tierstream-reader-" + index));
+            offerInitialView(readerLoops.get(index));
+        }
+        return readerLoops.get(index);
     }
 
     private void handleFatalError(Throwable error) {
@@ -119,7 +147,11 @@ final class NetworkClient implements TierstreamClient {
     }
 
     private void abortLoops(TierstreamException error) {
+        synchronized (this) {
+            aborted = true;
+        }
         loops.forEach(loop -> loop.abort(error));
+        readerLoops.forEach(loop -> loop.abort(error));
     }
 
     private static List<Address> parseEndpoints(String endpoints) {

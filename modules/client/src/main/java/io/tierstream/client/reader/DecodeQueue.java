@@ -1,7 +1,6 @@
 package io.tierstream.client.reader;
 
 import io.netty.buffer.ByteBuf;
-import io.tierstream.protocol.codec.CompressedPayload;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.runtime.EventLoop;
 import java.util.ArrayDeque;
@@ -19,7 +18,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class DecodeQueue {
     /** Below this, waking a worker costs more than decoding. */
-    static final int MIN_OFFLOADED_BYTES = 64 << 10;
+    static final int MIN_OFFLOADED_BYTES = 256 << 10;
+
+    /** The same for compressed or packed blocks. */
+    private static final int MIN_OFFLOADED_COMPRESSED_BYTES = 8 << 10;
 
     private final EventLoop loop;
     private final Executor workers;
@@ -52,7 +54,7 @@ final class DecodeQueue {
     void addBlocks(ByteBuf blocks, boolean compressed, Consumer<DecodedBlocks> consumer) {
         Map<Integer, Bytes> dictionaries = dictionariesBySlot;
         if (blocks.readableBytes()
-                < MIN_OFFLOADED_BYTES / (compressed || !dictionaries.isEmpty() ? CompressedPayload.MAX_RATIO : 1)) {
+                < (compressed || !dictionaries.isEmpty() ? MIN_OFFLOADED_COMPRESSED_BYTES : MIN_OFFLOADED_BYTES)) {
             var decoded = new DecodedBlocks(blocks, compressed, dictionaries, filter);
             addTask(() -> consumer.accept(decoded));
             return;
