@@ -5,6 +5,8 @@ import io.netty.buffer.Unpooled;
 import io.tierstream.client.reader.ReadMemory;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.protocol.runtime.Ramp;
+import io.tierstream.protocol.runtime.RateMeter;
 import io.tierstream.protocol.security.EdgeSession;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -21,7 +23,13 @@ final class KafkaLoop {
 
     private static final long SWEEP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+    /** A loop is woken by requests, results and pushes, each of which costs more than converting a batch. */
+    private static final long MAX_POLL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+    private static final Ramp EVENT_RATE_RAMP = new Ramp(12_000, 40_000);
+
     private final KafkaConfig config;
+    private final RateMeter eventRate;
     private final EventLoop loop;
     private final Executor decoders;
     private final ReadMemory readMemory;
@@ -34,6 +42,7 @@ final class KafkaLoop {
 
     KafkaLoop(KafkaConfig config, EventLoop loop, Executor decoders, ReadMemory readMemory, ListenerHeap heap) {
         this.config = config;
+        this.eventRate = new RateMeter(loop.getNanos());
         this.loop = loop;
         this.decoders = decoders;
         this.readMemory = readMemory;
@@ -49,6 +58,11 @@ final class KafkaLoop {
 
     EventLoop getEventLoop() {
         return loop;
+    }
+
+    void recordProducedEvents(int eventCount) {
+        eventRate.recordCount(eventCount, loop.getNanos());
+        loop.allowPollDelay(EVENT_RATE_RAMP.computeShare(MAX_POLL_DELAY_NANOS, eventRate.getCountPerSecond()));
     }
 
     ReadMemory.Share openReadShare() {

@@ -121,6 +121,7 @@ record ProduceRequests(Backend backend, ProducePipeline pipeline, Runnable unava
                     MemoryRecords input =
                             partition.records() instanceof MemoryRecords records ? records : MemoryRecords.EMPTY;
                     ProducedBatch batch = decodeBatch(input, decodedBytes);
+                    backend.getLoop().recordProducedEvents(batch.eventCount());
                     Bytes original = layout.join().stream().config().isPartitioned()
                             ? KafkaBatches.copyForJournal(input, batch.records().getLength())
                             : null;

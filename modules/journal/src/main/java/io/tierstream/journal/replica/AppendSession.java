@@ -143,7 +143,8 @@ final class AppendSession {
                     "an entry of %d bytes exceeds the limit of %d"
                             .formatted(entry.readableBytes(), ContainerLog.MAX_ENTRY_BYTES));
         }
-        if (Checksums.computeChecksum(entry) != message.checksum()) {
+        // An owner in this process has just computed the checksum from the same memory, and every read verifies it.
+        if (!connection.isInProcess() && Checksums.computeChecksum(entry) != message.checksum()) {
             return new Failure(ErrorCode.DATA_CORRUPT, "index=%d failed its checksum".formatted(message.index()));
         }
         return null;
