@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tierstream.client.Event;
 import io.tierstream.protocol.codec.CompressedPayload;
+import io.tierstream.protocol.codec.FlatBuffer;
 import io.tierstream.protocol.codec.PackedValue;
 import io.tierstream.protocol.event.EventBlock;
 import io.tierstream.protocol.event.EventRecord;
@@ -45,9 +46,10 @@ final class DecodedBlocks {
         try (PackedValue.Decompressor decompressor = PackedValue.openDecompressor()) {
             buffer = compressed ? CompressedPayload.decompressBytes(payload) : payload.retain();
             payloadBytes = buffer.readableBytes();
-            int index = buffer.readerIndex();
-            while (index < buffer.writerIndex()) {
-                index += decodeBlock(buffer, index, filter, decompressor);
+            ByteBuf view = FlatBuffer.borrowView(buffer);
+            int index = view.readerIndex();
+            while (index < view.writerIndex()) {
+                index += decodeBlock(view, index, filter, decompressor);
             }
         } catch (TierstreamException exception) {
             failure = exception;

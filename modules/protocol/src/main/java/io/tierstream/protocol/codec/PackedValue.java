@@ -154,7 +154,7 @@ public final class PackedValue {
     }
 
     public static int getSlot(ByteBuf buffer, int index) {
-        return buffer.getUnsignedByte(index);
+        return Fields.getUnsignedByte(buffer, index);
     }
 
     public static void setSlot(ByteBuf buffer, int index, int slot) {
@@ -162,10 +162,10 @@ public final class PackedValue {
     }
 
     public static int getPlainLength(ByteBuf buffer, int index) {
-        return buffer.getUnsignedShort(index + 1);
+        return Fields.getUnsignedShort(buffer, index + 1);
     }
 
     private static int getFrameLength(ByteBuf buffer, int index) {
-        return buffer.getUnsignedShort(index + 3);
+        return Fields.getUnsignedShort(buffer, index + 3);
     }
 }

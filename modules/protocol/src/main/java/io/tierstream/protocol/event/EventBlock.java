@@ -1,6 +1,7 @@
 package io.tierstream.protocol.event;
 
 import io.netty.buffer.ByteBuf;
+import io.tierstream.protocol.codec.Fields;
 import java.nio.ByteBuffer;
 
 /**
@@ -45,7 +46,7 @@ public final class EventBlock {
     }
 
     public static int getLength(ByteBuf buffer, int index) {
-        return buffer.getInt(index);
+        return Fields.getInt(buffer, index);
     }
 
     /** Sets the length of the block, so that it ends at {@code endIndex}. */
@@ -54,27 +55,27 @@ public final class EventBlock {
     }
 
     public static int getEventCount(ByteBuf buffer, int index) {
-        return buffer.getInt(index + 4);
+        return Fields.getInt(buffer, index + 4);
     }
 
     public static long getSegmentId(ByteBuf buffer, int index) {
-        return buffer.getLong(index + 8);
+        return Fields.getLong(buffer, index + 8);
     }
 
     public static long getFirstOffset(ByteBuf buffer, int index) {
-        return buffer.getLong(index + 16);
+        return Fields.getLong(buffer, index + 16);
     }
 
     public static long getAppendTimeMicros(ByteBuf buffer, int index) {
-        return buffer.getLong(index + 24);
+        return Fields.getLong(buffer, index + 24);
     }
 
     public static long getLastSequence(ByteBuf buffer, int index) {
-        return buffer.getLong(index + 32);
+        return Fields.getLong(buffer, index + 32);
     }
 
     public static int getSessionNumber(ByteBuf buffer, int index) {
-        return buffer.getInt(index + 40);
+        return Fields.getInt(buffer, index + 40);
     }
 
     /** Returns the index of the first event record. */

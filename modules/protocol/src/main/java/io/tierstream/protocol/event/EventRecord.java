@@ -3,6 +3,7 @@ package io.tierstream.protocol.event;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.tierstream.protocol.codec.Fields;
 import io.tierstream.protocol.codec.PackedValue;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Limits;
@@ -137,10 +138,10 @@ public final class EventRecord {
 
     private static int validate(ByteBuf buffer, int index, int endIndex, int allowedFlags) {
         checkStructure(endIndex - index >= HEADER_BYTES, "header", index);
-        int firstWord = buffer.getInt(index);
+        int firstWord = Fields.getInt(buffer, index);
         int flags = firstWord >>> 24;
         int keyLength = (firstWord >>> 8) & 0xffff;
-        int bodyLength = buffer.getInt(index + 3);
+        int bodyLength = Fields.getInt(buffer, index + 3);
         checkStructure((flags & ~allowedFlags) == 0 && ((flags & NULL_KEY) == 0 || keyLength == 0), "flags", index);
         int fixedLength = getHeadersIndex(firstWord, index) - getKeyIndex(index);
         checkStructure(bodyLength >= fixedLength && bodyLength <= endIndex - getKeyIndex(index), "bodyLength", index);
@@ -156,7 +157,7 @@ public final class EventRecord {
 
     /** Returns the length of the whole record. */
     public static int getLength(ByteBuf buffer, int index) {
-        return HEADER_BYTES + buffer.getInt(index + 3);
+        return HEADER_BYTES + Fields.getInt(buffer, index + 3);
     }
 
     public static boolean isKeyNull(ByteBuf buffer, int index) {
@@ -178,7 +179,8 @@ public final class EventRecord {
 
     /** Completes the header of a record whose packed value has been replaced by a plain one that ends at {@code endIndex}. */
     static void markValuePlain(ByteBuf buffer, int index, int endIndex) {
-        buffer.setByte(index, buffer.getByte(index) & PLAIN_FLAGS).setInt(index + 3, endIndex - getKeyIndex(index));
+        buffer.setByte(index, Fields.getByte(buffer, index) & PLAIN_FLAGS)
+                .setInt(index + 3, endIndex - getKeyIndex(index));
     }
 
     public static int getKeyIndex(int index) {
@@ -186,7 +188,7 @@ public final class EventRecord {
     }
 
     public static int getKeyLength(ByteBuf buffer, int index) {
-        return buffer.getUnsignedShort(index + 1);
+        return Fields.getUnsignedShort(buffer, index + 1);
     }
 
     /** Returns the key length of a record from {@link #encode}. */
@@ -197,12 +199,12 @@ public final class EventRecord {
     /** Returns the event time, or {@link #NO_EVENT_TIME}. */
     public static long getEventTimeMicros(ByteBuf buffer, int index) {
         return hasFlag(buffer, index, HAS_EVENT_TIME)
-                ? buffer.getLong(getKeyIndex(index) + getKeyLength(buffer, index))
+                ? Fields.getLong(buffer, getKeyIndex(index) + getKeyLength(buffer, index))
                 : NO_EVENT_TIME;
     }
 
     public static int getHeadersIndex(ByteBuf buffer, int index) {
-        return getHeadersIndex(buffer.getInt(index), index);
+        return getHeadersIndex(Fields.getInt(buffer, index), index);
     }
 
     /** {@code firstWord} is the first four bytes of the record, which saves a call of the buffer for each field. */
@@ -216,15 +218,17 @@ public final class EventRecord {
 
     /** Returns the length of the encoded headers, which is 0 when there are none. */
     public static int getHeadersLength(ByteBuf buffer, int index) {
-        return hasFlag(buffer, index, HAS_HEADERS) ? buffer.getInt(getHeadersIndex(buffer, index) - Integer.BYTES) : 0;
+        return hasFlag(buffer, index, HAS_HEADERS)
+                ? Fields.getInt(buffer, getHeadersIndex(buffer, index) - Integer.BYTES)
+                : 0;
     }
 
     public static int getValueIndex(ByteBuf buffer, int index) {
-        int firstWord = buffer.getInt(index);
+        int firstWord = Fields.getInt(buffer, index);
         int headersIndex = getHeadersIndex(firstWord, index);
         return ((firstWord >>> 24) & HAS_HEADERS) == 0
                 ? headersIndex
-                : headersIndex + buffer.getInt(headersIndex - Integer.BYTES);
+                : headersIndex + Fields.getInt(buffer, headersIndex - Integer.BYTES);
     }
 
     public static int getValueLength(ByteBuf buffer, int index) {
@@ -264,11 +268,11 @@ public final class EventRecord {
         while (index < endIndex) {
             checkStructure(endIndex - index >= Short.BYTES, "header name", index);
             int nameIndex = index + Short.BYTES;
-            int nameLength = buffer.getUnsignedShort(index);
+            int nameLength = Fields.getUnsignedShort(buffer, index);
             index = nameIndex + nameLength + Integer.BYTES;
             checkStructure(index <= endIndex, "header name", index);
             checkStructure(isUtf8(buffer, nameIndex, nameLength), "UTF-8 header name", nameIndex);
-            int valueLength = buffer.getInt(index - Integer.BYTES);
+            int valueLength = Fields.getInt(buffer, index - Integer.BYTES);
             checkStructure(valueLength >= -1 && valueLength <= endIndex - index, "header value", index);
             index += Math.max(valueLength, 0);
         }
@@ -281,7 +285,7 @@ public final class EventRecord {
     }
 
     private static boolean hasFlag(ByteBuf buffer, int index, int flag) {
-        return (buffer.getByte(index) & flag) != 0;
+        return (Fields.getByte(buffer, index) & flag) != 0;
     }
 
     private static void checkSizes(int keyLength, long eventLength) {

@@ -3,9 +3,9 @@ package io.tierstream.protocol.netty;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.buffer.UnpooledDirectByteBuf;
-import io.netty.buffer.UnpooledUnsafeDirectByteBuf;
 import io.netty.util.internal.CleanableDirectBuffer;
 import io.netty.util.internal.PlatformDependent;
+import io.tierstream.protocol.codec.FlatBuffer;
 
 /**
  * Netty's pooled allocator for small buffers, and a {@link LargeBufferPool} for the others. Netty unmaps a chunk as soon as it
@@ -34,12 +34,7 @@ final class BufferAllocator extends PooledByteBufAllocator {
 
     private ByteBuf createEmptyBuffer(int maxCapacity) {
         if (PlatformDependent.hasUnsafe()) {
-            return new UnpooledUnsafeDirectByteBuf(this, 0, maxCapacity) {
-                @Override
-                protected CleanableDirectBuffer allocateDirectBuffer(int capacity) {
-                    return largeBufferPool.leaseMemory(capacity);
-                }
-            };
+            return new FlatBuffer(this, maxCapacity, largeBufferPool::leaseMemory);
         }
         return new UnpooledDirectByteBuf(this, 0, maxCapacity) {
             @Override

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Assembles one connection's incoming frames (see {@link FrameEncoder}). Confined to the connection's loop.
  *
- * <p>Each frame gets a buffer of its own length, so a retained payload pins nothing else. Small frames are read many at a
- * time into the loop's read buffer and copied out. The socket writes the rest of a large frame straight into its buffer.
+ * <p>Small frames are read many at a time into a buffer of the loop, and decoded there. While a payload pins that buffer, each
+ * frame is copied to one of its own length instead. The socket writes the rest of a large frame straight into its own buffer.
  * A declared length is allocated in advance only within the loop's budget; beyond it, the buffer grows as bytes arrive.
  */
 final class FrameDecoder {
@@ -71,6 +71,9 @@ final class FrameDecoder {
             if (!readLength(input)) {
                 return null;
             }
+            if (input.readableBytes() >= frameBytes && buffers.isLendable(input)) {
+                return decodeFrame(input.readSlice(frameBytes));
+            }
             frame = allocateFrame();
         }
         if (input != frame) {
@@ -78,13 +81,14 @@ final class FrameDecoder {
             ensureWritable(frame, byteCount);
             frame.writeBytes(input, byteCount);
         }
-        if (frame.writerIndex() < frameBytes) {
-            return null;
-        }
-        largeFrameExpected = frameBytes >= 2 * LARGE_FRAME_BYTES;
+        return frame.writerIndex() < frameBytes ? null : decodeFrame(frame);
+    }
+
+    private Message decodeFrame(ByteBuf content) {
+        largeFrameExpected = frameBytes >= LoopBuffers.READ_BUFFER_BYTES / 2;
         maxFrameBytes = maxLaterFrameBytes;
         try {
-            return RecordCodec.decode(Message.class, frame, maxListElements);
+            return RecordCodec.decode(Message.class, content, maxListElements);
         } finally {
             releaseFrame();
         }

@@ -11,26 +11,44 @@ final class LoopBuffers {
     /** The limit on the total length of the frames whose buffers were allocated before their bytes arrived. */
     static final int MAX_PREALLOCATED_BYTES = 64 << 20;
 
-    private static final int READ_BUFFER_BYTES = 64 << 10;
+    static final int READ_BUFFER_BYTES = 128 << 10;
     private static final int SHORT_READ_BYTES = 1 << 10;
 
     private final ByteBufAllocator allocator;
-    private final ByteBuf readBuffer = Unpooled.directBuffer(READ_BUFFER_BYTES, READ_BUFFER_BYTES);
-    private final ByteBuf shortReadBuffer = readBuffer.slice(0, SHORT_READ_BYTES);
+
+    /** Payloads may be slices of it. It is not read into while one of them is retained. */
+    private final ByteBuf lendableBuffer;
+
+    private final ByteBuf readBuffer;
+    private final ByteBuf shortReadBuffer;
     private final ByteBuf sizingBuffer = Unpooled.buffer();
     private int preallocatedBytes;
 
     LoopBuffers(ByteBufAllocator allocator) {
         this.allocator = allocator;
+        this.lendableBuffer = allocator.directBuffer(READ_BUFFER_BYTES, READ_BUFFER_BYTES);
+        this.readBuffer = allocator.directBuffer(READ_BUFFER_BYTES, READ_BUFFER_BYTES);
+        this.shortReadBuffer = readBuffer.slice(0, SHORT_READ_BYTES);
     }
 
     ByteBufAllocator getAllocator() {
         return allocator;
     }
 
-    /** Returns a new reference to an empty buffer, whose content is valid until the next call. */
+    /** Returns a new reference to an empty buffer, whose content is valid until the next call unless it is lendable. */
     ByteBuf retainReadBuffer(boolean shortRead) {
-        return (shortRead ? shortReadBuffer : readBuffer).clear().retain();
+        if (shortRead) {
+            return shortReadBuffer.clear().retain();
+        }
+        return (lendableBuffer.refCnt() == 1 ? lendableBuffer : readBuffer)
+                .clear()
+                .retain();
+    }
+
+    /** Returns whether slices of {@code input} stay valid for as long as they are retained. */
+    @SuppressWarnings("ReferenceEquality") // ByteBuf.equals compares content.
+    boolean isLendable(ByteBuf input) {
+        return input == lendableBuffer;
     }
 
     /** Charges {@code byteCount} to {@link #MAX_PREALLOCATED_BYTES}, or returns false if that would exceed it. */
@@ -52,6 +70,7 @@ final class LoopBuffers {
     }
 
     void release() {
+        lendableBuffer.release();
         readBuffer.release();
     }
 }

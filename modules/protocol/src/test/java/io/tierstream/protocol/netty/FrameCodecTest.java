@@ -27,12 +27,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 class FrameCodecTest {
     private final UnpooledByteBufAllocator allocator = new UnpooledByteBufAllocator(true);
     private final LoopBuffers buffers = new LoopBuffers(allocator);
+    private final long loopBytes = allocator.metric().usedDirectMemory();
     private final FrameEncoder encoder = new FrameEncoder(allocator);
 
     @AfterEach
     void checkThatAllBuffersWereReleased() {
         buffers.release();
-        assertThat(getAllocatedBytes()).isZero();
+        assertThat(allocator.metric().usedDirectMemory()).isZero();
     }
 
     @Test
@@ -81,6 +82,25 @@ class FrameCodecTest {
     }
 
     @Test
+    void onlyThePayloadsOfOneReadPinABufferOfTheLoop() {
+        var decoder = new FrameDecoder(buffers);
+        Message borrowing = decodeInput(decoder, encodeFrames(1000), () -> Integer.MAX_VALUE)
+                .get(0);
+        assertThat(getAllocatedBytes()).isZero();
+
+        Message copied = decodeInput(decoder, encodeFrames(2000), () -> Integer.MAX_VALUE)
+                .get(0);
+        assertThat(getAllocatedBytes()).isBetween(2000L, 2020L);
+        assertPayload(borrowing, 1000);
+        assertPayload(copied, 2000);
+
+        Message borrowingAgain = decodeInput(decoder, encodeFrames(3000), () -> Integer.MAX_VALUE)
+                .get(0);
+        assertThat(getAllocatedBytes()).isZero();
+        assertPayload(borrowingAgain, 3000);
+    }
+
+    @Test
     void readsTheRestOfALargeFrameIntoItsOwnBuffer() {
         var decoder = new FrameDecoder(buffers);
         decodeInput(decoder, Unpooled.copyInt(1 << 20, 0), () -> 8);
@@ -106,7 +126,7 @@ class FrameCodecTest {
     }
 
     private long getAllocatedBytes() {
-        return allocator.metric().usedDirectMemory();
+        return allocator.metric().usedDirectMemory() - loopBytes;
     }
 
     private ByteBuf encodeFrames(int... payloadLengths) {

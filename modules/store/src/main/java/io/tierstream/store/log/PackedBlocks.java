@@ -29,7 +29,7 @@ final class PackedBlocks {
     /** No event record has these flags. */
     private static final byte KAFKA_BATCH_MARKER = (byte) 0xff;
 
-    private static final int INITIAL_CAPACITY = 16 << 10;
+    private static final int INITIAL_CAPACITY = 64 << 10;
 
     /** Reused for every entry, so that it stays in the CPU cache. */
     private ByteBuf blocks = Unpooled.EMPTY_BUFFER;

@@ -2,6 +2,7 @@ package io.tierstream.store.read;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.CompositeByteBuf;
+import io.tierstream.protocol.codec.FlatBuffer;
 import io.tierstream.protocol.event.EventBlock;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Failure;
@@ -349,8 +350,9 @@ public final class ReadCursor {
         return creditRequested;
     }
 
-    /** {@code packed} is not null if {@code entry} is its content. */
-    private void sendBlocks(ByteBuf entry, @Nullable PackedEntry packed) {
+    /** {@code packed} is not null if {@code content} is its content. */
+    private void sendBlocks(ByteBuf content, @Nullable PackedEntry packed) {
+        ByteBuf entry = FlatBuffer.borrowView(content);
         selectedRanges.clear();
         int selectedBytes = 0;
         int blocksEndIndex = packed == null ? LogEntry.getBlocksEndIndex(entry) : packed.blocksEndIndex();
@@ -377,7 +379,7 @@ public final class ReadCursor {
                 selectedRanges.add(blockEndIndex);
                 selectedBytes += blockEndIndex - index;
                 if (packed != null) {
-                    creditBytes -= dictionarySender.prepareBlock(packed, index, blockEndIndex);
+                    creditBytes -= dictionarySender.prepareBlock(packed.dictionaries(), entry, index, blockEndIndex);
                 }
             }
             if (segment == null || subscription.isAtEnd(segment)) {
@@ -386,7 +388,7 @@ public final class ReadCursor {
         }
         if (selectedBytes > 0) {
             creditBytes -= selectedBytes;
-            connection.send(createPush(extractSelectedBlocks(entry, selectedBytes)));
+            connection.send(createPush(extractSelectedBlocks(content, selectedBytes)));
         }
     }
 
