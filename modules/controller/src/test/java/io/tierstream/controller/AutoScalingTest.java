@@ -29,11 +29,11 @@ class AutoScalingTest {
     @Test
     void newStreamUnderFullLoadSpreadsWithinSecondsAndThenStays() {
         cluster.createStream("fleet");
-        setUniformLoad("region", 20_000, 500e6);
+        setUniformLoad("region", 20_000, 880e6);
         runForSeconds(5);
 
         assertThat(getLayout().segments())
-                .hasSizeBetween(125, 400)
+                .hasSizeBetween(220, 700)
                 .allMatch(segment -> containers.getLoad(segment) <= TARGET * 1.05);
         assertStoresAreBalanced();
         runForSeconds(10);

@@ -59,6 +59,9 @@ import org.slf4j.LoggerFactory;
 public final class NodeProcess implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(NodeProcess.class);
 
+    /** A loop that uses less of its core has the time for all its work. See {@code journal/container-packing.md}. */
+    private static final int SIDE_THREAD_CPU_PERCENT = 35;
+
     /** Covers a drain in steps and a recovery. A node normally waits this long only when the others are stopping too. */
     private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(3);
 
@@ -201,6 +204,7 @@ public final class NodeProcess implements AutoCloseable {
             Future<@Nullable ObjectStore> objectStore =
                     starter.submit(() -> openObjectStore(runtime.getProblemRegistry()));
             Future<@Nullable FileDisk> disk = starter.submit(() -> openDisk(journalConfig));
+            runtime.enableSideThreads(SIDE_THREAD_CPU_PERCENT, new DescriptorDuplicator());
             NettyServer server = runtime.listen(
                     config.getValue(Settings.LISTEN_HOST),
                     config.getValue(Settings.LISTEN_PORT),

@@ -68,7 +68,7 @@ class AppendTest extends StoreFixture {
         Set<Integer> observedMessageCounts = new HashSet<>();
 
         for (int counter = 0; counter < 150; counter++) {
-            String[] events = IntStream.range(200 * counter, 200 * (counter + 1))
+            String[] events = IntStream.range(400 * counter, 400 * (counter + 1))
                     .mapToObj(sequence -> "a:" + sequence)
                     .toArray(String[]::new);
             writer.send(new Append(TestConnection.encodeBatch(ROOT, 1, counter, 0, events)), Duration.ofMillis(1));
@@ -83,7 +83,7 @@ class AppendTest extends StoreFixture {
                 .startsWith(0)
                 .endsWith(100);
         assertThat(observedMessageCounts).hasSizeBetween(6, 8);
-        assertThat(reader.getEvents()).hasSize(150 * 200);
+        assertThat(reader.getEvents()).hasSize(150 * 400);
     }
 
     @Test

@@ -26,11 +26,14 @@ import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.WriterSession;
 import io.tierstream.store.config.StoreConfig;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DictionaryTest extends StoreFixture {
     private static final String TEMPLATE = createTemplate(1);
@@ -92,6 +95,36 @@ class DictionaryTest extends StoreFixture {
                 .sum();
         assertThat(pushedBytes).isLessThan(batchCount * EVENT_COUNT * TEMPLATE.length() / 5);
         assertThat(reader.getEvents()).hasSize(batchCount * EVENT_COUNT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 300_000})
+    void keepsTheOrderOfPipelinedRequestsWithAndWithoutDictionaries(int intervalNanos) {
+        String otherTemplate = createTemplate(2);
+        TestConnection reader = connect().subscribe(ROOT, 0, UNLIMITED_CREDIT);
+        TestConnection writer = connect().openWriter(SESSION);
+        List<List<String>> batches = new ArrayList<>();
+        for (int index = 0; index < 900; index++) {
+            String template = index % 3 == 0 ? TEMPLATE : otherTemplate;
+            Bytes dictionary = index % 3 == 2 ? null : Bytes.ofUtf8(template);
+            if (dictionary != null) {
+                writer.send(new SetDictionary(0, dictionary), Duration.ZERO);
+            }
+            writer.send(
+                    new Append(encodeBatch(ROOT, index + 1, index * EVENT_COUNT, template, dictionary)),
+                    Duration.ofNanos(intervalNanos));
+            batches.add(createValues(index * EVENT_COUNT, template));
+        }
+        world.runFor(Duration.ofSeconds(5));
+
+        // The burst exceeds both the queue of requests to unpack and the journal.
+        assertThat(writer.getRefusals())
+                .hasSizeLessThan(700)
+                .allMatch(refusal -> refusal.failure().code() == ErrorCode.THROTTLED);
+        writer.getRefusals().forEach(refusal -> batches.set((int) refusal.batchNumber(), List.of()));
+        assertThat(writer.getAnsweredBatchCount()).isEqualTo(900);
+        assertThat(reader.getEvents())
+                .isEqualTo(batches.stream().flatMap(List::stream).toList());
     }
 
     @Test

@@ -10,6 +10,7 @@ import io.tierstream.protocol.runtime.Service;
 import io.tierstream.protocol.runtime.Timer;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +59,12 @@ final class SimulatedEventLoop implements EventLoop {
     public RandomGenerator getRandom() {
         checkThread();
         return random;
+    }
+
+    /** Offers the process's workers at random, so that a run has both ways of doing the work. */
+    @Override
+    public @Nullable Executor findSideThread() {
+        return random.nextBoolean() ? process.getWorkers() : null;
     }
 
     @Override

@@ -13,7 +13,7 @@ import java.util.function.IntToDoubleFunction;
  */
 final class ContainerPacker {
     /** A container is full at this load, in cost bytes per second. */
-    private static final double MAX_LOAD = 170_000_000;
+    private static final double MAX_LOAD = 300_000_000;
 
     /** A container is also full at this many segments, since containers recover in parallel after a failure. */
     private static final double MAX_SEGMENT_COUNT = 500;

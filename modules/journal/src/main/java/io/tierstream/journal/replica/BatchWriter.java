@@ -1,6 +1,5 @@
 package io.tierstream.journal.replica;
 
-import java.util.concurrent.TimeUnit;
 import static io.tierstream.journal.replica.BatchFormat.HEADER_BYTES;
 
 import io.netty.buffer.ByteBuf;
@@ -14,6 +13,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**

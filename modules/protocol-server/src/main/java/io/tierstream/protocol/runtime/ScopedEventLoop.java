@@ -5,6 +5,7 @@ import io.tierstream.protocol.model.Address;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +60,11 @@ public final class ScopedEventLoop implements EventLoop {
     @Override
     public int getCpuPercent() {
         return loop.getCpuPercent();
+    }
+
+    @Override
+    public @Nullable Executor findSideThread() {
+        return loop.findSideThread();
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.tierstream.protocol.event;
 
 import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.codec.CompressedPayload;
+import io.tierstream.protocol.codec.Fields;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Limits;
 import io.tierstream.protocol.model.TierstreamException;
@@ -48,7 +49,7 @@ public final class AppendBatch {
     }
 
     public static int getStamp(ByteBuf buffer, int index) {
-        return buffer.getInt(index + 32);
+        return Fields.getInt(buffer, index + 32);
     }
 
     public static void setStamp(ByteBuf buffer, int index, int stamp) {
@@ -56,32 +57,32 @@ public final class AppendBatch {
     }
 
     public static long getSegmentId(ByteBuf buffer, int index) {
-        return buffer.getLong(index);
+        return Fields.getLong(buffer, index);
     }
 
     public static int getWriterHandle(ByteBuf buffer, int index) {
-        return buffer.getInt(index + 8);
+        return Fields.getInt(buffer, index + 8);
     }
 
     public static int getAttempt(ByteBuf buffer, int index) {
-        return buffer.getInt(index + 12);
+        return Fields.getInt(buffer, index + 12);
     }
 
     public static int getCounter(ByteBuf buffer, int index) {
-        return buffer.getInt(index + 16);
+        return Fields.getInt(buffer, index + 16);
     }
 
     public static int getAgeSeconds(ByteBuf buffer, int index) {
-        return buffer.getInt(index + 20);
+        return Fields.getInt(buffer, index + 20);
     }
 
     public static int getEventCount(ByteBuf buffer, int index) {
-        return buffer.getInt(index + 24);
+        return Fields.getInt(buffer, index + 24);
     }
 
     /** Returns the index that follows the batch. */
     public static int getEndIndex(ByteBuf buffer, int index) {
-        return index + HEADER_BYTES + buffer.getInt(index + 28);
+        return index + HEADER_BYTES + Fields.getInt(buffer, index + 28);
     }
 
     /** Sets the length of the batch, so that it ends at {@code endIndex}. */
@@ -90,11 +91,7 @@ public final class AppendBatch {
     }
 
     public static long getSequence(ByteBuf buffer, int index, int eventIndex) {
-        return buffer.getLong(index + HEADER_BYTES + eventIndex * Long.BYTES);
-    }
-
-    public static boolean hasPackedValue(ByteBuf buffer, int index) {
-        return PackedRecords.findSlot(buffer, getRecordsIndex(buffer, index), getEndIndex(buffer, index)) >= 0;
+        return Fields.getLong(buffer, index + HEADER_BYTES + eventIndex * Long.BYTES);
     }
 
     /** Returns the index of the first event record. */
@@ -119,7 +116,7 @@ public final class AppendBatch {
         }
         for (int index = batches.readerIndex(); index < limitIndex; index = getEndIndex(batches, index)) {
             checkField(limitIndex - index >= HEADER_BYTES, "header length", limitIndex - index);
-            int bodyLength = batches.getInt(index + 28);
+            int bodyLength = Fields.getInt(batches, index + 28);
             checkField(bodyLength >= 0 && bodyLength <= limitIndex - index - HEADER_BYTES, "bodyLength", bodyLength);
             int eventCount = getEventCount(batches, index);
             checkField(eventCount > 0 && eventCount <= bodyLength / Long.BYTES, "eventCount", eventCount);

@@ -58,14 +58,18 @@ public final class PackedRecords {
         return ByteBufUtil.getBytes(output);
     }
 
-    public static void setSlots(ByteBuf buffer, int index, int endIndex, int slot) {
+    /** Returns whether any value is packed. */
+    public static boolean setSlots(ByteBuf buffer, int index, int endIndex, int slot) {
+        boolean packed = false;
         for (int recordIndex = index;
                 recordIndex < endIndex;
                 recordIndex += EventRecord.getLength(buffer, recordIndex)) {
             if (EventRecord.isValuePacked(buffer, recordIndex)) {
                 PackedValue.setSlot(buffer, EventRecord.getValueIndex(buffer, recordIndex), slot);
+                packed = true;
             }
         }
+        return packed;
     }
 
     /** Returns the slot of the first packed value, which all of one block share, or -1. */

@@ -1,6 +1,7 @@
 package io.tierstream.protocol.netty;
 
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.runtime.Connection;
@@ -12,12 +13,18 @@ import io.tierstream.protocol.runtime.Timer;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** An {@link EventLoop} on a thread of its own. Timers are entries of Netty's indexed heap, removed on cancellation. */
 final class NettyEventLoop implements EventLoop {
     private static final long TERMINATION_TIMEOUT_SECONDS = 5;
+    private static final long SIDE_THREAD_IDLE_SECONDS = 10;
     private static final SecureRandom SEED_SOURCE = new SecureRandom();
 
     private final NettyRuntime runtime;
@@ -27,10 +34,18 @@ final class NettyEventLoop implements EventLoop {
     private final LoopBuffers buffers = new LoopBuffers(NettyRuntime.getAllocator());
 
     private final StallMonitor stallMonitor;
+    private final ExecutorService sideThread;
 
     NettyEventLoop(NettyRuntime runtime, String threadName) {
         this.runtime = runtime;
         this.stallMonitor = new StallMonitor(this, runtime.getBacklogBudget());
+        this.sideThread = new ThreadPoolExecutor(
+                0,
+                1,
+                SIDE_THREAD_IDLE_SECONDS,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                new DefaultThreadFactory("side-" + threadName, true));
         this.executor = new LoopExecutor(
                 threadName,
                 runtime.getSocketProvider().createIoHandlerFactory(),
@@ -43,6 +58,11 @@ final class NettyEventLoop implements EventLoop {
     @Override
     public int getCpuPercent() {
         return cpuMeter.getCpuPercent();
+    }
+
+    @Override
+    public @Nullable Executor findSideThread() {
+        return getCpuPercent() >= runtime.getSideThreadCpuPercent() ? sideThread : null;
     }
 
     @Override

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.event.Level;
 
@@ -45,6 +46,8 @@ public final class NettyRuntime implements AutoCloseable {
 
     private final @Nullable Tls tls;
     private volatile @Nullable NettyServer server;
+    private volatile @Nullable IntUnaryOperator descriptorDuplicator;
+    private volatile int sideThreadCpuPercent = Integer.MAX_VALUE;
 
     public NettyRuntime(Consumer<Throwable> fatalErrorHandler) {
         this(fatalErrorHandler, null);
@@ -100,6 +103,21 @@ public final class NettyRuntime implements AutoCloseable {
         backlogBudget.setLimitBytes(byteCount);
     }
 
+    /**
+     * Lets a loop that uses {@code minCpuPercent} of its core hand work to a {@linkplain EventLoop#findSideThread side thread}, its
+     * large socket writes included.
+     *
+     * @param duplicator calls {@code dup}, which this module's Java version cannot
+     */
+    public void enableSideThreads(int minCpuPercent, IntUnaryOperator duplicator) {
+        sideThreadCpuPercent = minCpuPercent;
+        descriptorDuplicator = duplicator;
+    }
+
+    int getSideThreadCpuPercent() {
+        return sideThreadCpuPercent;
+    }
+
     BacklogBudget getBacklogBudget() {
         return backlogBudget;
     }
@@ -148,6 +166,12 @@ public final class NettyRuntime implements AutoCloseable {
         var loop = new NettyEventLoop(this, threadName);
         loops.add(loop);
         return loop;
+    }
+
+    /** Returns null with TLS, since only plaintext can bypass a channel's pipeline. */
+    @Nullable
+    IntUnaryOperator getDescriptorDuplicator() {
+        return tls == null ? descriptorDuplicator : null;
     }
 
     OutlierLog getOutlierLog() {

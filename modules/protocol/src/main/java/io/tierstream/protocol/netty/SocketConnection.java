@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.socket.DuplexChannel;
+import io.netty.channel.unix.UnixChannel;
 import io.netty.handler.ssl.SslHandler;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Failure;
@@ -17,9 +18,13 @@ import io.tierstream.protocol.runtime.ConnectionHandler;
 import io.tierstream.protocol.runtime.Service;
 import io.tierstream.protocol.runtime.Timer;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntUnaryOperator;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -67,6 +72,9 @@ final class SocketConnection extends AbstractConnection implements ChannelInput.
     private boolean outputBacklogged;
     private long flushedBytes;
     private long receivedFrameCount;
+
+    /** The output that a {@link BulkWrite} holds. Later output waits for it. */
+    private long bulkBytes;
 
     SocketConnection(NettyEventLoop loop) {
         super(loop);
@@ -208,7 +216,7 @@ final class SocketConnection extends AbstractConnection implements ChannelInput.
         ChannelOutboundBuffer unwritten =
                 channel == null ? null : channel.unsafe().outboundBuffer();
         long unwrittenBytes = unwritten == null ? 0 : unwritten.totalPendingWriteBytes() - unwritten.currentProgress();
-        return encoder.getQueuedBytes() + unwrittenBytes;
+        return encoder.getQueuedBytes() + bulkBytes + unwrittenBytes;
     }
 
     @Override
@@ -270,10 +278,13 @@ final class SocketConnection extends AbstractConnection implements ChannelInput.
     @Override
     void flushOutput() {
         Channel socket = channel;
-        if (socket == null || state != SocketState.CONNECTED) {
+        if (socket == null || state != SocketState.CONNECTED || bulkBytes > 0) {
             return;
         }
         flushedBytes += encoder.getQueuedBytes();
+        if (tryStartBulkWrite(socket)) {
+            return;
+        }
         encoder.drainBuffers(buffer -> socket.write(buffer, socket.voidPromise()));
         if (isOpen()) {
             socket.flush();
@@ -285,6 +296,41 @@ final class SocketConnection extends AbstractConnection implements ChannelInput.
         restartTimeout(LINGER_TIMEOUT_NANOS);
         socket.config().setAutoRead(true);
         socket.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(write -> ((DuplexChannel) socket).shutdownOutput());
+    }
+
+    private boolean tryStartBulkWrite(Channel socket) {
+        long byteCount = encoder.getQueuedBytes();
+        if (byteCount < BulkWrite.MIN_BYTES || getQueuedBytes() > byteCount || !isOpen() || !socket.isActive()) {
+            return false;
+        }
+        Executor sideThread = loop.findSideThread();
+        IntUnaryOperator duplicator = loop.getRuntime().getDescriptorDuplicator();
+        if (sideThread == null || duplicator == null || !(socket instanceof UnixChannel unixSocket)) {
+            return false;
+        }
+        // The loop may close the channel at any time, after which its descriptor can name another file.
+        int descriptor = duplicator.applyAsInt(unixSocket.fd().intValue());
+        if (descriptor < 0) {
+            return false;
+        }
+        List<ByteBuf> buffers = new ArrayList<>();
+        encoder.drainBuffers(buffers::add);
+        bulkBytes = byteCount;
+        sideThread.execute(
+                new BulkWrite(descriptor, buffers, () -> loop.execute(() -> finishBulkWrite(socket, buffers))));
+        return true;
+    }
+
+    private void finishBulkWrite(Channel socket, List<ByteBuf> buffers) {
+        bulkBytes = 0;
+        for (ByteBuf buffer : buffers) {
+            if (buffer.isReadable() && state == SocketState.CONNECTED) {
+                socket.write(buffer, socket.voidPromise());
+            } else {
+                buffer.release();
+            }
+        }
+        requestFlush();
     }
 
     private void openChannel(String hostName, InetSocketAddress address) {

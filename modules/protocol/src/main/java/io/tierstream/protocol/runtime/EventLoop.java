@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.tierstream.protocol.model.Address;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One thread of execution, and a state machine's only source of time, randomness, buffers and connections.
@@ -18,6 +19,14 @@ public interface EventLoop extends Executor {
     /** Returns the recent CPU use of this loop's thread. A simulated loop uses none. */
     default int getCpuPercent() {
         return 0;
+    }
+
+    /**
+     * Returns a thread of this loop's priority for short work that needs none of its state, or null while the loop is idle enough to
+     * do that work itself. Tasks may finish in any order.
+     */
+    default @Nullable Executor findSideThread() {
+        return null;
     }
 
     /**

@@ -1,6 +1,7 @@
 package io.tierstream.store.append;
 
 import io.netty.buffer.ByteBuf;
+import io.tierstream.protocol.codec.FlatBuffer;
 import io.tierstream.protocol.event.AppendBatch;
 import io.tierstream.protocol.message.AppendMessage;
 import io.tierstream.protocol.message.AppendMessage.Append;
@@ -54,6 +55,13 @@ public final class AppendConnection implements InputGate.Input {
     private List<Refusal> refusals = List.of();
     private List<Duplicates> duplicates = List.of();
     private long batchCount;
+
+    /** The requests in the {@link UnpackQueue}, which later ones must not overtake. */
+    private int queuedRequestCount;
+
+    private boolean queueFull;
+    private boolean gatePaused;
+    private boolean closed;
     private long pauseChangeNanos;
 
     /** The length of the pause that ended at {@link #pauseChangeNanos}, or 0. */
@@ -88,12 +96,9 @@ public final class AppendConnection implements InputGate.Input {
             }
             case SetDictionary(int writerHandle, Bytes dictionary) ->
                 getSession(writerHandle).dictionarySerialNumber = service.addDictionary(dictionary);
-            case Append(ByteBuf batches) -> {
-                int growthBytes = AppendBatch.validateAll(batches);
-                service.readClocks();
-                long arrivalNanos = estimateArrivalNanos();
-                service.appendBatches(this, batches, growthBytes);
-                queueResult(arrivalNanos);
+            case Append(ByteBuf payload) -> {
+                ByteBuf batches = FlatBuffer.borrowView(payload);
+                service.handleRequest(this, batches, AppendBatch.validateAll(batches), estimateArrivalNanos());
             }
             case CompressedAppend compressed -> {
                 Append append = compressed.decompressBatches();
@@ -109,7 +114,27 @@ public final class AppendConnection implements InputGate.Input {
     }
 
     public void close() {
+        closed = true;
         service.removeConnection(this);
+    }
+
+    boolean hasQueuedRequest() {
+        return queuedRequestCount > 0;
+    }
+
+    void addQueuedRequest() {
+        queuedRequestCount++;
+    }
+
+    /** Returns whether the connection is still open. */
+    boolean removeQueuedRequest() {
+        queuedRequestCount--;
+        return !closed;
+    }
+
+    void setQueueFull(boolean full) {
+        queueFull = full;
+        connection.setReadPaused(gatePaused || queueFull);
     }
 
     WriterHandle getSession(int writerHandle) {
@@ -148,7 +173,8 @@ public final class AppendConnection implements InputGate.Input {
 
     @Override
     public void setReadPaused(boolean paused) {
-        connection.setReadPaused(paused);
+        gatePaused = paused;
+        connection.setReadPaused(gatePaused || queueFull);
         long nowNanos = service.getNanos();
         pausedNanos = paused ? 0 : nowNanos - pauseChangeNanos;
         pauseChangeNanos = nowNanos;
@@ -180,7 +206,7 @@ public final class AppendConnection implements InputGate.Input {
         sessions.put(writerHandle, new WriterHandle(session));
     }
 
-    private void queueResult(long requestArrivalNanos) {
+    void queueResult(long requestArrivalNanos) {
         long endIndex = logWriter.getEndIndex();
         PendingResult last = pendingResults.peekLast();
         boolean extendsLast = last != null && last.endIndex == endIndex;

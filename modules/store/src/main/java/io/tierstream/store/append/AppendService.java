@@ -15,7 +15,6 @@ import io.tierstream.protocol.runtime.Connection;
 import io.tierstream.store.log.AcceptedEvents;
 import io.tierstream.store.log.AppendClock;
 import io.tierstream.store.log.ContainerContext;
-import io.tierstream.store.log.LoggedDictionary;
 import io.tierstream.store.log.LoggedSession;
 import io.tierstream.store.log.PackedSource;
 import io.tierstream.store.state.KeyScanner;
@@ -51,9 +50,6 @@ public final class AppendService {
     private static final Failure OUT_OF_ORDER =
             new Failure(ErrorCode.OUT_OF_ORDER, "the batch does not follow the last accepted batch of its attempt");
 
-    private static final Failure UNKNOWN_DICTIONARY =
-            new Failure(ErrorCode.UNKNOWN_DICTIONARY, "the writer's dictionary is not set, or has been evicted");
-
     private final ContainerContext context;
     private final LoadMeter loadMeter;
     private final AppendClock clock;
@@ -66,11 +62,15 @@ public final class AppendService {
     private final KeyScanner scanner = new KeyScanner();
     private final InputGate gate;
     private final LongConsumer hourListener;
+    private final UnpackQueue unpackQueue;
     private final Map<Long, Set<AppendConnection>> connectionsByAwaitedSegment = new TreeMap<>();
     private long nowNanos;
     private long appendTimeMicros;
     private long nextHourMicros;
     private int stamp;
+
+    /** The uncommitted bytes at the last {@link #beginRequest}. */
+    private long requestStartBytes;
 
     /** The stream of the latest accepted batch, which stands for its request. */
     private long lastStreamId;
@@ -92,6 +92,7 @@ public final class AppendService {
         this.context = context;
         this.gate = new InputGate(context, steadyRates);
         this.loadMeter = loadMeter;
+        this.unpackQueue = new UnpackQueue(context.loop(), this, dictionaries);
         this.clock = context.clock();
         this.throttle = new AppendThrottle(context);
         this.batchingLevel = new BatchingLevel(context.loop().getNanos());
@@ -101,6 +102,7 @@ public final class AppendService {
 
     public void close() {
         admission.close();
+        unpackQueue.close();
     }
 
     public AppendConnection createConnection(Connection connection) {
@@ -160,9 +162,9 @@ public final class AppendService {
         return context.loop().getNanos();
     }
 
-    /** Returns the earliest time at which the request of the last {@link #readClocks} may have arrived. */
+    /** Returns the earliest time at which the message that is being handled may have arrived. */
     long getArrivalNanos() {
-        return nowNanos - context.loop().getInputDelayNanos();
+        return context.loop().getNanos() - context.loop().getInputDelayNanos();
     }
 
     /** Returns the stamp as of the last {@link #readClocks}. */
@@ -185,26 +187,38 @@ public final class AppendService {
         return dictionaries.addDictionary(dictionary);
     }
 
-    /** Handles the batches of a validated request, after {@link #readClocks}. Unpacking lengthens them by {@code growthBytes}. */
-    void appendBatches(AppendConnection connection, ByteBuf batches, int growthBytes) {
+    /** Handles a validated request, which unpacking lengthens by {@code growthBytes}. */
+    void handleRequest(AppendConnection connection, ByteBuf batches, int growthBytes, long arrivalNanos) {
+        if (growthBytes > 0 || connection.hasQueuedRequest()) {
+            unpackQueue.addRequest(connection, batches, growthBytes, arrivalNanos);
+            return;
+        }
+        beginRequest();
+        int endIndex = batches.writerIndex();
+        for (int index = batches.readerIndex(); index < endIndex; index = AppendBatch.getEndIndex(batches, index)) {
+            appendBatch(
+                    connection,
+                    connection.getSession(AppendBatch.getWriterHandle(batches, index)),
+                    batches,
+                    index,
+                    null);
+        }
+        finishRequest(connection, arrivalNanos);
+    }
+
+    /** Ends the request of the last {@link #beginRequest}, and queues its result. */
+    void finishRequest(AppendConnection connection, long arrivalNanos) {
+        gate.recordRequest(
+                connection, lastStreamId, context.writer().getUncommittedBytes() - requestStartBytes, nowNanos);
+        connection.queueResult(arrivalNanos);
+    }
+
+    /** Sets the delays of batching for a request with events, and {@linkplain #readClocks reads the clocks}. */
+    void beginRequest() {
         context.writer().setMinCutInterval(MAX_CUT_INTERVAL_NANOS * batchingLevel.getPercent() / 100);
         context.loop().allowPollDelay(MAX_POLL_DELAY_NANOS * batchingLevel.getPercent() / 100);
-        int endIndex = batches.writerIndex();
-        long uncommittedBytes = context.writer().getUncommittedBytes();
-        try (BatchUnpacker unpacker = growthBytes > 0
-                ? new BatchUnpacker(context.loop().getAllocator(), batches.readableBytes() + growthBytes)
-                : null) {
-            for (int index = batches.readerIndex(); index < endIndex; index = AppendBatch.getEndIndex(batches, index)) {
-                WriterHandle handle = connection.getSession(AppendBatch.getWriterHandle(batches, index));
-                if (unpacker != null && AppendBatch.hasPackedValue(batches, index)) {
-                    appendPackedBatch(connection, handle, unpacker, batches, index);
-                } else {
-                    appendBatch(connection, handle, batches, index, null);
-                }
-            }
-        }
-        gate.recordRequest(
-                connection, lastStreamId, context.writer().getUncommittedBytes() - uncommittedBytes, nowNanos);
+        requestStartBytes = context.writer().getUncommittedBytes();
+        readClocks();
     }
 
     /** Fixes the times of the events of one request. */
@@ -220,25 +234,8 @@ public final class AppendService {
         }
     }
 
-    private void appendPackedBatch(
-            AppendConnection connection, WriterHandle handle, BatchUnpacker unpacker, ByteBuf batches, int index) {
-        LoggedDictionary dictionary = dictionaries.findDictionary(handle.dictionarySerialNumber);
-        if (dictionary == null) {
-            connection.refuseBatch(UNKNOWN_DICTIONARY, List.of());
-            return;
-        }
-        PackedSource source;
-        try {
-            source = unpacker.unpackBatch(dictionary, batches, index);
-        } catch (TierstreamException exception) {
-            connection.refuseBatch(Failure.of(exception), List.of());
-            return;
-        }
-        appendBatch(connection, handle, unpacker.getPlainBatch(), 0, source);
-    }
-
     /** Handles the plain batch at {@code index}. {@code source} is the form in which it arrived, if that was packed. */
-    private void appendBatch(
+    void appendBatch(
             AppendConnection connection,
             WriterHandle handle,
             ByteBuf batches,

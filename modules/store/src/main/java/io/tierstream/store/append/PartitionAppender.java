@@ -50,7 +50,7 @@ public final class PartitionAppender {
 
     /** Returns the results, which the caller sends once every change so far is committed. */
     public PartitionResults appendBatches(AppendToPartitions request) {
-        appendService.readClocks();
+        appendService.beginRequest();
         List<PartitionResult> results = new ArrayList<>(request.batches().size());
         for (PartitionBatch batch : request.batches()) {
             try {

@@ -11,7 +11,7 @@ class BatchingLevelTest {
     private final BatchingLevel level = new BatchingLevel(0);
 
     @ParameterizedTest
-    @CsvSource({"1, 0", "12, 0", "21, 30", "30, 60", "70, 60", "135, 80", "200, 100", "5000, 100"})
+    @CsvSource({"1, 0", "12, 0", "21, 30", "30, 60", "100, 60", "250, 80", "400, 100", "5000, 100"})
     void growsWithTheEventRate(int eventsPerMilli, int expectedPercent) {
         recordOneSecond(eventsPerMilli);
 
