@@ -2,7 +2,7 @@ package io.tierstream.client.reader;
 
 import io.tierstream.client.Event;
 import io.tierstream.client.cluster.ClusterClient;
-import io.tierstream.client.cluster.Futures;
+import io.tierstream.client.cluster.Failures;
 import io.tierstream.protocol.message.ReadMessage.TieredSlices;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.KeyRange;
@@ -10,6 +10,7 @@ import io.tierstream.protocol.model.Slice;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.runtime.EventLoop;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
@@ -21,8 +22,10 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +41,7 @@ final class SlicePipeline {
     private static final int MAX_OBJECT_COUNT = 32;
 
     private static final int MAX_FETCH_COUNT = 512;
+    private static final int DECODING_TASK_BYTES = 128 << 10;
     private static final int MAX_MISSING_SLICE_COUNT = 20;
     private static final long MISSING_SLICE_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
@@ -67,6 +71,8 @@ final class SlicePipeline {
     private boolean closed;
 
     private record Undecoded(long number, Run run, Read read, SliceFetcher.Fetch fetch, SliceDecoder decoder) {}
+
+    private record Decoding(Run run, Read read, long decodedBytes, Supplier<SliceDecoder.Result> task) {}
 
     /** The slices of one {@link TieredSlices} message. */
     private static final class Run {
@@ -225,17 +231,20 @@ final class SlicePipeline {
         }
     }
 
+    /** Small slices share a task, since waking a worker and then the loop takes longer than decoding one. */
     private void startDecoding() {
+        List<Decoding> batch = new ArrayList<>();
+        long batchBytes = 0;
         while (!decodableReads.isEmpty()) {
             Undecoded next = decodableReads.first();
             Read read = next.read();
             long decodedBytes = (long) (estimateBytes(read.slice) * next.fetch().getFetchedFraction());
             if (reservedBytes > undecodedBytes && reservedBytes - read.reservedBytes + decodedBytes > budgetBytes) {
-                return;
+                break;
             }
             if (sharedMemory != null
                     && !sharedMemory.tryStartDecoding(read.reservedBytes, decodedBytes, this::advanceReads)) {
-                return;
+                break;
             }
             decodableReads.remove(next);
             next.run().undecodedReads.remove();
@@ -244,19 +253,40 @@ final class SlicePipeline {
             readCountsByObject.computeIfPresent(read.slice.objectKey(), (key, count) -> count == 1 ? null : count - 1);
             undecodedBytes -= read.reservedBytes;
             resizeReservation(read, decodedBytes);
-            Futures.handleOutcome(
-                    loop,
-                    CompletableFuture.supplyAsync(next.fetch().detachDecoding(next.decoder()), workers),
-                    result -> {
-                        read.result = result;
-                        resizeReservation(read, result.byteCount());
-                        completeRead(next.run(), decodedBytes);
-                    },
-                    error -> {
-                        read.failure = error;
-                        completeRead(next.run(), decodedBytes);
-                    });
+            batch.add(new Decoding(next.run(), read, decodedBytes, next.fetch().detachDecoding(next.decoder())));
+            batchBytes += decodedBytes;
+            if (batchBytes >= DECODING_TASK_BYTES) {
+                submitBatch(batch);
+                batch = new ArrayList<>();
+                batchBytes = 0;
+            }
         }
+        if (!batch.isEmpty()) {
+            submitBatch(batch);
+        }
+    }
+
+    private void submitBatch(List<Decoding> batch) {
+        List<CompletableFuture<SliceDecoder.Result>> results = new ArrayList<>(batch.size());
+        workers.execute(() -> {
+            batch.forEach(decoding -> results.add(CompletableFuture.supplyAsync(decoding.task(), Runnable::run)));
+            loop.execute(() -> {
+                for (int index = 0; index < batch.size(); index++) {
+                    finishDecoding(batch.get(index), results.get(index));
+                }
+            });
+        });
+    }
+
+    private void finishDecoding(Decoding decoding, CompletableFuture<SliceDecoder.Result> result) {
+        Read read = decoding.read();
+        try {
+            read.result = result.join();
+            resizeReservation(read, read.result.byteCount());
+        } catch (CompletionException exception) {
+            read.failure = Failures.unwrapError(exception);
+        }
+        completeRead(decoding.run(), decoding.decodedBytes());
     }
 
     private void completeRead(Run run, long decodedBytes) {

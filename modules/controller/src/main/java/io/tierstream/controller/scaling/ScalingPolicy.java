@@ -51,7 +51,10 @@ public final class ScalingPolicy {
     private static final int IMMEDIATE_SPLIT_EVENT_COUNT = 16;
     private static final int MAX_MERGE_PARENTS = 32;
     private static final int MAX_MERGE_CHECKS_PER_ROUND = 4096;
-    private static final int MAX_MERGES_PER_ROUND = 64;
+
+    /** Each parent's writer entries take time on the loops that serve appends, and no merge is urgent. */
+    private static final int MERGE_PARENTS_PER_ROUND_AND_STORE = 40;
+
     private static final int MERGE_CHECKS_PER_DELAY = 8;
 
     /** A container whose last report is this many poll intervals old has an unknown load. */
@@ -219,8 +222,10 @@ public final class ScalingPolicy {
     private List<StartEpoch> planMerges(long nowNanos) {
         List<StartEpoch> merges = new ArrayList<>();
         Set<Long> mergedIds = new HashSet<>();
+        int parentLimit =
+                MERGE_PARENTS_PER_ROUND_AND_STORE * placement.getStores().size();
         int checkLimit = Math.min(mergeChecks.size(), MAX_MERGE_CHECKS_PER_ROUND);
-        for (int checkCount = 0; checkCount < checkLimit && merges.size() < MAX_MERGES_PER_ROUND; checkCount++) {
+        for (int checkCount = 0; checkCount < checkLimit && mergedIds.size() < parentLimit; checkCount++) {
             if (mergeChecks.element().dueNanos - nowNanos > 0) {
                 break;
             }

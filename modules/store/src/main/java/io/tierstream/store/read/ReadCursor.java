@@ -51,6 +51,12 @@ public final class ReadCursor {
     /** After scanning this many bytes, the cursor continues in its turn among the lagging readers. */
     private static final int MAX_SCAN_BYTES = 4 << 20;
 
+    /** A cursor that is more entries behind scans only in its turn, so that many new readers cannot take the loop together. */
+    private static final int MAX_TAIL_LAG_ENTRIES = 256;
+
+    /** A lagging cursor tries to skip entries after scanning this much for each subscription, which repays the search. */
+    private static final int SKIP_INTERVAL_BYTES = 16 << 10;
+
     private final ContainerContext context;
     private final Catalog catalog;
     private final JournalReadQueue journalReads;
@@ -146,7 +152,12 @@ public final class ReadCursor {
 
     /** Sends what is committed, as far as credit, the socket and a fair share of the loop allow. */
     void sendAvailable() {
-        sendEntries();
+        sendAvailable(false);
+    }
+
+    /** {@code inTurn} is true in a task of the {@link CatchUpQueue}. */
+    private void sendAvailable(boolean inTurn) {
+        sendEntries(inTurn);
         reportQueuedBytes(closed ? 0 : connection.getQueuedBytes());
         reportSubscriptions();
     }
@@ -164,9 +175,10 @@ public final class ReadCursor {
         reportedQueuedBytes = queuedBytes;
     }
 
-    private void sendEntries() {
+    private void sendEntries(boolean inTurn) {
         long committedIndex = context.writer().getCommittedIndex();
         long scannedBytes = 0;
+        long bytesAtLastSkip = 0;
         while (true) {
             nextIndex = Math.min(nextIndex, resolveSubscriptions());
             if (subscriptions.isEmpty() || nextIndex >= committedIndex) {
@@ -177,9 +189,18 @@ public final class ReadCursor {
             if (creditBytes <= 0 || creditRequested || catchUpQueued) {
                 return;
             }
-            if (scannedBytes >= MAX_SCAN_BYTES) {
+            boolean lagging = committedIndex - nextIndex > MAX_TAIL_LAG_ENTRIES;
+            if (lagging && loading) {
+                return;
+            }
+            if (scannedBytes >= MAX_SCAN_BYTES || (lagging && !inTurn)) {
                 queueCatchUp();
                 return;
+            }
+            if (lagging && scannedBytes - bytesAtLastSkip >= (long) SKIP_INTERVAL_BYTES * subscriptions.size()) {
+                bytesAtLastSkip = scannedBytes;
+                skipToNeededEntry();
+                continue;
             }
             if (connection.getQueuedBytes() >= memory.getMaxQueuedBytes()) {
                 scheduleResume(QUEUE_POLL_NANOS);
@@ -196,7 +217,7 @@ public final class ReadCursor {
                         : context.writer().getCompressor().findPackedEntry(nextIndex);
                 sendBlocks(packed == null ? entry : packed.content(), packed);
                 nextIndex++;
-            } else if (!skipUnneededEntries()) {
+            } else if (!handleCacheMiss()) {
                 return;
             }
         }
@@ -291,15 +312,12 @@ public final class ReadCursor {
         return !closed && subscription.equals(lookups.get(subscription.getSegmentId()));
     }
 
-    /** Handles a cache miss. Returns whether the cursor moved; otherwise it waits for a journal read. */
-    private boolean skipUnneededEntries() {
+    /** Returns whether the cursor moved; otherwise it waits for a journal read. */
+    private boolean handleCacheMiss() {
         if (loading) {
             return false;
         }
-        unresolvedIds.addAll(subscriptions.keySet());
-        long neededIndex = resolveSubscriptions();
-        if (neededIndex > nextIndex) {
-            nextIndex = neededIndex;
+        if (skipToNeededEntry()) {
             return true;
         }
         loading = true;
@@ -314,10 +332,18 @@ public final class ReadCursor {
             if (closed) {
                 releaseLoadedEntries();
             } else {
-                sendAvailable();
+                sendAvailable(true);
             }
         });
         return false;
+    }
+
+    /** Moves the cursor forward as far as the segments' sparse indexes allow, and returns whether it moved. */
+    private boolean skipToNeededEntry() {
+        unresolvedIds.addAll(subscriptions.keySet());
+        long previousIndex = nextIndex;
+        nextIndex = Math.max(nextIndex, resolveSubscriptions());
+        return nextIndex > previousIndex;
     }
 
     private @Nullable ByteBuf findEntry(long index) {
@@ -431,7 +457,7 @@ public final class ReadCursor {
         catchUps.addTask(() -> {
             catchUpQueued = false;
             if (!closed) {
-                sendAvailable();
+                sendAvailable(true);
             }
         });
     }
