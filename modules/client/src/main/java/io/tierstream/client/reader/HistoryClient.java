@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches slices from the history services of the store nodes, on one reader's own connections. It prefers the node with the
- * fewest of its requested bytes, and moves a request when its node fails, is declared down or stays silent. Retryable failures are
+ * fewest of its requested bytes, and moves a request when its node fails, is declared down or stays silent. A node that
+ * answers other requests is only busy, and repeating those in its queue would add to its load. Retryable failures are
  * retried without limit. Confined to its event loop.
  */
 final class HistoryClient implements ViewTracker.Listener {
@@ -50,6 +51,10 @@ final class HistoryClient implements ViewTracker.Listener {
     private final Map<Address, Source> sources = new LinkedHashMap<>();
     private List<Address> addresses;
     private int fetchCount;
+
+    /** Doubles each time a node has been silent, until a fetch completes. */
+    private long minTimeoutNanos = MIN_TIMEOUT_NANOS;
+
     private boolean pollScheduled;
     /** A slowly decaying maximum of response times, so that a busy service is not mistaken for a paused one. */
     private long peakLatencyNanos;
@@ -60,6 +65,9 @@ final class HistoryClient implements ViewTracker.Listener {
         final RequestChannel channel;
         long requestedBytes;
         long avoidanceEndNanos;
+
+        /** The time of the last result, or of the request that ended an idle period. */
+        long silenceStartNanos;
 
         Source(RequestChannel channel, long nowNanos) {
             this.channel = channel;
@@ -142,16 +150,25 @@ final class HistoryClient implements ViewTracker.Listener {
             pollScheduled = false;
             if (fetchCount > 0 && !closed) {
                 viewTracker.requestPoll();
+                List.copyOf(sources.values()).forEach(this::checkSilence);
                 schedulePoll();
             }
         });
+    }
+
+    private void checkSilence(Source source) {
+        long timeoutNanos = Math.max(minTimeoutNanos, 3 * peakLatencyNanos);
+        if (source.requestedBytes > 0 && loop.getNanos() - source.silenceStartNanos >= timeoutNanos) {
+            minTimeoutNanos = Math.min(2 * minTimeoutNanos, MAX_TIMEOUT_NANOS);
+            source.channel.failRequests();
+            source.avoidanceEndNanos = loop.getNanos() + SILENT_NODE_AVOIDANCE_NANOS;
+        }
     }
 
     private final class Fetch {
         private final Slice slice;
         private final Consumer<Message> callback;
         private final Backoff backoff = new Backoff(loop, INITIAL_RETRY_DELAY_NANOS, MAX_RETRY_DELAY_NANOS);
-        private long timeoutNanos = Math.max(MIN_TIMEOUT_NANOS, 3 * peakLatencyNanos);
         private int permanentFailureCount;
 
         Fetch(Slice slice, Consumer<Message> callback) {
@@ -169,26 +186,29 @@ final class HistoryClient implements ViewTracker.Listener {
                 return;
             }
             long startNanos = loop.getNanos();
+            if (source.requestedBytes == 0) {
+                source.silenceStartNanos = startNanos;
+            }
             source.requestedBytes += slice.byteLength();
             source.channel.sendRequest(
-                    new FetchSlice(slice), timeoutNanos, result -> handleResult(source, startNanos, result));
+                    new FetchSlice(slice), MAX_TIMEOUT_NANOS, result -> handleResult(source, startNanos, result));
         }
 
         private void handleResult(Source source, long startNanos, Message result) {
             source.requestedBytes -= slice.byteLength();
+            source.silenceStartNanos = loop.getNanos();
             if (result instanceof Failure failure && failure.code() != ErrorCode.OBJECT_NOT_FOUND) {
-                boolean silent = failure.code() == ErrorCode.TIMEOUT;
-                source.avoidanceEndNanos =
-                        loop.getNanos() + (silent ? SILENT_NODE_AVOIDANCE_NANOS : FAILED_NODE_AVOIDANCE_NANOS);
-                if (silent) {
-                    timeoutNanos = Math.min(2 * timeoutNanos, MAX_TIMEOUT_NANOS);
-                }
+                source.avoidanceEndNanos = loop.getNanos()
+                        + (failure.code() == ErrorCode.TIMEOUT
+                                ? SILENT_NODE_AVOIDANCE_NANOS
+                                : FAILED_NODE_AVOIDANCE_NANOS);
                 if (failure.code().isRetryable() || ++permanentFailureCount < MAX_PERMANENT_FAILURE_COUNT) {
                     backoff.scheduleRetry(this::sendAttempt);
                     return;
                 }
             }
             peakLatencyNanos = Math.max(loop.getNanos() - startNanos, peakLatencyNanos - peakLatencyNanos / 8);
+            minTimeoutNanos = MIN_TIMEOUT_NANOS;
             fetchCount--;
             callback.accept(result);
         }
