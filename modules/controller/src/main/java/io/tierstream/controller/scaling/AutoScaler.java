@@ -20,6 +20,9 @@ import java.util.function.Consumer;
  * automatic scaling off, the polls still inform placement. Confined to its event loop.
  */
 public final class AutoScaler {
+    /** A surge overloads hundreds of segments in one report, whose activations would otherwise occupy the containers at once. */
+    private static final long NANOS_PER_SUCCESSOR = 500_000;
+
     private final EventLoop loop;
     private final ControllerConfig.Scaling config;
     private final MetadataState state;
@@ -28,6 +31,7 @@ public final class AutoScaler {
     private final Consumer<StartEpoch> submitter;
     private final Set<Integer> pollingContainerIds = new HashSet<>();
     private final QuotaAllocator quotas = new QuotaAllocator(this::findQuota);
+    private long nextSubmissionNanos;
     private boolean closed;
 
     public AutoScaler(
@@ -43,6 +47,7 @@ public final class AutoScaler {
         this.containers = containers;
         this.policy = new ScalingPolicy(config, state, placement, loop.getNanos());
         this.submitter = submitter;
+        this.nextSubmissionNanos = loop.getNanos();
         loop.execute(this::runRound);
     }
 
@@ -90,7 +95,22 @@ public final class AutoScaler {
 
     private void submitEpochs(List<StartEpoch> epochs) {
         if (config.enabled()) {
-            epochs.forEach(submitter);
+            epochs.forEach(this::submitInTurn);
         }
+    }
+
+    /** The delay ends well before the next report, which would call for the same epoch again. */
+    private void submitInTurn(StartEpoch epoch) {
+        long delayNanos = Math.clamp(
+                nextSubmissionNanos - loop.getNanos(), 0, config.pollInterval().toNanos() / 2);
+        int successorCount = epoch.replacements().stream()
+                .mapToInt(replacement -> replacement.successors().size())
+                .sum();
+        nextSubmissionNanos = loop.getNanos() + delayNanos + successorCount * NANOS_PER_SUCCESSOR;
+        loop.schedule(delayNanos, () -> {
+            if (!closed) {
+                submitter.accept(epoch);
+            }
+        });
     }
 }

@@ -36,6 +36,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,6 +52,11 @@ public final class OperationDriver {
     private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private static final long ACTIVATION_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    /** The successors of a wide split are activated over this time, so that other streams' appends run between them. */
+    private static final long MAX_ACTIVATION_SPREAD_NANOS = TimeUnit.MILLISECONDS.toNanos(32);
+
+    private static final long ACTIVATION_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
 
     /** Lets a reader that has just opened at the previous start get ahead of the new one. */
     private static final long EXPIRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -209,9 +215,11 @@ public final class OperationDriver {
             }
             stepsBySuccessor.add(getActivationSteps(successor, handoffs));
         }
+        long intervalNanos = Math.min(ACTIVATION_INTERVAL_NANOS, MAX_ACTIVATION_SPREAD_NANOS / stepsBySuccessor.size());
         runConcurrently(
-                stepsBySuccessor,
-                (List<Step> steps, Consumer<Success> callback) -> runInOrder(operation, steps, callback),
+                IntStream.range(0, stepsBySuccessor.size()).boxed().toList(),
+                (Integer index, Consumer<Success> callback) -> loop.schedule(
+                        index * intervalNanos, () -> runInOrder(operation, stepsBySuccessor.get(index), callback)),
                 _ -> finishPhase(operation));
     }
 
