@@ -7,11 +7,13 @@ import io.tierstream.client.fake.ClientFixture;
 import io.tierstream.client.fake.FakeCluster;
 import io.tierstream.client.fake.FakeSegment;
 import io.tierstream.client.fake.RecordingReader;
+import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.model.ClusterView.NodeState;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Slice;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -89,6 +91,25 @@ class ReaderFlowTest {
         fixture.world.runUntil(() -> reader.ended, Duration.ofSeconds(2));
 
         assertThat(reader.events).isEqualTo(cluster.getStoredEvents());
+    }
+
+    @Test
+    void repeatsNoFetchAtANodeThatIsOnlySlow() {
+        createTieredStream(200);
+        fixture.readAll(ReaderOptions.DEFAULT);
+        List<Slice> slices = List.copyOf(cluster.fetchedSlices);
+        cluster.fetchedSlices.clear();
+        long bytesPerSecond = 10L * slices.get(0).byteLength();
+        fixture.nodes.forEach(node -> fixture.world.getNetwork().limitBandwidth(node.getAddress(), bytesPerSecond));
+        var history = new HistoryClient(fixture.client);
+        List<Message> results = new ArrayList<>();
+
+        slices.forEach(slice -> history.fetchSlice(slice, results::add));
+        fixture.world.runUntil(() -> results.size() == slices.size(), ClientFixture.TIMEOUT);
+
+        results.forEach(Message::release);
+        history.close();
+        assertThat(cluster.fetchedSlices).containsExactlyInAnyOrderElementsOf(slices);
     }
 
     @Test
