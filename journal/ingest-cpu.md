@@ -105,7 +105,7 @@ Three alternating runs of 60 s, with telemetry at 600,000 events/s. Release 0.1.
 | `504d9307` without the table and chunk merging | 17, 16, 18 | 66, 19, 21 | 7.5 to 9.6 | 9.3 to 11.1 |
 
 The client's CPU rose by about as much as the servers' fell. The merges were blamed for the p99, and now leave chunks of 8 MiB and more alone; packed
-pushes are decoded on workers from 8 KiB. That did not restore the p99 (`docs/performance.md`), so the table's own work is the next suspect.
+pushes are decoded on workers from 8 KiB. That did not restore the p99; [iceberg.md](iceberg.md) has what was found next.
 
 Two costs showed only in `bench failover`:
 
