@@ -115,6 +115,19 @@ The checkpoint that spends the journal's final reserve is still written in one s
 These are single runs, so the last gain may be the host's. The benchmark had killed the first node that did not lead, which after the first sample owned only idle
 containers: its failovers of 19 to 41 ms measured nothing. It now kills the one with the most entries.
 
+The full run, on `c31143e6`, 32 cores and tmpfs, stored all 21,000,000 events once. The bystander's p99 was 6.1 ms, and 13.2 ms in its worst window, the first.
+That leaves out 84 of 501 s, from each kill until the containers are even again. Those moves stalled it for up to 1.9 s.
+
+| Sessions, millions | Entries | Their heap, MB | Checkpoints, MB | Live heap of two nodes, MB | Failover, ms |
+| --- | --- | --- | --- | --- | --- |
+| 3 | 737,000 | 143 | 37 | 263 | 1,281 |
+| 7 | 750,000 | 164 | 37 | 275 | 570 |
+| 11 | 750,000 | 166 | 37 | 305 | 962 |
+| 15 | 732,000 | 161 | 37 | 293 | 562 |
+| 19 | 725,000 | 162 | 37 | 311 | 930 |
+
+An entry still costs about 220 bytes, since a shard shrinks only when it is a quarter full.
+
 ## The resulting rules
 
 A writer has an id, a session epoch and one increasing sequence. Each segment keeps *writer entries*: a session, a key range

@@ -54,6 +54,27 @@ minimum, and an upload on the starved cores ran at 7 MB/s. The tolerated wait no
 One real run followed, at a load average of 71 (`--phases calm,split_burst --scale 50 --rate 10000 --duration 6s --seed 2`, tmpfs). The upload took
 617 MB in 6.8 s and ended with 557 segments. **It missed:** the steady p99 was 65 ms against 10 ms when calm, and the longest wait 128 ms.
 
+## Readers, groups and merges
+
+One run of all phases on 32 quiet cores (`5c3da19a`) missed beside cold readers, filtered groups and reconnects. The guess was that the cold readers shared
+the measured writers' loops or connections. They do not: they have their own process. They share only the machine's cores, and the measured client's
+outliers are `not_scheduled`. In the first two seconds of that phase, 70 threads were runnable. Profiles show the compilers of four JVMs, and the readers' collector.
+
+| Phase | Cause | Change |
+| --- | --- | --- |
+| Cold readers | Each completed fetch scanned up to 512 others. A guess from the code, which the profile put at only 6% of the reader's loops | A queue of decodable slices |
+| | Parquet formats an unused message for each page header; choosing a node used streams; each slice woke two threads | One protocol object for a slice, a loop, and shared tasks |
+| | A fetch timed out after 1.5 s in a busy node's queue, and was sent again | Only a silent node's fetches are repeated |
+| | A fresh node served tens of thousands of slices a second while its compiler ran | The rate starts at 2,000 a second |
+| Filtered groups | The first group held its loop for 70 ms of class loading | The warm-up runs a group |
+| | Each of 54 leaves planned all segments again, 56 ms in all | Leaves within 100 ms share an assignment |
+| Lagging readers | Each new reader scanned 4 MiB outside the time slices, and never skipped cached entries | It waits its turn, and uses the sparse index |
+| Large events | The split burst's merges fell in this phase: one round could retire 2,048 segments, and held a loop for 120 ms | 40 segments a round for each store |
+| Reconnects | Each writer asked the controller for the layout | Writers that open within 1 ms share a request |
+
+The gain of each change by itself was not measured: the machine for such runs had a p99 of up to 100 ms without any disturbance. The group of a phase that
+counts as incomplete is the one that the phase's end interrupts.
+
 ## Open
 
 - **Events of several MB are not fragmented.** The gate admits one at a time to a container, but each still occupies its log and the replicas in one piece.
