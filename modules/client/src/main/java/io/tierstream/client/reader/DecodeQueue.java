@@ -1,6 +1,7 @@
 package io.tierstream.client.reader;
 
 import io.netty.buffer.ByteBuf;
+import io.tierstream.protocol.codec.CompressedPayload;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.runtime.EventLoop;
 import java.util.ArrayDeque;
@@ -18,10 +19,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class DecodeQueue {
     /** Below this, waking a worker costs more than decoding. */
-    static final int MIN_OFFLOADED_BYTES = 256 << 10;
+    private static final int MIN_OFFLOADED_BYTES = 64 << 10;
 
-    /** The same for compressed or packed blocks. */
-    private static final int MIN_OFFLOADED_COMPRESSED_BYTES = 8 << 10;
+    /** Plain blocks only need copying, which a loop below this use of its core does itself, up to a limit on one step. */
+    private static final int MIN_OFFLOADING_CPU_PERCENT = 50;
+
+    static final int MAX_INLINE_BYTES = 1 << 20;
 
     private final EventLoop loop;
     private final Executor workers;
@@ -53,8 +56,7 @@ final class DecodeQueue {
     /** Takes ownership of {@code blocks}, and passes them to {@code consumer} after all earlier input. */
     void addBlocks(ByteBuf blocks, boolean compressed, Consumer<DecodedBlocks> consumer) {
         Map<Integer, Bytes> dictionaries = dictionariesBySlot;
-        if (blocks.readableBytes()
-                < (compressed || !dictionaries.isEmpty() ? MIN_OFFLOADED_COMPRESSED_BYTES : MIN_OFFLOADED_BYTES)) {
+        if (isDecodedInline(blocks.readableBytes(), compressed || !dictionaries.isEmpty())) {
             var decoded = new DecodedBlocks(blocks, compressed, dictionaries, filter);
             addTask(() -> consumer.accept(decoded));
             return;
@@ -81,6 +83,13 @@ final class DecodeQueue {
     void clear() {
         dictionariesBySlot = Map.of();
         inputs.clear();
+    }
+
+    private boolean isDecodedInline(int byteCount, boolean compressed) {
+        if (compressed) {
+            return byteCount < MIN_OFFLOADED_BYTES / CompressedPayload.MAX_RATIO;
+        }
+        return byteCount < (loop.getCpuPercent() < MIN_OFFLOADING_CPU_PERCENT ? MAX_INLINE_BYTES : MIN_OFFLOADED_BYTES);
     }
 
     private void runReadyHandlers() {

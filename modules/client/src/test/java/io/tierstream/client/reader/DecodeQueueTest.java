@@ -31,8 +31,8 @@ class DecodeQueueTest {
 
     @Test
     void keepsTheOrderOfInputWhenWorkersFinishOutOfOrder() {
-        addBlock(1, DecodeQueue.MIN_OFFLOADED_BYTES);
-        addBlock(2, DecodeQueue.MIN_OFFLOADED_BYTES);
+        addBlock(1, DecodeQueue.MAX_INLINE_BYTES);
+        addBlock(2, DecodeQueue.MAX_INLINE_BYTES);
         addBlock(3, 10);
         runOnLoop(() -> queue.addTask(() -> handled.add("end")));
 
@@ -45,7 +45,7 @@ class DecodeQueueTest {
 
     @Test
     void discardsAndReleasesTheInputOfALostConnection() {
-        ByteBuf discarded = addBlock(1, DecodeQueue.MIN_OFFLOADED_BYTES);
+        ByteBuf discarded = addBlock(1, DecodeQueue.MAX_INLINE_BYTES);
         runOnLoop(queue::clear);
         addBlock(2, 10);
 
