@@ -18,8 +18,11 @@ final class ContainerPacker {
     /** A container is also full at this many segments, since containers recover in parallel after a failure. */
     private static final double MAX_SEGMENT_COUNT = 500;
 
-    /** Small requests, TLS or a slow machine fill a loop at a lower load. */
-    private static final int MAX_CPU_PERCENT = 75;
+    /**
+     * Small requests, TLS or a slow machine fill a loop at a lower load. A loop at 70% is not yet full: its batches grow with the
+     * load, and two loops would each use nearly as much.
+     */
+    private static final int MAX_CPU_PERCENT = 85;
 
     /** More than a burst, or the compilation of new code, lasts. */
     private static final int GROWTH_ROUNDS = 3;
