@@ -40,7 +40,7 @@ final class NetworkClient implements TierstreamClient {
     private final AtomicInteger writerCount = new AtomicInteger();
     private int readerCount;
     private boolean aborted;
-    private volatile @Nullable ClusterView initialView;
+    private @Nullable ClusterView newestView;
 
     private NetworkClient(List<Address> endpoints, ClientOptions options) {
         this.endpoints = endpoints;
@@ -69,10 +69,7 @@ final class NetworkClient implements TierstreamClient {
         var client = new NetworkClient(parseEndpoints(endpoints), options);
         try {
             ClientLoop firstLoop = client.loops.get(0);
-            ClusterView view =
-                    firstLoop.runOperation(() -> firstLoop.getCluster().connect(options.connectTimeout()));
-            client.initialView = view;
-            client.loops.forEach(client::offerInitialView);
+            client.shareView(firstLoop.runOperation(() -> firstLoop.getCluster().connect(options.connectTimeout())));
             return client;
         } catch (TierstreamException exception) {
             client.close();
@@ -117,15 +114,26 @@ final class NetworkClient implements TierstreamClient {
     private ClientLoop createLoop(String threadName) {
         EventLoop loop = runtime.createLoop(threadName);
         Credentials credentials = options.credentials();
-        return new ClientLoop(
+        var clientLoop = new ClientLoop(
                 credentials == null ? loop : new TokenLoop(loop, credentials.token()),
                 endpoints,
                 options,
                 () -> !runtime.isLoopThread());
+        loop.execute(() -> clientLoop.getCluster().getViewTracker().addListener(this::shareView));
+        return clientLoop;
     }
 
-    private void offerInitialView(ClientLoop loop) {
-        ClusterView view = Objects.requireNonNull(initialView);
+    /** A loop polls only while it has work, so an idle or new one would otherwise know only nodes that may have left. */
+    private synchronized void shareView(ClusterView view) {
+        if (!aborted && (newestView == null || view.version() > newestView.version())) {
+            newestView = view;
+            loops.forEach(this::offerNewestView);
+            readerLoops.forEach(this::offerNewestView);
+        }
+    }
+
+    private synchronized void offerNewestView(ClientLoop loop) {
+        ClusterView view = Objects.requireNonNull(newestView);
         loop.getLoop().execute(() -> loop.getCluster().getViewTracker().offerView(view));
     }
 
@@ -136,7 +144,7 @@ final class NetworkClient implements TierstreamClient {
         int index = Math.floorMod(readerCount++, loops.size());
         if (index == readerLoops.size()) {
             readerLoops.add(createLoop("tierstream-reader-" + index));
-            offerInitialView(readerLoops.get(index));
+            offerNewestView(readerLoops.get(index));
         }
         return readerLoops.get(index);
     }

@@ -14,6 +14,7 @@ import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.netty.NettyRuntime;
 import io.tierstream.protocol.netty.NettyServer;
 import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.protocol.runtime.Service;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -44,13 +45,14 @@ class TierstreamClientTest {
     private final NettyRuntime serverRuntime = new NettyRuntime(serverError::set);
     private final EventLoop serverLoop = serverRuntime.createLoop("fake-cluster");
     private final FakeCluster cluster = new FakeCluster();
+    private NettyServer server;
     private FakeSegment segment;
     private String endpoints;
     private TierstreamClient client;
 
     @BeforeEach
     void startCluster() throws IOException {
-        NettyServer server = serverRuntime.listen("127.0.0.1", 0, "127.0.0.1");
+        server = serverRuntime.listen("127.0.0.1", 0, "127.0.0.1");
         changeCluster(() -> {
             cluster.addNode(server.getAddress(), serverLoop, server);
             segment = cluster.createStream().get(0);
@@ -260,6 +262,25 @@ class TierstreamClientTest {
         assertFailure(ErrorCode.INVALID_ARGUMENT, "host:port", () -> TierstreamClient.connect("localhost"));
         assertFailure(ErrorCode.INVALID_ARGUMENT, "threadCount=0", () -> ClientOptions.DEFAULT.withThreadCount(0));
         assertFailure(ErrorCode.INVALID_ARGUMENT, "writerId length=0", () -> WriterOptions.DEFAULT.withWriterId(""));
+    }
+
+    @Test
+    void readsThroughANodeThatOnlyAWriterHasSeen() throws IOException {
+        try (var laterRuntime = new NettyRuntime(serverError::set)) {
+            NettyServer laterServer = laterRuntime.listen("127.0.0.1", 0, "127.0.0.1");
+            changeCluster(() -> {
+                cluster.addNode(laterServer.getAddress(), serverLoop, laterServer);
+                cluster.voters.add(laterServer.getAddress());
+                cluster.scaleSegments(List.of(segment));
+            });
+            try (EventWriter writer = client.createWriter(STREAM)) {
+                writer.append("truck", VALUE);
+            }
+
+            server.register(Service.CONTROLLER, serverLoop, connection -> null).cancel();
+
+            assertThat(readAll()).hasSize(1);
+        }
     }
 
     @Test

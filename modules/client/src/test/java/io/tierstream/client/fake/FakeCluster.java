@@ -72,6 +72,7 @@ public final class FakeCluster {
     public final List<Integer> compressedRequestSizes = new ArrayList<>();
     public final List<Message> controllerRequests = new ArrayList<>();
     public final List<Slice> fetchedSlices = new ArrayList<>();
+    public final List<Address> voters = new ArrayList<>();
     public Function<Message, Message> controllerScript;
     public BiFunction<Integer, Message, Message> containerScript;
     public String clusterId = "fake";
@@ -300,7 +301,7 @@ public final class FakeCluster {
         controllerRequests.add(request);
         if (request instanceof GetView) {
             return new View(
-                    new ClusterView(clusterId, version, List.of(), List.copyOf(members), List.copyOf(ownerships)));
+                    new ClusterView(clusterId, version, List.copyOf(voters), List.copyOf(members), List.copyOf(ownerships)));
         } else if (!hasQuorum) {
             return new Failure(ErrorCode.UNAVAILABLE, "no quorum");
         } else if (request instanceof GetCurrentLayout current) {
