@@ -60,6 +60,22 @@ class AutoScalingTest {
     }
 
     @Test
+    void newStreamUnderHalfLoadSpreadsWithinSecondsAndIsThenPackedOnce() {
+        cluster.createStream("fleet");
+        setUniformLoad("region", 20_000, 500e6);
+        runForSeconds(5);
+
+        assertThat(getLayout().segments())
+                .hasSizeBetween(125, 400)
+                .allMatch(segment -> containers.getLoad(segment) <= TARGET * 1.05);
+        assertStoresAreBalanced();
+        runForSeconds(55);
+        assertThat(getUsedContainerIds()).hasSameSizeAs(cluster.nodes.keySet());
+        assertStoresAreBalanced();
+        assertLayoutStaysFor(90);
+    }
+
+    @Test
     void newLoadMovesAwayFromSteadyStream() {
         cluster.createStream("fleet");
         setUniformLoad("region", 2000, 100e6);

@@ -22,6 +22,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The checkpoints and handoffs of a segment whose writer entries take many pages. */
 class ManyWritersTest extends StoreFixture {
@@ -54,6 +56,31 @@ class ManyWritersTest extends StoreFixture {
         assertThat(connection.findResult()).isEqualTo(new Success());
         assertThat(writtenBytes[0] - startBytes).isGreaterThan(20L * WRITER_COUNT);
         assertThat(stepBytes).allMatch(byteCount -> byteCount < 64 << 10);
+    }
+
+    /** The checkpoint takes about as long as the first 180 appends. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 60, 120, 178, 181})
+    void storesResentEventsOnceAfterAFailoverDuringACheckpoint(int appendCount) {
+        activateSegment(0, 0);
+        List<TestConnection> writers = IntStream.range(0, appendCount)
+                .mapToObj(index -> connect().openWriter(createSession(index, 0)))
+                .toList();
+        List<String> events = IntStream.range(0, appendCount).mapToObj(index -> "new-" + index + ":6").toList();
+        journal.requestTruncation(journal.getEndIndex());
+        for (int index = 0; index < appendCount; index++) {
+            var append = new Append(TestConnection.encodeBatch(SEGMENT_ID, 1, 0, 0, events.get(index)));
+            writers.get(index).send(append, Duration.ofNanos(250_000));
+        }
+
+        startNextEpoch();
+
+        for (int index = 0; index < appendCount; index++) {
+            TestConnection writer = connect().openWriter(createSession(index, 0));
+            assertThat(writer.append(SEGMENT_ID, "key-" + index + ":5", events.get(index))).isNull();
+        }
+        assertThat(readEvents(SEGMENT_ID)).containsExactlyInAnyOrderElementsOf(events);
+        assertThat(collectWriterIds(false)).hasSize(WRITER_COUNT).doesNotHaveDuplicates();
     }
 
     @Test
