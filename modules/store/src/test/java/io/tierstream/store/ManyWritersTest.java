@@ -66,7 +66,9 @@ class ManyWritersTest extends StoreFixture {
         List<TestConnection> writers = IntStream.range(0, appendCount)
                 .mapToObj(index -> connect().openWriter(createSession(index, 0)))
                 .toList();
-        List<String> events = IntStream.range(0, appendCount).mapToObj(index -> "new-" + index + ":6").toList();
+        List<String> events = IntStream.range(0, appendCount)
+                .mapToObj(index -> "new-" + index + ":6")
+                .toList();
         journal.requestTruncation(journal.getEndIndex());
         for (int index = 0; index < appendCount; index++) {
             var append = new Append(TestConnection.encodeBatch(SEGMENT_ID, 1, 0, 0, events.get(index)));
@@ -77,7 +79,8 @@ class ManyWritersTest extends StoreFixture {
 
         for (int index = 0; index < appendCount; index++) {
             TestConnection writer = connect().openWriter(createSession(index, 0));
-            assertThat(writer.append(SEGMENT_ID, "key-" + index + ":5", events.get(index))).isNull();
+            assertThat(writer.append(SEGMENT_ID, "key-" + index + ":5", events.get(index)))
+                    .isNull();
         }
         assertThat(readEvents(SEGMENT_ID)).containsExactlyInAnyOrderElementsOf(events);
         assertThat(collectWriterIds(false)).hasSize(WRITER_COUNT).doesNotHaveDuplicates();

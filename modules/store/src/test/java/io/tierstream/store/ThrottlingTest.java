@@ -3,9 +3,15 @@ package io.tierstream.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.protocol.message.AppendMessage.BatchPaced;
+import io.tierstream.protocol.message.SegmentMessage.GetLoad;
 import io.tierstream.protocol.message.SegmentMessage.GetSegmentTails;
+import io.tierstream.protocol.message.SegmentMessage.LoadReport;
 import io.tierstream.protocol.message.SegmentMessage.SegmentTails;
 import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.KeyRange;
+import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.model.StreamConfig;
+import io.tierstream.protocol.model.StreamInfo;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -16,6 +22,27 @@ class ThrottlingTest extends StoreFixture {
     private static final String[] LARGE_BATCH = IntStream.rangeClosed(1, 100)
             .mapToObj(sequence -> "a".repeat(1000) + ":" + sequence)
             .toArray(String[]::new);
+
+    @Test
+    void reportsAFullLoopWhileItHoldsBackASurgeForLackOfCpu() {
+        var other = new SegmentInfo(9, KeyRange.ALL, 0);
+        createSegments(new StreamInfo(2, "other", StreamConfig.DEFAULT, 0), true, other);
+        world.runFor(Duration.ofSeconds(6));
+        assertThat(connect().openWriter(SESSION).append(other.segmentId(), "a:1"))
+                .isNull();
+        node.setCpuPercent(81);
+        TestConnection writer = connect().openWriter(SESSION);
+
+        appendEvents(writer, 0, 80);
+
+        assertThat(fetchCpuPercent()).isEqualTo(100);
+        world.runFor(Duration.ofSeconds(1));
+        assertThat(fetchCpuPercent()).isEqualTo(81);
+    }
+
+    private int fetchCpuPercent() {
+        return ((LoadReport) connect().sendRequest(new GetLoad())).cpuPercent();
+    }
 
     @Test
     void delaysWritersBeforeItRefusesThem() {

@@ -61,6 +61,11 @@ final class SimulatedEventLoop implements EventLoop {
         return random;
     }
 
+    @Override
+    public int getCpuPercent() {
+        return process.getCpuPercent();
+    }
+
     /** Offers the process's workers at random, so that a run has both ways of doing the work. */
     @Override
     public @Nullable Executor findSideThread() {

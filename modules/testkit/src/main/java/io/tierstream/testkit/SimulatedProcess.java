@@ -58,6 +58,7 @@ public final class SimulatedProcess {
     private Executor iterationRunner = Runnable::run;
     private long wallClockOffsetMicros = INITIAL_WALL_TIME_MICROS;
     private long maxWorkerDelayNanos = Duration.ofMillis(2).toNanos();
+    private int cpuPercent;
     private boolean paused;
     private @Nullable Termination termination;
 
@@ -115,6 +116,15 @@ public final class SimulatedProcess {
     /** Runs {@code task} on a background thread of this process after {@code delayNanos}, as an I/O completion does. */
     public void schedule(long delayNanos, Runnable task) {
         backgroundLoop.scheduleFromAnyThread(delayNanos, task);
+    }
+
+    /** Sets the use of a core that the process's loops report. It does not slow them. */
+    public void setCpuPercent(int percent) {
+        cpuPercent = percent;
+    }
+
+    int getCpuPercent() {
+        return cpuPercent;
     }
 
     /** Makes {@code runner} run each iteration of the process's loops, so that a benchmark can time them. */

@@ -300,8 +300,8 @@ public final class FakeCluster {
     private Message answerController(Message request) {
         controllerRequests.add(request);
         if (request instanceof GetView) {
-            return new View(
-                    new ClusterView(clusterId, version, List.copyOf(voters), List.copyOf(members), List.copyOf(ownerships)));
+            return new View(new ClusterView(
+                    clusterId, version, List.copyOf(voters), List.copyOf(members), List.copyOf(ownerships)));
         } else if (!hasQuorum) {
             return new Failure(ErrorCode.UNAVAILABLE, "no quorum");
         } else if (request instanceof GetCurrentLayout current) {

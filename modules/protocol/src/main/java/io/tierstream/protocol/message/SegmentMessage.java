@@ -92,7 +92,7 @@ public sealed interface SegmentMessage extends Message {
      *
      * @param acceptsSplits false when the journal has no space for the state that more segments would add
      * @param commitLatencyNanos a recent sample of the time until all appended entries were committed
-     * @param cpuPercent the part of a core that the container's loop used
+     * @param cpuPercent the part of a core that the container's loop used, or 100 while it holds back writers for lack of CPU
      */
     @TypeId(77)
     record LoadReport(

@@ -122,6 +122,11 @@ public final class AppendService {
         return batchingLevel.getSlowNetworkPercent();
     }
 
+    /** A loop that the gate keeps below saturation counts as full, or the controller would never activate another. */
+    public int getCpuDemandPercent() {
+        return gate.isLimitedByCpu() ? 100 : context.loop().getCpuPercent();
+    }
+
     public boolean isPacing() {
         return throttle.isPacing();
     }

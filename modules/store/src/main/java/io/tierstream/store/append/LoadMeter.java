@@ -32,7 +32,7 @@ public final class LoadMeter {
     }
 
     /** Returns the load since the previous report, and starts a new interval. */
-    public LoadReport createReport(boolean acceptsSplits, long commitLatencyNanos) {
+    public LoadReport createReport(boolean acceptsSplits, long commitLatencyNanos, int cpuPercent) {
         long intervalNanos = loop.getNanos() - intervalStartNanos;
         List<SegmentLoad> loads = new ArrayList<>();
         for (SegmentMeter meter : meters.values()) {
@@ -49,7 +49,7 @@ public final class LoadMeter {
         }
         meters.clear();
         intervalStartNanos += intervalNanos;
-        return new LoadReport(intervalNanos, loads, acceptsSplits, commitLatencyNanos, loop.getCpuPercent());
+        return new LoadReport(intervalNanos, loads, acceptsSplits, commitLatencyNanos, cpuPercent);
     }
 
     void recordEvents(AcceptedEvents events) {

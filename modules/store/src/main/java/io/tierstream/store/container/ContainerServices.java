@@ -239,7 +239,8 @@ final class ContainerServices {
                     appendService.setQuotaShares(shares);
                     sender.accept(loadMeter.createReport(
                             context.budget().hasSpaceForSplits() && !appendService.isPacing(),
-                            commitProbe.sampleLatencyNanos()));
+                            commitProbe.sampleLatencyNanos(),
+                            appendService.getCpuDemandPercent()));
                 }
                 case AwaitTiered(long endIndex) ->
                     tierer.runWhenTiered(

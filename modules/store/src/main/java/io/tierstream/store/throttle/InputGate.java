@@ -33,6 +33,9 @@ public final class InputGate {
     /** A resumed connection may have nothing to send, and then causes no commit that would resume the next. */
     private static final long RECHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
+    /** Longer than a cycle in which the window shrinks for lack of CPU and grows again. */
+    private static final long CPU_LIMIT_MEMORY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
     /** A request is large from this part of the container's limit. */
     private static final int LARGE_REQUEST_DIVISOR = 1024;
 
@@ -51,6 +54,7 @@ public final class InputGate {
     private final Map<Input, Turn> turns = new LinkedHashMap<>();
 
     private long intervalStartNanos;
+    private long cpuLimitEndNanos;
     private long latencySumNanos;
     private int latencyCount;
     private boolean recheckScheduled;
@@ -105,6 +109,12 @@ public final class InputGate {
         this.largeRequestBytes = context.config().maxUncommittedBytes() / LARGE_REQUEST_DIVISOR;
         this.startNanos = context.loop().getNanos();
         this.intervalStartNanos = startNanos;
+        this.cpuLimitEndNanos = startNanos;
+    }
+
+    /** Returns whether a stream was recently held back to keep the loop below saturation. */
+    public boolean isLimitedByCpu() {
+        return context.loop().getNanos() - cpuLimitEndNanos < 0;
     }
 
     /** Counts a request that has added {@code byteCount} to the log, and pauses its connection if a limit is reached. */
@@ -265,11 +275,12 @@ public final class InputGate {
             flow.pausedInInterval = flow.pauseCount > 0;
         }
         if (latencyCount > 0) {
+            int cpuPercent = context.loop().getCpuPercent();
             window.recordInterval(
-                    (double) latencySumNanos / latencyCount,
-                    context.loop().getCpuPercent(),
-                    nowNanos - intervalStartNanos,
-                    limiting);
+                    (double) latencySumNanos / latencyCount, cpuPercent, nowNanos - intervalStartNanos, limiting);
+            if (limiting && SurgeWindow.isLoopFull(cpuPercent)) {
+                cpuLimitEndNanos = nowNanos + CPU_LIMIT_MEMORY_NANOS;
+            }
         }
         intervalStartNanos = nowNanos;
         latencySumNanos = 0;

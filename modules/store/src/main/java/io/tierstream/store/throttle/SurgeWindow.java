@@ -9,7 +9,7 @@ final class SurgeWindow {
     private static final double TOLERATED_DELAY_NANOS = 3e6;
     private static final double TOLERATED_LATENCY_FACTOR = 1.5;
 
-    /** A busier loop has long iterations well before the mean latency shows it. The controller adds a container below this. */
+    /** A busier loop has long iterations well before the mean latency shows it. */
     private static final int MAX_CPU_PERCENT = 80;
 
     private static final double GROWTH_FACTOR = 1.25;
@@ -52,6 +52,11 @@ final class SurgeWindow {
         return (long) windowBytes;
     }
 
+    /** Returns whether a loop that uses {@code cpuPercent} of a core makes a limiting window shrink. */
+    static boolean isLoopFull(int cpuPercent) {
+        return cpuPercent > MAX_CPU_PERCENT;
+    }
+
     /** Notes a request of a paused writer. One that exceeds the window causes a latency that no window can lower. */
     void recordRequest(long byteCount) {
         if (byteCount > windowBytes) {
@@ -67,7 +72,7 @@ final class SurgeWindow {
         adaptBaseLatency(latencyNanos, intervalNanos, limiting);
         if (!limiting) {
             windowBytes += (initialBytes - windowBytes) * (1 - SHRINK_FACTOR);
-        } else if (cpuPercent > MAX_CPU_PERCENT
+        } else if (isLoopFull(cpuPercent)
                 || latencyNanos > baseLatencyNanos * TOLERATED_LATENCY_FACTOR + TOLERATED_DELAY_NANOS) {
             windowBytes *= SHRINK_FACTOR;
         } else {
