@@ -286,12 +286,60 @@ bandwidth, so that a backlog accumulates, and runs these phases:
 - A stall is the longest latency of any append that was due during the phase, detection included.
 - The victim of a kill or pause owns at least 2,000 active segments and 2 GB of untiered events. `phases` lists both for each.
 - `outside_faults_p99_ms` covers the seconds between the phases. `history_max_wait_ms` is the longest wait of a history reader.
-- A reader's error or gap is a violation. A missed target is not.
+- A reader's error or gap is a violation. A missed target is not: `targets` gives each a verdict, and `all_targets_held` sums them up.
 - The run lasts until its phases have ended, and at least for `--duration`.
 - Two settings differ from the defaults: `scaling.merge-delay=1d` keeps the segments, and `journal.capacity=13GiB` holds the backlog.
   The journals take about 30 GB in all, and the emulator about 11 GB. The stream has high priority, so it may fill 90% of them.
 - A lower `--rate` scales the segments and readers down in proportion, and the backlog by the square. The report then has
   `scaled_down: true`.
+
+## Slow returns after probation was added
+
+At `5c3da19a`, a node's return took 11 to 51 s instead of about 10, and keys later stalled for 33 to 75 s.
+
+**The stalls were throttling.** The victim's backlog stood at 3.6 GB from 142 s to 175 s although tiering was capped, and three such backlogs
+are where a journal of 13 GiB starts to pace a stream of high priority. Another run stalled at 10.9 GB in all, and a third with 3.5 GB on the victim. The journals therefore hold
+about 100 s of the cap, not the 130 s of the estimate, and a run without the defects below lifts the cap earlier.
+
+**The slow returns were two false probations,** of at least 15 s each.
+
+| Cause | Evidence | Change |
+| --- | --- | --- |
+| Under the cap, uploads time out after 30 s. The store with the oldest uploads failed first, while another had completed a small one | `nodeId=1 is on probation: its requests to the object store fail`, and no containers for 36 s | Heartbeats carry the age of the oldest upload. Failed uploads are no symptom while most stores have one older than 10 s, and for 15 s after |
+| A restarted store reported no container as ready before its first bucket check, which includes a conditional write. That write waited behind the cap | A container recovered in 113 ms, and counted as `SLOW_RECOVERY` for 2.5 s. On a faster machine the containers came earlier, and it reached the limit of 3 s | A container from a running store is ready without the check, which is meant for a start from old directories |
+
+The second defect also put a store on probation if it restarted during an outage of the object store. `GreyFailureTest` now has that case.
+
+Wrong guesses:
+
+- **The warm-up, the repair of sealed extents, or an empty container.** The warm-up takes the 8 to 10 s that it took before, the returning replica lagged by
+  less than 0.4 s, and every returned container had its 500 or more segments.
+- **That the first cause was the only one.** It was the only one on a machine with CPU steal, where the warm-up outlasted the bucket check's timeout.
+  The next run on a quiet machine still had two returns of 29 s.
+- **That the journal's padding was new.** At 1,000 events/s, a journal of 256 MiB was full at 72 MB of untiered events, and 0.1.0 was not at 82 MB. But
+  0.1.0 pads each write to 4 KiB too. The scenario's estimate now includes the padding.
+
+Two more changes aim at the p99 between the faults, most of which is the start of the 200 readers. They were not measured apart.
+
+- A reader's index lookups start in time slices of 1 ms. Hundreds had started in one iteration of the container's loop.
+- The generator uses ZGC, as in the other scenarios. Its G1 pauses were 13 ms at the median and up to 101 ms. The readers' JVM keeps G1: with ZGC and 1.7 GB
+  of live buffers, it collected about once a second, for up to 3.5 s.
+
+Three consecutive runs at `7da97270`, on 32 cores that ran nothing else, none with a violation. The host was contended in the first two. Times are in milliseconds.
+
+| Seed | Kill | Pause of the leader | Kill of the leader | Graceful stop | Return | p99 between faults | Return's length (s) | CPU steal (s) |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Target | 500 | 1,500 | 1,500 | 250 | 250 | 20 | | |
+| 1018788621 | 236 | **13,828** | 729 | 150 | **17,170** | **22** | 11-18 | 639 |
+| 1783719944 | 207 | 502 | 220 | **746** | **334** | **111** | 11-16 | 464 |
+| 829031935 | 191 | 758 | 176 | 128 | **510** | **55** | 11 | 44 |
+
+**No run meets every target.** In the first, commits slowed to seconds from 85 s on, 11 s before the pause, and journal syncs took 449 ms at p99. The backlog
+was then about two thirds of the level of throttling. The contended host is the suspect, and is not proven. The third run's 510 ms came 3 s after a restart, before any
+container had returned, and its longest sync was 291 ms. Its seconds between the faults are mostly the start of the readers, where the p99 is worse than the
+25 ms of the run before the last two changes. Whether those changes or the host caused that is unknown.
+
+The scaled-down run of `BenchFailoverIT` takes 72 s instead of 146 s, half of it in four warm-ups. It took 133 s beside builds.
 
 ## Runs on release 0.1.0
 

@@ -40,6 +40,11 @@ Options that were rejected without being built:
    accepts a status without a leader.
 5. **Advising `declare-lost` only for a node that is down is enough.** A leader on a slow link marked a healthy node down for about a second, and one status
    poll had the advice. It now appears only if none of the awaited nodes runs. That change has a unit test, and was not repeated on separate machines.
+6. **A voter can adopt any probation that it does not have.** A paused voter still reported one that the others had ended, and they took it for a relapse and
+   doubled it. Combining the reported and the own period also backdated its start. Probations now have a sequence, and a voter adopts only a later one, unchanged.
+7. **Another store's success proves that the object store works.** Not when it is saturated; see [failover](failover.md#slow-returns-after-probation-was-added).
+8. **A store that cannot reach the object store is not ready.** In an outage of the whole object store, a load balancer would then stop all appends. `/readyz` now
+   fails only once the store has lost its containers.
 
 ## Separate machines
 
@@ -97,6 +102,7 @@ probation starts again within 10 minutes. At most half of the stores are on prob
 
 Overload causes no probation. A slow store that commits over half of the highest recent rate of any store counts as saturated, and slow commits
 are ignored for 10 s after most stores had them. Nor does an outage of the whole object store, since no other store succeeds.
+Failed uploads are ignored for 15 s after most stores had failed uploads, or one that was pending for 10 s.
 
 | Other condition | Rule |
 | --- | --- |

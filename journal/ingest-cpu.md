@@ -106,10 +106,3 @@ Three alternating runs of 60 s, with telemetry at 600,000 events/s. Release 0.1.
 
 The client's CPU rose by about as much as the servers' fell. The merges were blamed for the p99, and now leave chunks of 8 MiB and more alone; packed
 pushes are decoded on workers from 8 KiB. That did not restore the p99; [iceberg.md](iceberg.md) has what was found next.
-
-Two costs showed only in `bench failover`:
-
-- An idle journal submits a partial batch at once and pads it to 4 KiB. At 1,000 events/s, a journal of 256 MiB was full at 72 MB of untiered
-  events; 0.1.0 was not at 82 MB. The scenario's smallest journal is now 1 GiB, which avoids the cost and does not remove it.
-- At full size, a node's return took 11 to 51 s, for a reason not found. The run outlasted the 130 s that its journals are sized for, and
-  keys then stalled for up to 75 s. With 3.6 GB untiered on a node and journals of 13 GiB, throttling is the likely cause; it was not confirmed.

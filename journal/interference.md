@@ -75,6 +75,33 @@ outliers are `not_scheduled`. In the first two seconds of that phase, 70 threads
 The gain of each change by itself was not measured: the machine for such runs had a p99 of up to 100 ms without any disturbance. The group of a phase that
 counts as incomplete is the one that the phase's end interrupts.
 
+## The burst on a quiet machine
+
+`--phases split_burst` had a steady p99 of 49 ms and a longest wait of 120 ms, and 34 and 111 ms with journals on tmpfs. So the disk, which the slowest stage
+of an earlier run had suggested, was not the main cause. The outliers were busy container loops.
+
+| Finding | Evidence | Change |
+| --- | --- | --- |
+| The gate forgot a resumed connection before it was read, and expected one request where a read has several | A log of each interval: 3 to 7 times the window uncommitted, and the steady stream paused too | A turn counts until its connection is read or polled. Mostly 1 to 2 times the window afterwards |
+| The window still grew until the loop used 95% of a core | The same log | It shrinks above 80%, and down to 64 KiB |
+| The balancer moved the largest segments, which were the steady stream's | Client stalls of 100 ms just as further containers took load | The stream with the newest segment moves first |
+| Hundreds of activations arrived at once | Iterations of 41 ms, with `ActivateSegment` as the longest step | Epochs are 0.5 ms apart for each successor, and activations 0.25 ms |
+| A replica that fell behind touched new huge pages, and fell further behind | Steps of 13 to 25 ms in `AppendEntry`. That they are page faults is inferred; none was seen in the next run | Another thread keeps four buffers mapped |
+| Idle loops logged `loop=blocked` for 50 ms | Netty runs some timers outside our iteration, and the following wait counted as their step | The iteration ends before the wait |
+
+The changes were not measured apart. Three consecutive runs at `7da97270`, and one with stricter constants; times are in milliseconds:
+
+| Seed | Steady p99 | Longest wait | Dispatch p99 | Upload (MB/s) | CPU steal (s) |
+| --- | --- | --- | --- | --- | --- |
+| 1660626418 | **29.3** | 66 | **29.4** | 491 | 74 |
+| 1049819361 | **33.3** | 82 | **34.6** | 335 | 32 |
+| 931112619 | **27.5** | 61 | **25.1** | 319 | 1 |
+| 1370010528, with 0.5 ms of tolerated delay instead of 3, and 60% of a core instead of 80% | 17.9 | 48 | 16.1 | 256 | 2 |
+
+**The longest wait now holds, and the p99 misses.** The stricter constants held in their one run, but were not adopted. The gate cannot tell an upload from a steady
+stream that fell behind before it had a rate, and such a stream never catches up if its load needs more than those limits allow. Applying them only to a stream
+that has never run without a pause, and relaxing them over time, was not tried.
+
 ## Open
 
 - **Events of several MB are not fragmented.** The gate admits one at a time to a container, but each still occupies its log and the replicas in one piece.

@@ -85,6 +85,21 @@ development machine slower (29.3, 71.2 and 18.4 ms; seeds 353167856, 646937048 a
 - One key at 30,000 events/s was isolated in one epoch. The p99 of its neighbours, from the same writer, was 8.6 and 10.5 ms with
   it and 9.2 and 9.8 ms without.
 
+## With packed containers
+
+One run at `5c3da19a` missed with a worst window of 22.4 ms, and one at `ec8cbe11`, with a shorter cooldown, held with 17.2 ms. In the latter, the generator's G1 pauses were
+12 ms at the median and up to 49 ms, against 5 ms on the nodes. The generator now uses ZGC, as in the other scenarios, and [splits are spread over time](interference.md#the-burst-on-a-quiet-machine).
+Three consecutive runs at `7da97270` followed, none with a violation:
+
+| Seed | Splits | First split (s) | Worst window p99 (ms) | Longest stall (ms) | Segments before, at most and after | CPU steal (s) |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1415268297 | 463 | 1.3 | **549** | **1,057** | 191, 654, 321 | 235 |
+| 619333068 | 436 | 1.5 | **28.8** | 90 | 190, 625, 303 | 55 |
+| 857448371 | 486 | 1.5 | 14.1 | 65 | 190, 676, 329 | 1 |
+
+Only the run on a quiet host holds. In the others the worst outliers are journal syncs, of 249 and 50 ms, and the first one's generator lagged by 82 ms at p99.
+The quiet run's longest step is one `ListChunks` of 31 ms on a container's loop, which an earlier run showed too.
+
 ## Runs on release 0.1.0
 
 All three verify every event, and use the common method and hardware, with journals on ext4 and the emulator
