@@ -113,6 +113,22 @@ class FormatSampleTest {
     @MethodSource("listVersions")
     void recoveredWriterEntriesCoverExactlyTheStoredSequences(Path version) throws IOException {
         extractArchive(version, _ -> true);
+        assertWriterEntriesCoverExactlyTheStoredSequences();
+    }
+
+    /** Format 1 has the entries in its checkpoints' streams, and later formats have them in pages. */
+    @Test
+    void writerEntriesSurviveTheFirstCheckpointAfterAnUpgrade() throws IOException {
+        extractArchive(listVersions().getFirst(), _ -> true);
+        try (SampleCluster cluster = startCluster()) {
+            assertThat(cluster.describeEvents()).isNotEmpty(); // Waits for the container's recovery.
+            cluster.writeCheckpoint();
+        }
+
+        assertWriterEntriesCoverExactlyTheStoredSequences();
+    }
+
+    private void assertWriterEntriesCoverExactlyTheStoredSequences() throws IOException {
         assertThat(readLines(EVENTS_FILE))
                 .hasSizeGreaterThan(readLines(TIERED_EVENTS_FILE).size());
         WriterOptions options = WriterOptions.DEFAULT.withCallerSequences(SampleCluster.WRITER_ID);

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.netty.handler.ssl.ClientAuth;
 import io.tierstream.client.EventWriter;
 import io.tierstream.client.GroupOptions;
 import io.tierstream.client.GroupReader;
@@ -15,9 +14,6 @@ import io.tierstream.client.ReaderOptions;
 import io.tierstream.client.ResumableReader;
 import io.tierstream.client.WriterOptions;
 import io.tierstream.protocol.event.Header;
-import io.tierstream.protocol.message.Message;
-import io.tierstream.protocol.message.SegmentMessage;
-import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.LineageMark;
 import io.tierstream.protocol.model.Permission;
@@ -26,11 +22,6 @@ import io.tierstream.protocol.model.Right;
 import io.tierstream.protocol.model.Routing;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.Token;
-import io.tierstream.protocol.netty.NettyRuntime;
-import io.tierstream.protocol.rpc.RequestChannel;
-import io.tierstream.protocol.runtime.EventLoop;
-import io.tierstream.protocol.runtime.Service;
-import io.tierstream.server.security.SecurityDirectory;
 import io.tierstream.store.catalog.CatalogManifest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -92,7 +83,7 @@ class FormatSampleWriter {
             writeHistory();
             changeGroupsAndTokens("in-checkpoint", 0);
             addRaftEntries(1300);
-            writeCheckpoint();
+            cluster.writeCheckpoint();
 
             cluster.admin.scaleStream(MAIN_STREAM, List.of(Bytes.ofUtf8("key-2")), List.of());
             appendToAllStreams();
@@ -187,22 +178,6 @@ class FormatSampleWriter {
         }
         Token token = cluster.secured.createToken(name, new Permission(Right.READ, MAIN_STREAM));
         Files.writeString(directory.resolve(SampleCluster.READER_TOKEN_FILE), token.formatWithSecret() + "\n");
-    }
-
-    /** Sends the request that precedes the move of a container, with the node's certificate. */
-    private void writeCheckpoint() {
-        var security = new SecurityDirectory(cluster.secured.authority.getNodeDirectory(SecuredCluster.HOST));
-        var address = new Address(SecuredCluster.HOST, cluster.secured.cluster.getPort(1));
-        var result = new CompletableFuture<Message>();
-        try (var runtime = new NettyRuntime(result::completeExceptionally, security.createTls(ClientAuth.NONE))) {
-            EventLoop loop = runtime.createLoop("sample-writer");
-            loop.execute(() -> new RequestChannel(loop, address, Service.ofContainer(0))
-                    .sendRequest(
-                            new SegmentMessage.WriteCheckpoint(),
-                            Duration.ofMinutes(1).toNanos(),
-                            result::complete));
-            assertThat(result.join()).isInstanceOf(Message.Success.class);
-        }
     }
 
     private void appendToAllStreams() {

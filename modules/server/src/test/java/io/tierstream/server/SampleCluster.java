@@ -1,5 +1,9 @@
 package io.tierstream.server;
 
+import static io.tierstream.server.SampleCluster.MAIN_STREAM;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.handler.ssl.ClientAuth;
 import io.tierstream.client.Admin;
 import io.tierstream.client.Event;
 import io.tierstream.client.EventReader;
@@ -10,10 +14,18 @@ import io.tierstream.client.StreamDescription;
 import io.tierstream.client.TierstreamClient;
 import io.tierstream.protocol.event.Header;
 import io.tierstream.protocol.message.GroupMessage.GroupSummary;
+import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.message.SegmentMessage;
+import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.Token;
+import io.tierstream.protocol.netty.NettyRuntime;
+import io.tierstream.protocol.rpc.RequestChannel;
+import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.protocol.runtime.Service;
+import io.tierstream.server.security.SecurityDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,6 +35,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.admin.AdminClient;
 
 /** A secured node with two buckets on the files of a format sample, and descriptions of what clients read from it. */
@@ -63,6 +76,22 @@ final class SampleCluster implements AutoCloseable {
 
     Map<String, Object> getKafkaSettings() {
         return secured.getKafkaSettings(kafkaPort, secured.adminToken);
+    }
+
+    /** Sends the request that precedes the move of a container, with the node's certificate. */
+    void writeCheckpoint() {
+        var security = new SecurityDirectory(secured.authority.getNodeDirectory(SecuredCluster.HOST));
+        var address = new Address(SecuredCluster.HOST, secured.cluster.getPort(1));
+        var result = new CompletableFuture<Message>();
+        try (var runtime = new NettyRuntime(result::completeExceptionally, security.createTls(ClientAuth.NONE))) {
+            EventLoop loop = runtime.createLoop("sample-checkpoint");
+            loop.execute(() -> new RequestChannel(loop, address, Service.ofContainer(0))
+                    .sendRequest(
+                            new SegmentMessage.WriteCheckpoint(),
+                            Duration.ofMinutes(1).toNanos(),
+                            result::complete));
+            assertThat(result.join()).isInstanceOf(Message.Success.class);
+        }
     }
 
     /** Returns one sorted line for each event of each stream. */
