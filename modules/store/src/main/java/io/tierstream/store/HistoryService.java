@@ -43,12 +43,6 @@ public final class HistoryService implements ConnectionHandler {
     /** One connection's unsent and fetching bytes stay below this part of the budget, plus one slice. */
     private static final int CONNECTION_SHARE_DIVISOR = 4;
 
-    /**
-     * Until the JVM has compiled this path, a fetch costs several times as much, and the compiler takes cores too. So the rate
-     * of fetches starts here, and grows by one for every two. Only small slices reach it.
-     */
-    private static final long INITIAL_FETCHES_PER_SECOND = 2000;
-
     private final EventLoop loop;
     private final SliceCache cache;
 
@@ -59,7 +53,6 @@ public final class HistoryService implements ConnectionHandler {
     /** In the order in which they are served: a client moves to the end when one of its fetches starts. */
     private final Map<Connection, Client> clients = new LinkedHashMap<>();
 
-    private long startedFetchCount;
     private long fetchingBytes;
     private long queuedFetchBytes;
 
@@ -198,9 +191,7 @@ public final class HistoryService implements ConnectionHandler {
         long nowNanos = loop.getNanos();
         budgetSpentUntilNanos = nowNanos
                 + Math.max(budgetSpentUntilNanos - nowNanos, -BURST_NANOS)
-                + Math.max(
-                        TimeUnit.SECONDS.toNanos(slice.byteLength()) / bytesPerSecond,
-                        TimeUnit.SECONDS.toNanos(1) / (INITIAL_FETCHES_PER_SECOND + startedFetchCount++ / 2));
+                + TimeUnit.SECONDS.toNanos(slice.byteLength()) / bytesPerSecond;
         fetchingBytes += slice.byteLength();
         client.fetchingBytes += slice.byteLength();
         cache.readSlice(slice, result -> {
