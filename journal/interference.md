@@ -65,7 +65,7 @@ outliers are `not_scheduled`. In the first two seconds of that phase, 70 threads
 | Cold readers | Each completed fetch scanned up to 512 others. A guess from the code, which the profile put at only 6% of the reader's loops | A queue of decodable slices |
 | | Parquet formats an unused message for each page header; choosing a node used streams; each slice woke two threads | One protocol object for a slice, a loop, and shared tasks |
 | | A fetch timed out after 1.5 s in a busy node's queue, and was sent again | Only a silent node's fetches are repeated |
-| | A fresh node served tens of thousands of slices a second while its compiler ran | The rate starts at 2,000 a second |
+| | A fresh node served tens of thousands of slices a second while its compiler ran | A rate that started at 2,000 a second (`e6800307`); removed again |
 | Filtered groups | The first group held its loop for 70 ms of class loading | The warm-up runs a group |
 | | Each of 54 leaves planned all segments again, 56 ms in all | Leaves within 100 ms share an assignment |
 | Lagging readers | Each new reader scanned 4 MiB outside the time slices, and never skipped cached entries | It waits its turn, and uses the sparse index |
@@ -74,6 +74,25 @@ outliers are `not_scheduled`. In the first two seconds of that phase, 70 threads
 
 The gain of each change by itself was not measured: the machine for such runs had a p99 of up to 100 ms without any disturbance. The group of a phase that
 counts as incomplete is the one that the phase's end interrupts.
+
+Each cell is the worse of the two streams' worst-window p99, and the longest wait, in ms. The seed sets the sizes, so columns differ in load too. The host
+delayed the machine's cores by 3, 9, 23 and 58 core-seconds in these runs.
+
+| Phase | `c31143e6`, seed 11 | `8ed43f49`, seed 21 | Seed 22 | Seed 23 |
+| --- | --- | --- | --- | --- |
+| Calm | 4, 15 | 6, 19 | 5, 16 | 5, 25 |
+| Cold readers | **32, 156** | **41**, 83 | **54, 108** | **54, 140** |
+| Filtered groups | 6, 28 | 14, 33 | 9, 44 | 9, 37 |
+| Split burst | **56, 177** | **36**, 96 | **36**, 88 | **45, 109** |
+| Lagging readers | **21**, 67 | 11, 55 | 14, 51 | 14, 79 |
+| Large events | **25, 196** | **34**, 98 | 19, 47 | **22**, 50 |
+| Short-lived streams | 10, 25 | 11, 47 | 10, 25 | 15, 74 |
+| Reconnects | 10, 94 | 9, 25 | 7, 25 | 14, 54 |
+
+**Nothing above helped beside cold readers.** They read as fast as they are served, so a cheaper read leaves no core free. The generator's own lag had a p99 of
+8 to 19 ms, and every one of its worst appends waited in the run queue. The ramp of fetches showed no gain and slows a node's first cold reads, so it was
+removed after these runs. A lower priority for the readers' process would probably help, but would also lighten the disturbance. The phase needs a run with the
+readers on another machine.
 
 ## The burst on a quiet machine
 
@@ -104,7 +123,6 @@ that has never run without a pause, and relaxing them over time, was not tried.
 
 ## Open
 
-- **Events of several MB are not fragmented.** The gate admits one at a time to a container, but each still occupies its log and the replicas in one piece.
+- **Events of several MB are not fragmented.** The gate admits one at a time to a container, but each still occupies its log and the replicas in one piece. Their outliers are loop steps of 5 to 30 ms, and syncs of up to 34 ms.
 - A surge inside a stream that has a steady rate keeps that stream's limit, 40 ms of its rate ([fleet.md](fleet.md) has the reason).
 - Writers that share a connection share its pauses. Appends through `AppendToPartitions` do not pass the gate.
-- No cause was found for delays from short-lived streams and mass reconnects, or for the stall when a node returns. They need a quiet machine.
