@@ -106,3 +106,52 @@ Three alternating runs of 60 s, with telemetry at 600,000 events/s. Release 0.1.
 
 The client's CPU rose by about as much as the servers' fell. The merges were blamed for the p99, and now leave chunks of 8 MiB and more alone; packed
 pushes are decoded on workers from 8 KiB. That did not restore the p99; [iceberg.md](iceberg.md) has what was found next.
+
+## With one container for each node
+
+See `docs/performance.md` for the present figures.
+
+The changes, apart from the [side thread](container-packing.md#a-side-thread-for-each-loop). Times are microseconds per event in profiles of telemetry at 550,000 events/s, one before
+and one after all of them, so they show where the time went and not what each gained alone.
+
+| Change | Before | After |
+| --- | --- | --- |
+| Fields are read through a final buffer class (`FlatBuffer`). A field of a pooled slice took six virtual calls, and an event has 90 such reads | Setting slots and validating, 0.17 | About 0.1 |
+| Small frames are decoded in the loop's read buffer, instead of in a cold pooled one | Decoding, 0.22 | 0.08 |
+| A journal loop between 70 and 500 MB/s polls up to 1 ms apart, and does not checksum its own process's entries again | Journal threads, 2.1 | 1.5 |
+| Kafka appends keep the least interval between entries, which only native ones did; at 400,000 and 550,000 events/s, with the previous change | Container and journal threads, 4.8 | 4.4 |
+| Readers have loops of their own | The shared loop was 86 to 102% busy with random values | |
+
+What did not help:
+
+- **Eightfold thresholds for the optimizing compiler** moved its work into the measured time: 0.4 to 0.85 cores between the 25th and 45th second, against 0.3 to 0.7.
+- **Longer intervals**: entries 3 ms and journal polls 1.5 ms apart, or requests 7.5 ms apart with telemetry, raised the p50 by 2 to 4 ms with no gain beyond the noise.
+- Four of six runs of one comparison had 5 to 15 cores of CPU steal, and decided nothing.
+
+### What remains
+
+Microseconds per telemetry event at 550,000 events/s, against an estimated floor for each part ([roofline.md](roofline.md), [chunk-encoder.md](chunk-encoder.md), [value-packing.md](value-packing.md)).
+The floors are for a core whose other hardware thread is idle; under this load zstd takes about 1.4 times as long.
+
+| Part | Measured | Floor |
+| --- | --- | --- |
+| Container: requests, results and polls | 2.0 | 0.4, with one request for each writer and node every 10 ms |
+| Container: the work on an event, entries and pushes | 1.4 | 0.3 |
+| Side thread: unpacking and writes | 2.6 | 1.4 |
+| Encoding chunks | 2.5 | 1.7 |
+| Journal loops and writes | 1.6 | 0.3 |
+| Compiler, controller, uploads, collector | 1.1 | 0.2 |
+| Total | 11.2 | 4.3 |
+
+The generator's process takes another 15 µs, 6 of them in zstd. At 950,000 events/s the two kept 25 of the 32 hardware threads busy, with a p99 of 500 ms, so 1,200,000 on this machine needs
+a cheaper codec for values. A codec of our own could provide that, but compression is to come from a library.
+
+Not built, because the profile bounds each gain:
+
+| Design | At most | Why not |
+| --- | --- | --- |
+| Receive entries at the address of the disk write | 0.2 µs for random values, 0.05 for telemetry | The socket's copy would then take the cache misses, and writes would lose their huge pages |
+| Several journal loops | Nothing | The loop is 18% busy with telemetry and 30% with random values |
+| Hand-encoded results and replica messages | 0.15 µs | A second encoding of each message |
+| `vmsplice` for replica writes | About 0.7 µs for random values, by estimate | No use with TLS, and the memory must stay unchanged until the peer has read it |
+| Kafka fetches that return the producer's batch | 1.1 µs for that listener | See [kafka-throughput.md](kafka-throughput.md) |

@@ -24,8 +24,8 @@ because Netty caches both the receive allocator's handle and a handler's executo
 connection and iteration. The threshold is an estimate of where a copy costs as much as an entry in Netty's write queue;
 other values were not measured.
 
-**Receiving.** Each frame gets a buffer of exactly its length, so a retained payload pins nothing else. Small frames are
-read up to 64 KiB at a time into a buffer that the loop shares, and copied out. After a large frame the next read is only
+**Receiving.** Small frames are read up to 128 KiB at a time into a buffer that the loop shares, and decoded there. While a retained payload pins that
+buffer, the loop reads into a second one and copies each frame to a buffer of exactly its length. After a large frame the next read is only
 1 KiB, and the socket writes the rest of that frame straight into its own buffer. Netty's cumulating decoder was not
 used: it copies a large frame each time the cumulation grows, and its slices pin the whole cumulation. A loop allocates
 at most 64 MiB on the strength of declared lengths; beyond that, a frame's buffer doubles as its bytes arrive.

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The settings of a {@link TierstreamClient}. Start from {@link #DEFAULT}.
  *
- * @param threadCount the number of event loops. Writers and readers are assigned to them round-robin.
+ * @param threadCount the number of event loops for writers, and the limit on those for readers. Both are assigned round-robin.
  * @param connectTimeout the limit on {@link TierstreamClient#connect}
  * @param requestTimeout the limit on each step of an admin operation, or of opening a writer or a reader
  * @param maxBatchDelay the longest interval between a writer's append requests, unless they are large. The interval grows
