@@ -169,6 +169,14 @@ class ProbationTest {
         assertThat(cluster.runUntil(() -> cluster.countContainers(victim) == 0)).isLessThan(Duration.ofSeconds(3));
     }
 
+    @Test
+    void slowestStoreOfAnOverloadedClusterKeepsItsContainers() {
+        cluster.nodes.values().forEach(node -> node.work = createReport(150, 130_000_000));
+        victim.work = createReport(1500, 40_000_000);
+
+        assertViewIsStable();
+    }
+
     private static WorkReport createUploadReport(long failingMillis, long successAgeMillis, long pendingMillis) {
         return new WorkReport(
                 Commits.IDLE, Requests.IDLE, new Requests(failingMillis, successAgeMillis, pendingMillis));

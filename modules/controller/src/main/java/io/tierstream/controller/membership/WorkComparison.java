@@ -19,6 +19,11 @@ final class WorkComparison {
     private static final int OUTLIER_FACTOR = 4;
     private static final long PROMPT_COMMIT_MILLIS = SLOW_COMMIT_MILLIS / OUTLIER_FACTOR;
 
+    /** A store with this delay at this rate already has a queue, and another container would make it the next slow one. */
+    private static final long QUEUEING_COMMIT_MILLIS = 50;
+
+    private static final long QUEUEING_BYTES_PER_SECOND = 20_000_000;
+
     /** A store that is slow at over this part of the peak rate of any store is saturated, and another would be too. */
     private static final double SATURATED_RATE_FRACTION = 0.5;
 
@@ -79,7 +84,7 @@ final class WorkComparison {
                 report.commits().laggingNodeIds().forEach(nodeId -> lagReportCounts.merge(nodeId, 1, Integer::sum));
             }
         }
-        if (reports.stream().filter(WorkComparison::isSlow).count() > reports.size() / 2) {
+        if (reports.stream().filter(WorkComparison::lacksCapacity).count() > reports.size() / 2) {
             overloadEndNanos = nowNanos + OVERLOAD_RECOVERY_NANOS;
         }
         readSuccessAgeMillis = findSuccessAgeMillis(WorkReport::objectReads);
@@ -125,6 +130,12 @@ final class WorkComparison {
                 .filter(other -> OUTLIER_FACTOR * other.commits().delayMillis()
                         < slowReport.commits().delayMillis())
                 .count();
+    }
+
+    private static boolean lacksCapacity(WorkReport report) {
+        return isSlow(report)
+                || (report.commits().delayMillis() >= QUEUEING_COMMIT_MILLIS
+                        && report.commits().bytesPerSecond() >= QUEUEING_BYTES_PER_SECOND);
     }
 
     private static boolean isSlow(WorkReport report) {
