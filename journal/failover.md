@@ -286,7 +286,7 @@ bandwidth, so that a backlog accumulates, and runs these phases:
 - A stall is the longest latency of any append that was due during the phase, detection included.
 - The victim of a kill or pause owns at least 2,000 active segments and 2 GB of untiered events. `phases` lists both for each.
 - `outside_faults_p99_ms` covers the seconds between the phases. `history_max_wait_ms` is the longest wait of a history reader.
-- A reader's error or gap is a violation. A missed target is not: `targets` gives each a verdict, and `all_targets_held` sums them up.
+- A reader's error or gap is a violation. A missed target is not: `verdict` names those.
 - The run lasts until its phases have ended, and at least for `--duration`.
 - Two settings differ from the defaults: `scaling.merge-delay=1d` keeps the segments, and `journal.capacity=13GiB` holds the backlog.
   The journals take about 30 GB in all, and the emulator about 11 GB. The stream has high priority, so it may fill 90% of them.

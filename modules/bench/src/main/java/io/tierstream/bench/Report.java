@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The results of a run, as ordered JSON fields. */
 public final class Report {
+    private final List<String> missedTargets = new ArrayList<>();
     private static final int MAX_LISTED_VIOLATIONS = 20;
 
     private final Map<String, @Nullable Object> fields = new LinkedHashMap<>();
@@ -24,11 +25,22 @@ public final class Report {
         fields.put(name, Double.isFinite(value) ? roundDecimal(value) : null);
     }
 
-    /** Sets {@code verdict}, which names the missed targets, and prints it. Unlike a violation, a miss is no failure. */
-    public void putVerdict(List<String> missedTargets) {
-        String verdict = missedTargets.isEmpty() ? "held" : "MISSED: " + String.join(", ", missedTargets);
-        fields.put("verdict", verdict);
-        System.err.println("Verdict: " + verdict);
+    /** Like {@link #putDecimal(String, double)}, and adds a miss if the value exceeds {@code limit}. */
+    public void putDecimal(String name, double value, @Nullable Integer limit) {
+        putDecimal(name, value);
+        if (limit != null && value > limit) {
+            addMiss(name);
+        }
+    }
+
+    /** Notes a missed speed target. That depends on the machine, so it is not a violation. */
+    public void addMiss(String target) {
+        missedTargets.add(target);
+    }
+
+    /** Sets {@code verdict}, which names the targets that were missed so far. */
+    public void putVerdict() {
+        fields.put("verdict", missedTargets.isEmpty() ? "held" : "MISSED: " + String.join(", ", missedTargets));
     }
 
     /** Counts {@code count} violations of a promise, of which {@code examples} describes some. */

@@ -47,7 +47,7 @@ final class ReportOptions {
     private static void printTables(Map<String, @Nullable Object> fields) {
         fields.remove("timeline");
         Object outliers = fields.remove("server_outliers");
-        List<@Nullable Object> verdictTables = Arrays.asList(fields.remove("disturbances"), fields.remove("targets"));
+        Object disturbances = fields.remove("disturbances");
         for (String name : List.of("windows", "stages", "trials", "phases")) {
             printRows(fields.remove(name));
         }
@@ -58,11 +58,9 @@ final class ReportOptions {
             System.out.println();
             lines.forEach(System.out::println);
         }
-        for (Object table : verdictTables) {
-            if (table != null) {
-                System.out.println();
-                printRows(table);
-            }
+        if (disturbances != null) {
+            System.out.println();
+            printRows(disturbances);
         }
     }
 

@@ -27,6 +27,6 @@ class BenchFailoverIT {
         assertThat(report.get("history_complete_pass_count").asLong()).isPositive();
         assertThat(report.get("phases").findValuesAsText("phase"))
                 .containsSubsequence("graceful_stop", "return", "kill", "return", "pause", "return", "leader_kill");
-        assertThat(report.get("targets").findValuesAsText("target")).contains("kill_stall_ms", "outside_faults_p99_ms");
+        assertThat(report.get("verdict").asText()).matches("held|MISSED: [a-z0-9_, ]+");
     }
 }

@@ -127,17 +127,16 @@ final class FailoverPhases {
             stallsByKind.merge(phase.kind, during.maxMillis(), Math::max);
             rows.add(describePhase(phase, during));
         }
-        var verdicts = new TargetVerdicts(report);
         stallsByKind.forEach(
-                (kind, millis) -> verdicts.putFigure(kind.getName() + "_stall_ms", millis, kind.targetMillis));
+                (kind, millis) -> report.putDecimal(kind.getName() + "_stall_ms", millis, kind.targetMillis));
         LongPredicate isOutside = second -> second >= fromSecond
                 && second < toSecond
                 && phases.stream().noneMatch(phase -> second >= phase.startSecond && second < phase.endSecond);
         Latencies outside = latencies.getLatencies(isOutside);
-        verdicts.putFigure("outside_faults_p99_ms", outside.p99Millis(), OUTSIDE_FAULTS_P99_TARGET_MILLIS);
+        report.putDecimal("outside_faults_p99_ms", outside.p99Millis(), OUTSIDE_FAULTS_P99_TARGET_MILLIS);
         report.putDecimal("outside_faults_max_ms", outside.maxMillis());
         report.put("phases", rows);
-        verdicts.putVerdicts();
+        report.putVerdict();
     }
 
     private static Map<String, Object> describePhase(Phase phase, Latencies during) {

@@ -118,7 +118,7 @@ public final class InterferenceScenario {
     private void addVerdicts(Report report, List<Phase> phases) throws IOException {
         List<Map<String, Object>> rows = new ArrayList<>();
         List<String> outliers = new ArrayList<>();
-        List<String> missedPhases = new ArrayList<>();
+        boolean allHeld = true;
         for (Phase phase : phases) {
             Map<String, Object> row = new LinkedHashMap<>();
             row.put("phase", phase.kind.getLabel());
@@ -134,8 +134,9 @@ public final class InterferenceScenario {
             row.put("verdict", held ? "held" : "MISSED");
             row.put("load", phase.description);
             rows.add(row);
+            allHeld &= held;
             if (!held) {
-                missedPhases.add(phase.kind.getLabel());
+                report.addMiss(phase.kind.getLabel());
             }
             steady.listOutliers(
                             Duration.ofSeconds(phase.startSecond),
@@ -144,8 +145,8 @@ public final class InterferenceScenario {
                     .forEach(line -> outliers.add(phase.kind.getLabel() + " " + line));
         }
         report.put("server_outliers", outliers);
-        report.put("all_phases_held", missedPhases.isEmpty());
-        report.putVerdict(missedPhases);
+        report.put("all_phases_held", allHeld);
+        report.putVerdict();
         report.put("disturbances", rows);
     }
 

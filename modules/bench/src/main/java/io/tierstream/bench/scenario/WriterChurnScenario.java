@@ -41,7 +41,7 @@ public final class WriterChurnScenario {
     private static final Duration RESEND_DURATION = Duration.ofSeconds(2);
 
     private static final int WINDOW_SECONDS = 10;
-    private static final double MAX_P99_MILLIS = 20;
+    private static final int MAX_P99_MILLIS = 20;
 
     /** What the later half of the samples may be of the earlier half. State that followed the sessions would exceed it. */
     private static final double MAX_GROWTH_FACTOR = 1.5;
@@ -97,12 +97,9 @@ public final class WriterChurnScenario {
             report.put("session_count", churn.sessionCount());
             report.put("sessions_per_s", churn.sessionCount() / (endSecond - startSecond));
             report.put("verified_session_event_count", scenario.writers.verifyEvents());
-            List<String> missedTargets = new ArrayList<>(listGrowingFields(samples));
-            if (!scenario.addBystanderFigures(
-                    report, bystander.getGenerator().getAppendLatencies(), startSecond, endSecond)) {
-                missedTargets.add("worst_undisturbed_window_p99_ms");
-            }
-            report.putVerdict(missedTargets);
+            listGrowingFields(samples).forEach(report::addMiss);
+            scenario.addBystanderFigures(report, bystander.getGenerator().getAppendLatencies(), startSecond, endSecond);
+            report.putVerdict();
             report.put("samples", samples);
             return report;
         }
@@ -197,18 +194,16 @@ public final class WriterChurnScenario {
                 .orElse(0);
     }
 
-    /** Returns whether every window is within the target. */
-    private boolean addBystanderFigures(Report report, LatencyRecorder latencies, long startSecond, long endSecond) {
+    private void addBystanderFigures(Report report, LatencyRecorder latencies, long startSecond, long endSecond) {
         List<Double> windowMillis = new ArrayList<>();
         for (long second = startSecond; second < endSecond; second += WINDOW_SECONDS) {
             windowMillis.add(getUndisturbedP99Millis(latencies, second, second + WINDOW_SECONDS));
         }
         double worstMillis = Collections.max(windowMillis);
         report.putDecimal("undisturbed_p99_ms", getUndisturbedP99Millis(latencies, startSecond, endSecond));
-        report.putDecimal("worst_undisturbed_window_p99_ms", worstMillis);
+        report.putDecimal("worst_undisturbed_window_p99_ms", worstMillis, MAX_P99_MILLIS);
         report.put("undisturbed_window_p99_ms", windowMillis);
         report.put("disturbed_s", disturbedSeconds.cardinality());
-        return worstMillis <= MAX_P99_MILLIS;
     }
 
     private double getUndisturbedP99Millis(LatencyRecorder latencies, long fromSecond, long toSecond) {
