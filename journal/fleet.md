@@ -1,6 +1,6 @@
 # Scaling across machines
 
-`bench fleet` on the machines of [`docs/fleet.md`](../docs/fleet.md), which has the main figures. Every row here is a single run.
+[`docs/fleet.md`](../docs/fleet.md) has the main figures. Servers have 4 cores unless a section says otherwise. Every row here is a single run.
 
 ## Whether 20 ms is possible there
 
@@ -55,7 +55,7 @@ The buffers now escape to a field, and nodes run without `ReduceAllocationMerges
 
 These runs are of commit `504d9307`, on the same kind of servers and with the same node settings as on release 0.1.0. Six servers had 12
 generators with 8 cores and 4 emulators. 24 other servers had 24 generators, 12 emulators and 3 voters of their own. The two clusters ran at the
-same time. Each run has a new stream, 72 writers, a warm-up of 20 s and 30 s measured, with the command of [`docs/fleet.md`](../docs/fleet.md).
+same time. Each run has a new stream, 72 writers, a warm-up of 20 s and 30 s measured, on servers with 4 cores.
 
 - From run 6 on, generators had `-Xms1g -XX:SoftMaxHeapSize=1g -XX:+AlwaysPreTouch`. Before, their heaps grew during the run, which may explain
   their lag and the slow first windows of runs 1 to 3. Two earlier `ingest` runs never started on most shards: touching the default 3 GB took over 14 s.
@@ -257,6 +257,89 @@ quietest generators, where four requests cover 32 ms.
 
 In the first run on 48 servers, one of 32 generators lost 2.9 cores to steal and had a p99 of 2,736 ms, against 67 to 88 on 30 others. The combined p99 was 324 ms. In the second, it missed the start.
 
+## 48 servers with 8 cores, and Kafka again
+
+Runs 36, 38 and 39 are of `e6800307`, runs 31 and 32 of `fc72b001`, and the other tierstream runs add the probation fix below. Three voters have machines of their own, except
+on six servers. Before run 31, an 8 s CPU test chose 42 of 48 new servers, besides the six of the Kafka runs, and 32 of 40 generators. Run 31 had 10 emulators. The overload runs had four generators
+for every three servers, unselected ones among them, and 64 writers, or 128 on 48 servers. They measured 30 s after a warm-up of 20 to 70 s, and dropped events that could not be sent, so their
+latencies are lower bounds. Kafka had the settings of runs 16 to 21, with 24 partitions. Tail latencies include the offsets between the machines' clocks.
+
+| Run | Servers | Load | Offered/s | Acknowledged/s | p50, p99, p99.9, maximum ms | Worst window p99 | Tail p99 | Generator lag p99 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 31 | 48 | fleet, one server killed | 2,000,000 | 1,999,961 | 24.7, 62.0, 92.7, 958 | 75.8 | 106 | 5.8 |
+| 32 | 48 | fleet | 6,720,000 | 2,511,337 | 27,656, 40,894, 43,254, 46,924 | 40,894 | 58,982 | 38,535 |
+| 33 | 48 | fleet, after the fix | 6,720,000 | 3,083,717 | 22,544, 39,322, 44,302, 47,972 | 40,108 | 39,584 | 37,224 |
+| 34 | 24 | fleet | 3,360,000 | 2,462,467 | 10,748, 31,588, 40,632, 44,040 | 35,652 | 31,850 | 29,622 |
+| 35 | 6 | fleet | 840,000 | 950,890 | 750, 10,682, 17,433, 30,409 | 13,238 | 10,682 | 4,850 |
+| 36 | 6 | ingest | 30,000 | 30,015 | 8.1, 18.6, 25.1, 48.1 | 21.0 | 70.7 | 0.8 |
+| 37 | 6 | ingest | 250,000 | 250,144 | 18.7, 36.1, 49.9, 123 | 36.9 | 146 | 1.5 |
+| 38 | 6 | ingest, cold | 600,000 | 600,110 | 23.4, 62.5, 85.0, 115 | 71.2 | 97.3 | 9.8 |
+| 39 | 6 | ingest | 1,200,000 | 933,952 | 6,947, 21,758, 26,608, 34,865 | 22,675 | 21,758 | 20,840 |
+| 40 | 6 | kafka | 30,000 | 29,974 | 12.8, 39.2, 57.6, 82.9 | 42.5 | 41.5 | 4.6 |
+| 41 | 6 | kafka, cold | 250,000 | 249,939 | 18.3, 60.4, 97.8, 159 | 62.5 | 63.5 | 0.9 |
+| 42 | 6 | kafka | 600,000 | 603,125 | 28.0, 3,391, 3,719, 3,817 | 3,621 | 3,473 | 2.8 |
+| 43 | 6 | kafka | 1,200,000 | 971,851 | 4,981, 47,972, 56,099, 57,147 | 53,740 | 48,234 | 16,515 |
+| 44 | 6 | kafka-fsync | 30,000 | 29,977 | 39.9, 111, 141, 175 | 121 | 112 | 0.7 |
+| 45 | 6 | kafka-fsync | 250,000 | 250,349 | 41.0, 252, 522, 774 | 350 | 264 | 2.8 |
+
+Each cell has the p50, p99 and maximum in ms.
+
+| Run | `client_queue` | `container` | `replica` | `sync` | `result` |
+| --- | --- | --- | --- | --- | --- |
+| 31 | 8.1, 12.0, 508 | 2.8, 13.7, 254 | 5.2, 21.9, 203 | 0.9, 7.9, 62.5 | 9.5, 33.3, 399 |
+| 32 | 83.5, 22,282, 46,924 | 18.9, 881, 1,712 | 166, 1,114, 2,073 | 1.4, 9.6, 125 | 44.0, 2,851, 8,028 |
+| 33 | 8.4, 25,035, 47,448 | 8.3, 371, 1,655 | 43.0, 557, 1,769 | 1.3, 11.7, 83.5 | 24.1, 475, 6,521 |
+| 34 | 8.4, 22,282, 43,778 | 8.0, 157, 545 | 38.4, 260, 635 | 1.6, 12.2, 89.6 | 18.6, 168, 3,998 |
+| 35 | 8.6, 11,338, 30,147 | 9.3, 307, 696 | 35.3, 326, 537 | 2.3, 13.4, 49.9 | 14.7, 713, 1,638 |
+| 36 | 0.1, 4.4, 28.0 | 1.3, 5.8, 18.4 | 2.5, 6.8, 15.9 | 0.9, 5.0, 10.9 | 2.6, 8.3, 25.5 |
+| 37 | 7.6, 8.8, 69.6 | 2.6, 9.5, 88.1 | 4.5, 13.9, 41.7 | 1.3, 7.9, 22.8 | 5.1, 13.1, 49.2 |
+| 38 | 8.0, 9.9, 55.8 | 3.5, 14.7, 35.8 | 6.3, 30.8, 80.9 | 1.6, 10.0, 25.0 | 6.0, 21.1, 74.8 |
+| 39 | 8.8, 12,517, 23,331 | 8.8, 483, 987 | 46.6, 451, 705 | 2.2, 14.8, 39.4 | 16.1, 1,122, 2,556 |
+
+Only run 32 had violations: 11 of them, and those inspected were cold replays that retention had overtaken. Three runs have no result. Kafka with fsync, at 1,200,000/s, acknowledged nothing at the
+end and was stopped after 200 s; the cause was not investigated. One at 250,000/s missed its start, and run 37 repeats it. One at 4,200,000/s on 48 servers had waits of 5 s, and was shut down by mistake before
+its verification ended. The highest rate that 24 or 48 servers sustain is therefore not known.
+
+### The ten-minute run
+
+The server was killed at 420 s. Its loaded container recovered in 398 ms, and no event waited 1 s. Both consumers verified 1,379,984,349 events, the replay read 1,000,000 a second, and dispatch had a
+p99 of 50 ms. A server received 41 MB/s and sent 57, in 15,000 packets a second. It used 2.7 cores, of which the node took 1.1, and lost 0.5 to steal, or 2.1 at worst. Each cell has a window's p99 and maximum in ms.
+
+| From second | +0 | +10 | +20 | +30 | +40 | +50 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 120 | 73, 270 | 61, 178 | 60, 264 | 61, 206 | 60, 185 | 61, 245 |
+| 180 | 61, 214 | 59, 207 | 64, 163 | 62, 268 | 60, 187 | 59, 175 |
+| 240 | 58, 187 | 58, 230 | 60, 135 | 63, 158 | 65, 232 | 68, 319 |
+| 300 | 70, 203 | 67, 210 | 74, 252 | 65, 208 | 64, 183 | 63, 162 |
+| 360 | 57, 142 | 56, 198 | 55, 176 | 56, 129 | 57, 189 | 58, 831 |
+| 420 | 76, 958 | 62, 264 | 61, 247 | 58, 299 | 58, 211 | 57, 178 |
+| 480 | 56, 160 | 55, 249 | 58, 281 | 60, 195 | 62, 161 | 63, 246 |
+| 540 | 59, 220 | 58, 206 | 60, 186 | 61, 163 | 68, 226 | 66, 194 |
+| 600 | 65, 165 | 63, 162 | 62, 185 | 59, 244 | 68, 189 | 67, 259 |
+| 660 | 66, 174 | 63, 223 | 63, 153 | 59, 158 | 58, 224 | 68, 250 |
+
+The bare round trip was measured on the same machines with the nodes stopped, beside 39 MB/s into each server and 56 out. Two attempts with 1,200 sends a second missed their start.
+
+| Sends a second, each way, between a server and the generators | p50, p99 ms | Allowed append p99 ms |
+| --- | --- | --- |
+| 300 | 2.1, 9.9 | 25 |
+| 5,000 | 4.1, 28.0 | 70 |
+
+**The run misses by either row.** By the second, which is still below our 8,000 requests a second, three of 60 windows miss, one of them at the kill.
+
+The two stages that cross the network, `result` and `replica`, have p99s of 33 and 22 ms, like the second row. `result` follows the generator: its p99 is 20 ms on the quietest and 42 on the worst.
+That does not put the whole limit outside our code. Those stages include the wait for our own loops, the packet rate is our choice, and the batch delay and the container take 8 and 3 ms of a median of 25.
+64 writers that each send to 48 containers make requests of five events. Fewer packets would need writers that reach a container through another node, or keys that are placed by writer.
+
+### Overload
+
+**In run 32, probation spread the overload.** Each slow store's containers moved to the stores with the lowest ids, which then were slow too: there were 119 probations and 334 recoveries. The cluster had counted as
+overloaded only when most commits took 1 s. It now does when most stores have a queue of 100 ms at 20 MB/s or more. Run 33 had 5 probations and 23 recoveries.
+
+Scaling still misses. In run 34, three containers caused 90% of the logged waits over 1 s, and in run 33, four caused 68%. Both runs had one server that lost 4.2 cores to steal. A writer's buffer fills with
+the events of the slowest container, and then blocks all its keys. Load does not leave such a server in time, because congestion is judged against three times the median, which is high under overload. That last step was not tested.
+Both runs 32 and 33 also dropped over 200 lagging replicas, whose repair takes further bandwidth.
+
 ## Runs on release 0.1.0
 
 ### Method
@@ -277,7 +360,7 @@ tierstream bench fleet --endpoints HOST:PORT --rate 2000000 --warmup 60s --durat
 
 Each row is one run, with no violation and a flat backlog. "Round trip" is a one-byte TCP echo between generators and servers during
 the run, for the median pair. Bytes are those of the servers, and include replication, tiering, two tail consumers and the replay.
-[`journal/fleet.md`](fleet.md) has the runs that failed.
+The runs that failed are above.
 
 | Servers, generators, emulators | Payload | Events/s | Seconds | p50, p99, p99.9, maximum ms | Round trip p99 ms | Bytes per event: in, out |
 | --- | --- | --- | --- | --- | --- | --- |
