@@ -4,6 +4,7 @@ import io.tierstream.protocol.model.NodeInfo;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.netty.JvmCheck;
 import io.tierstream.server.NodeProcess;
+import io.tierstream.server.SnappyLibrary;
 import io.tierstream.server.config.NodeConfig;
 import io.tierstream.server.config.Settings;
 import java.io.IOException;
@@ -58,6 +59,7 @@ final class NodeCommand implements Callable<Integer> {
             System.out.printf("The settings of node %d are valid.%n", config.getValue(Settings.NODE_ID));
             return ExitCode.OK;
         }
+        SnappyLibrary.loadLibrary();
         CompletableFuture<?> warmUp = config.hasRole(NodeInfo.Role.STORE) && config.getValue(Settings.WARM_UP)
                 ? NodeWarmUp.startInBackground(
                         config.getValue(Settings.KAFKA_PORT) > 0, config.getValue(Settings.TABLE_ENABLED))

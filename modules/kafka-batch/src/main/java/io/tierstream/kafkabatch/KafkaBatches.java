@@ -100,7 +100,7 @@ public final class KafkaBatches {
             }
         } catch (ApiException | TierstreamException exception) {
             throw exception;
-        } catch (RuntimeException | SnappyError exception) {
+        } catch (RuntimeException | SnappyError | LinkageError exception) {
             throw new InvalidRecordException("cannot decode the records of a batch: " + exception, exception);
         }
         if (eventCount == 0 || eventCount != batch.lastOffset() - batch.baseOffset() + 1) {
