@@ -109,7 +109,21 @@ pushes are decoded on workers from 8 KiB. That did not restore the p99; [iceberg
 
 ## With one container for each node
 
-See `docs/performance.md` for the present figures.
+`docs/performance.md` has three alternating runs of 60 s at 600,000 events/s. Eleven of its 18 runs had heavy CPU steal. In the quiet ones, `1d45de08` has 1.86 times the events per core
+of 0.1.0 with telemetry (99,000), and 1.5 times with random values (100,000). The Kafka listener takes 1.53 times Kafka's cores. The goals were 2, 2 and 1.5.
+
+| Quiet run | p50 ms | p99 ms | Worst window | p99.9 | Maximum | Tail p99 | Generator lag p99 | Resident GB | Bytes sent per event |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Telemetry | 9.8 | 18.0 | 20.5 | 30 | 55 | 24.8 | 1.0 | 1.6 | 1,266 |
+| Telemetry, 0.1.0 | 7.3 | 13.1 | 13.8 | 20 | 41 | 17.9 | 1.5 | 1.2 | 1,836 |
+| Telemetry, 700,000/s for 30 s | 10.6 | 21.5 | 22.7 | 35 | 67 | 27.6 | 1.9 | 1.6 | 1,238 |
+| Random | 9.3 | 16.9 | 18.4 | 24 | 46 | 19.6 | 1.0 | 1.3 | 5,381 |
+| Random, 0.1.0 | 7.7 | 15.4 | 17.3 | 21 | 39 | 19.6 | 2.1 | 1.2 | 5,402 |
+| Kafka listener | 8.8 | 15.6 | 16.4 | 21 | 40 | 17.8 | 1.5 | 1.9 | 2,424 |
+| Kafka | 5.3 | 14.2 | 15.8 | 28 | 39 | 15.4 | 1.0 | 4.7 | 1,613 |
+
+Runs at 740,000 and 850,000 had heavy steal, and a p99 of 103 and 7,045 ms. **The CPU was paid for with 2.5 ms at the median**: two more handovers, and longer intervals between
+requests and journal polls. Keeping requests 4.8 ms apart up to 200,000 events/s should bring telemetry back under 20 ms, and has not been measured on a quiet host.
 
 The changes, apart from the [side thread](container-packing.md#a-side-thread-for-each-loop). Times are microseconds per event in profiles of telemetry at 550,000 events/s, one before
 and one after all of them, so they show where the time went and not what each gained alone.
