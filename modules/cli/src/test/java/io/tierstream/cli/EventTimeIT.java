@@ -40,7 +40,7 @@ class EventTimeIT {
             3, Map.of("tiering.window-size", "64KiB", "compaction.rate", "0B", "scaling.automatic", "false"));
 
     private static final Instant START = Instant.parse("2026-03-01T00:00:00Z");
-    private static final int BATCH_EVENT_COUNT = 500;
+    private static final int BATCH_EVENT_COUNT = 1000;
     private static final Duration BATCH_DURATION = Duration.ofMinutes(10);
     private static final Duration HISTORY_DURATION = Duration.ofHours(50);
 
