@@ -48,7 +48,8 @@ class FrameCodecTest {
         encoder.drainBuffers(output::add);
 
         assertThat(output).hasSize(2);
-        assertThat(output.get(1).unwrap()).isSameAs(largePayload);
+        largePayload.setZero(0, largePayload.capacity());
+        assertThat(output.get(1)).as("shares the payload's memory").isEqualTo(largePayload);
         output.forEach(ByteBuf::release);
     }
 
