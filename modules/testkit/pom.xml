@@ -22,5 +22,10 @@
             <groupId>io.tierstream</groupId>
             <artifactId>tierstream-protocol-server</artifactId>
         </dependency>
+        <dependency>
+            <groupId>org.junit.jupiter</groupId>
+            <artifactId>junit-jupiter-api</artifactId>
+            <scope>provided</scope>
+        </dependency>
     </dependencies>
 </project>

@@ -60,10 +60,10 @@ class DataDirectoryTest {
 
     @Test
     void refusesAnotherFormatVersion() throws IOException {
-        Files.writeString(path.resolve("identity"), "format.version=3\nnode.id=1\n");
+        Files.writeString(path.resolve("identity"), "format.version=4\nnode.id=1\n");
 
         assertThatThrownBy(() -> DataDirectory.open(path, 1))
-                .hasMessageContainingAll("format.version=3", "format.version=2");
+                .hasMessageContainingAll("format.version=4", "format.version=3");
     }
 
     @Test
