@@ -6,7 +6,9 @@ import io.tierstream.client.reader.ReadMemory;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.Timer;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.TopicPartition;
@@ -66,9 +68,9 @@ final class FetchSession {
             return completedFuture(new FetchResponseData().setErrorCode(Errors.FETCH_SESSION_ID_NOT_FOUND.code()));
         }
         loop.touchFetchSession(this);
-        long newCursorCount = request.topics().stream()
-                .flatMap(topic -> topic.partitions().stream()
-                        .map(partition -> new TopicPartition(topic.topic(), partition.partition())))
+        long startNanos = eventLoop.getNanos();
+        Map<TopicPartition, FetchPartition> partitions = collectPartitions(request);
+        long newCursorCount = partitions.keySet().stream()
                 .filter(partition -> !reader.hasCursor(partition))
                 .count();
         if (newCursorCount > 0 && !loop.dropUnusedCursors(newCursorCount * PartitionReader.CURSOR_BYTES)) {
@@ -76,20 +78,12 @@ final class FetchSession {
                     .formatted(newCursorCount, loop.getHeap().cursors().describeUsage()));
         }
         List<Item> items = new ArrayList<>();
-        for (FetchTopic topic : request.topics()) {
-            if (items.size() + topic.partitions().size() > MAX_PARTITION_COUNT) {
-                throw Errors.INVALID_REQUEST.exception(
-                        "a fetch is limited to %d partitions".formatted(MAX_PARTITION_COUNT));
-            }
-            for (FetchPartition partition : topic.partitions()) {
-                var key = new TopicPartition(topic.topic(), partition.partition());
-                items.add(new Item(key, partition, reader.getCursor(key, partition.fetchOffset())));
-            }
-        }
+        partitions.forEach((key, partition) ->
+                items.add(new Item(key, partition, reader.getCursor(key, partition.fetchOffset()))));
         if (isReady(request, items)) {
             return completedFuture(createResponse(request, items));
         }
-        dropPausedCursors();
+        dropPausedCursors(startNanos);
         long waitNanos = TimeUnit.MILLISECONDS.toNanos(Math.clamp(request.maxWaitMs(), 0, MAX_WAIT_MILLIS));
         pending = new PendingFetch(
                 request, items, new CompletableFuture<>(), eventLoop.schedule(waitNanos, this::completeFetch));
@@ -109,8 +103,8 @@ final class FetchSession {
         boolean stalled = pending == null && nowNanos - responseNanos > STALL_TIMEOUT_NANOS;
         boolean slow = memory.getQueuedBytes() > 0 && nowNanos - progressNanos > STALL_TIMEOUT_NANOS;
         if ((stalled || slow) && memory.isDelayingOthers()) {
-            reader.dropCursors(_ -> true);
             completeFetch();
+            reader.dropCursors(_ -> true);
         }
     }
 
@@ -140,10 +134,25 @@ final class FetchSession {
         }
     }
 
-    private void dropPausedCursors() {
-        long nowNanos = eventLoop.getNanos();
+    /** As in Kafka, the last entry of a partition counts. A second answer for it would replace the first in the client. */
+    private static Map<TopicPartition, FetchPartition> collectPartitions(FetchRequestData request) {
+        Map<TopicPartition, FetchPartition> partitions = new LinkedHashMap<>();
+        for (FetchTopic topic : request.topics()) {
+            if (partitions.size() + topic.partitions().size() > MAX_PARTITION_COUNT) {
+                throw Errors.INVALID_REQUEST.exception(
+                        "a fetch is limited to %d partitions".formatted(MAX_PARTITION_COUNT));
+            }
+            for (FetchPartition partition : topic.partitions()) {
+                partitions.put(new TopicPartition(topic.topic(), partition.partition()), partition);
+            }
+        }
+        return partitions;
+    }
+
+    /** Keeps the cursors of the request that started at {@code startNanos}, however long it has taken. */
+    private void dropPausedCursors(long startNanos) {
         reader.dropCursors(
-                cursor -> cursor.getBufferedBytes() > 0 && nowNanos - cursor.requestNanos > PAUSE_TIMEOUT_NANOS);
+                cursor -> cursor.getBufferedBytes() > 0 && startNanos - cursor.requestNanos > PAUSE_TIMEOUT_NANOS);
     }
 
     /** The check follows the other input of this loop iteration, so that one response carries it all. */

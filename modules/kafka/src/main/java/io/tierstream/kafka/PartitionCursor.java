@@ -166,10 +166,12 @@ final class PartitionCursor {
         return MemoryRecords.readableRecords(batch.flip());
     }
 
+    /** Forgets the buffered events, so that {@link #takeRecords} does not take their offsets for skipped ones. */
     void discardEvents() {
         while (!buffer.isEmpty()) {
             buffer.remove().releaseAction.run();
         }
         bufferedBytes = 0;
+        receivedOffset = nextOffset;
     }
 }

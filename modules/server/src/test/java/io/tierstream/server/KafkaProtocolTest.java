@@ -54,6 +54,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
 import org.apache.kafka.common.serialization.StringDeserializer;
@@ -122,6 +123,24 @@ class KafkaProtocolTest {
                 .isFalse();
         assertThat(isAnswered(16 << 20, Arrays.copyOf(produce, 16 << 20))).isTrue();
         assertThat(isAnswered((16 << 20) + 1, new byte[0])).isFalse();
+    }
+
+    /** As in Kafka, the last entry counts. */
+    @Test
+    void answersOnceForAPartitionThatAFetchListsTwice() throws IOException {
+        admin.createStream("twice", StreamConfig.DEFAULT.withPartitions(1), List.of());
+        assertThat(exchangeRequest(createProduce("twice", 3)).errorCounts()).containsOnlyKeys(Errors.NONE);
+        FetchRequestData fetch = createFetch("twice").setMaxWaitMs(30_000);
+        FetchPartition partition = fetch.topics().getFirst().partitions().getFirst();
+        fetch.topics().getFirst().setPartitions(List.of(partition.duplicate().setFetchOffset(2), partition));
+
+        var response = (FetchResponse) exchangeRequest(fetch);
+
+        assertThat(response.data().responses().getFirst().partitions())
+                .singleElement()
+                .satisfies(data -> assertThat(FetchResponse.recordsOrFail(data).records())
+                        .extracting(record -> record.offset())
+                        .containsExactly(0L, 1L, 2L));
     }
 
     /** Together, the slices that the stalled consumers ask for exceed the heap. */
