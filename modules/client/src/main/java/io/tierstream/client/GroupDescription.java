@@ -13,9 +13,15 @@ import org.jspecify.annotations.Nullable;
  * @param lagEventCount the events after those positions, in these segments and all their descendants
  * @param fromMicros the group's start time while a position still precedes it, and otherwise {@link Long#MIN_VALUE}. The lag
  *     includes the earlier events of such a segment until a member has read it.
+ * @param streamNonce as in {@link GroupStart.Cut}
  */
 public record GroupDescription(
-        GroupKey group, List<MemberInfo> members, List<Segment> segments, long lagEventCount, long fromMicros) {
+        GroupKey group,
+        List<MemberInfo> members,
+        List<Segment> segments,
+        long lagEventCount,
+        long fromMicros,
+        @Nullable Long streamNonce) {
     /**
      * The state of the group in one segment.
      *
@@ -28,6 +34,6 @@ public record GroupDescription(
     /** Returns the committed positions. */
     public GroupStart.Cut getCut() {
         return new GroupStart.Cut(
-                group.streamId(), segments.stream().map(Segment::position).toList(), fromMicros);
+                group.streamId(), segments.stream().map(Segment::position).toList(), fromMicros, streamNonce);
     }
 }

@@ -1,14 +1,15 @@
 package io.tierstream.client;
 
-import io.tierstream.protocol.codec.RecordCodec;
+import io.tierstream.protocol.codec.Since;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.SegmentPosition;
+import io.tierstream.protocol.model.StreamInfo;
 import java.time.Instant;
-import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Where a new or reset reader group starts. It is resolved once. */
 public sealed interface GroupStart {
@@ -28,23 +29,34 @@ public sealed interface GroupStart {
      * if they cover its keys, and a group if they cover all keys.
      *
      * @param fromMicros events with an earlier append time precede the cut too; {@link Long#MIN_VALUE} if there are none
+     * @param streamNonce the {@link StreamInfo#nonce} by which another cluster refuses the cut; null if the application has
+     *     assembled the cut, which is then checked only by {@code streamId}
      */
-    record Cut(long streamId, List<SegmentPosition> positions, long fromMicros) implements GroupStart {
-        /** Holds the format version. */
-        private static final String TEXT_PREFIX = "cut1-";
-
+    record Cut(
+            long streamId,
+            List<SegmentPosition> positions,
+            long fromMicros,
+            @Since(3) @Nullable Long streamNonce) implements GroupStart {
         public Cut {
             positions = List.copyOf(positions);
+        }
+
+        public Cut(long streamId, List<SegmentPosition> positions, long fromMicros) {
+            this(streamId, positions, fromMicros, null);
         }
 
         public Cut(long streamId, List<SegmentPosition> positions) {
             this(streamId, positions, Long.MIN_VALUE);
         }
 
+        public static Cut ofStream(StreamInfo stream, List<SegmentPosition> positions, long fromMicros) {
+            return new Cut(stream.streamId(), positions, fromMicros, stream.nonce());
+        }
+
         /** Returns the cut of the time {@code fromMicros}, which is not before the start of any segment of {@code layout}. */
         public static Cut ofLayout(Layout layout, long fromMicros) {
-            return new Cut(
-                    layout.stream().streamId(),
+            return ofStream(
+                    layout.stream(),
                     layout.segments().stream()
                             .map(segment -> new SegmentPosition(segment, 0))
                             .toList(),
@@ -53,7 +65,7 @@ public sealed interface GroupStart {
 
         /** Returns whether {@code text} is meant as the result of {@link #encodeText}. */
         public static boolean hasTextPrefix(String text) {
-            return text.startsWith(TEXT_PREFIX);
+            return CutText.hasPrefix(text);
         }
 
         public List<SegmentInfo> getSegments() {
@@ -69,23 +81,12 @@ public sealed interface GroupStart {
 
         /** Parses the result of {@link #encodeText}, or throws {@code INVALID_ARGUMENT}. */
         public static Cut decodeText(String text) {
-            if (!hasTextPrefix(text)) {
-                throw OptionChecks.createError("a cut must start with '%s'".formatted(TEXT_PREFIX));
-            }
-            try {
-                return RecordCodec.decode(
-                        Cut.class, Base64.getUrlDecoder().decode(text.substring(TEXT_PREFIX.length())));
-            } catch (IllegalArgumentException exception) {
-                throw OptionChecks.createError("the cut is not Base64: " + exception.getMessage());
-            }
+            return CutText.decodeCut(text);
         }
 
         /** Returns the cut as one word of ASCII, for storage by an application. */
         public String encodeText() {
-            return TEXT_PREFIX
-                    + Base64.getUrlEncoder()
-                            .withoutPadding()
-                            .encodeToString(RecordCodec.encodeToArray(Cut.class, this));
+            return CutText.encodeCut(this);
         }
     }
 }

@@ -64,7 +64,8 @@ final class StreamRequests {
         List<NewSegment> segments = catalog.findStream(request.name()) != null
                 ? List.of()
                 : placement.placeSegments(starts, ScalingPolicy.getPreferredLoad(request.config()));
-        var command = new Command.AddStream(request.requestToken(), request.name(), request.config(), segments);
+        long nonce = (request.requestToken() >>> 1) | 1;
+        var command = new Command.AddStream(request.requestToken(), request.name(), request.config(), segments, nonce);
         proposer.submitCommand(
                 new Command.ApplyOnce(request.requestToken(), command),
                 Replies.continueOnSuccess(reply, () -> awaitCreation(request, reply)));

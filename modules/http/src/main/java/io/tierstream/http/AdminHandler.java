@@ -3,7 +3,6 @@ package io.tierstream.http;
 import static java.util.Objects.requireNonNullElse;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.tierstream.client.StreamUpdate;
 import io.tierstream.client.admin.AdminOperations;
@@ -18,7 +17,6 @@ import io.tierstream.protocol.model.Priority;
 import io.tierstream.protocol.model.Routing;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.text.JsonReports;
-import java.io.ByteArrayOutputStream;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -27,7 +25,6 @@ import java.util.stream.Stream;
 
 /** Serves the routes whose request and response are one JSON object each. */
 final class AdminHandler implements RequestHandler {
-    private static final int MAX_BODY_BYTES = 1 << 20;
     private static final List<String> UPDATE_FIELDS =
             List.of("segment_target_bytes_per_s", "retention_ms", "retention_bytes", "quota_bytes_per_s", "priority");
     private static final List<String> CREATE_FIELDS = Stream.concat(
@@ -40,7 +37,7 @@ final class AdminHandler implements RequestHandler {
     private final ClusterClient cluster;
     private final AdminOperations admin;
     private final GroupOperations groups;
-    private final ByteArrayOutputStream body = new ByteArrayOutputStream();
+    private final RequestBody body;
 
     AdminHandler(Exchange exchange, Route route, Parameters parameters) {
         this.exchange = exchange;
@@ -49,6 +46,7 @@ final class AdminHandler implements RequestHandler {
         this.cluster = exchange.getClients().getCluster();
         this.admin = new AdminOperations(cluster);
         this.groups = new GroupOperations(cluster, exchange.getLoop().getWorkers());
+        this.body = new RequestBody(exchange, route);
     }
 
     void start() {
@@ -58,27 +56,16 @@ final class AdminHandler implements RequestHandler {
 
     @Override
     public void onContent(ByteBuf content, boolean last) {
-        if (body.size() + content.readableBytes() > MAX_BODY_BYTES) {
-            exchange.refuse(
-                    HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE,
-                    "the body exceeds the limit of %d bytes".formatted(MAX_BODY_BYTES));
-            return;
-        }
-        MemoryBudget budget = exchange.getLoop().getInputBudget();
-        budget.addBytes(content.readableBytes());
-        body.writeBytes(ByteBufUtil.getBytes(content));
-        if (last) {
+        if (body.addContent(content, last)) {
             HttpResponseStatus status =
                     route == Route.CREATE_STREAM ? HttpResponseStatus.CREATED : HttpResponseStatus.OK;
             exchange.awaitResult(executeRequest(), fields -> exchange.sendJson(status, fields));
-        } else {
-            budget.checkLimit();
         }
     }
 
     @Override
     public void onClosed() {
-        exchange.getLoop().getInputBudget().addBytes(-body.size());
+        body.release();
     }
 
     private CompletableFuture<Map<String, Object>> executeRequest() {
@@ -141,7 +128,7 @@ final class AdminHandler implements RequestHandler {
     }
 
     private JsonBody parseBody(List<String> fieldNames) {
-        return new JsonBody(body.toByteArray(), fieldNames);
+        return body.parseJson(fieldNames);
     }
 
     private static StreamUpdate parseUpdate(JsonBody json) {

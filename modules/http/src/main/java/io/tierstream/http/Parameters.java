@@ -125,17 +125,21 @@ final class Parameters {
     /** Parses {@code start}, {@code tail}, a cut or a time. */
     static GroupStart parseStart(String text) {
         if (GroupStart.Cut.hasTextPrefix(text)) {
-            try {
-                return GroupStart.Cut.decodeText(text);
-            } catch (TierstreamException exception) {
-                throw new IllegalArgumentException("the cut is invalid: " + exception.getMessage(), exception);
-            }
+            return parseCut(text);
         }
         return switch (text.toLowerCase(Locale.ROOT)) {
             case "start" -> GroupStart.Boundary.START;
             case "tail" -> GroupStart.Boundary.TAIL;
             default -> new GroupStart.Time(parseTime(text));
         };
+    }
+
+    static GroupStart.Cut parseCut(String text) {
+        try {
+            return GroupStart.Cut.decodeText(text);
+        } catch (TierstreamException exception) {
+            throw new IllegalArgumentException("the cut is invalid: " + exception.getMessage(), exception);
+        }
     }
 
     static <E extends Enum<E>> Function<String, E> createConstantParser(Class<E> type) {

@@ -60,7 +60,8 @@ final class ReadHandler implements RequestHandler, StreamReader.Listener {
     private boolean ended;
     private @Nullable TierstreamException failure;
 
-    ReadHandler(Exchange exchange, Parameters parameters) {
+    /** {@code cut} takes the place of the parameter {@code from}, unless it is null. */
+    ReadHandler(Exchange exchange, Parameters parameters, GroupStart.@Nullable Cut cut) {
         this.exchange = exchange;
         this.loop = exchange.getLoop().getEventLoop();
         this.streamName = parameters.getStreamName();
@@ -76,7 +77,7 @@ final class ReadHandler implements RequestHandler, StreamReader.Listener {
             throw HttpErrors.createInvalid("cuts=true needs format=json and no limit");
         }
         long maxEventCount = requireNonNullElse(limit, Long.MAX_VALUE);
-        ReaderOptions selection = parseOptions(parameters);
+        ReaderOptions selection = parseOptions(parameters, cut);
         exchange.checkRight(Right.READ, streamName);
         exchange.getResponseHeaders().set(RESOLVED_TIMES_HEADER, formatTimes(selection));
         boolean bulk = !selection.follow() && maxEventCount > MAX_LIMIT_WITH_SMALL_BUFFER;
@@ -148,9 +149,10 @@ final class ReadHandler implements RequestHandler, StreamReader.Listener {
         permit.close();
     }
 
-    private static ReaderOptions parseOptions(Parameters parameters) {
-        GroupStart start =
-                requireNonNullElse(parameters.findValue("from", Parameters::parseStart), GroupStart.Boundary.START);
+    private static ReaderOptions parseOptions(Parameters parameters, GroupStart.@Nullable Cut bodyCut) {
+        GroupStart start = bodyCut != null
+                ? bodyCut
+                : requireNonNullElse(parameters.findValue("from", Parameters::parseStart), GroupStart.Boundary.START);
         ReaderOptions defaults = ReaderOptions.DEFAULT.withFollow(parameters.getFlag("follow"));
         ReaderOptions options = switch (start) {
             case GroupStart.Boundary boundary ->

@@ -31,6 +31,10 @@ public enum Route {
             "limit",
             "format",
             "cuts"),
+    READ_FROM_CUT(
+            "POST",
+            "/v1/streams/{stream}/read",
+            READ_EVENTS.queryNames.stream().filter(name -> !name.equals("from")).toArray(String[]::new)),
     LIST_STREAMS("GET", "/v1/streams", "after"),
     CREATE_STREAM("PUT", "/v1/streams/{stream}"),
     DESCRIBE_STREAM("GET", "/v1/streams/{stream}"),

@@ -78,7 +78,8 @@ final class Router {
     private void startHandler(Route route, Parameters parameters, Exchange exchange) {
         switch (route) {
             case APPEND_EVENTS -> new AppendHandler(exchange, parameters).start();
-            case READ_EVENTS -> new ReadHandler(exchange, parameters).start();
+            case READ_EVENTS -> new ReadHandler(exchange, parameters, null).start();
+            case READ_FROM_CUT -> new CutReadHandler(exchange, parameters).start();
             case GET_METRICS -> {
                 exchange.checkRight(Right.READ, "");
                 exchange.awaitResult(

@@ -31,28 +31,40 @@ paths:
       parameters:
         - {name: from, in: query, schema: {type: string, default: start}, description: "start, tail, a time or a cut."}
         - $ref: "#/components/parameters/to"
-        - {name: event_from, in: query, schema: {type: string}, description: Only events whose event time is this time or later.}
-        - {name: event_to, in: query, schema: {type: string}, description: Only events whose event time is before this time.}
-        - {name: key, in: query, schema: {type: string}}
+        - $ref: "#/components/parameters/event_from"
+        - $ref: "#/components/parameters/event_to"
+        - $ref: "#/components/parameters/key"
         - $ref: "#/components/parameters/key_prefix"
-        - {name: follow, in: query, schema: {type: boolean, default: false}, description: Continue beyond the present tail.}
-        - {name: speed, in: query, schema: {type: number}, description: "The seconds of append time to send in one second, or of event time with event_from or event_to."}
-        - {name: limit, in: query, schema: {type: integer, minimum: 1}, description: End after this many events.}
-        - {name: format, in: query, schema: {type: string, enum: [json, value], default: json}}
-        - {name: cuts, in: query, schema: {type: boolean, default: false}, description: Add lines with a cut at which a later read can continue. Excludes limit and format=value.}
+        - $ref: "#/components/parameters/follow"
+        - $ref: "#/components/parameters/speed"
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/format"
+        - $ref: "#/components/parameters/cuts"
       responses:
-        "200":
-          description: One line for each event. After a failure, the connection closes without the last chunk.
-          headers:
-            Resolved-Times: {schema: {type: string}, description: "The time parameters as a query string, with each duration ago replaced by its time."}
-          content:
-            application/x-ndjson:
-              schema:
-                oneOf:
-                  - $ref: "#/components/schemas/Event"
-                  - {type: object, required: [cut], properties: {cut: {type: string}}}
-                  - $ref: "#/components/schemas/Error"
-            text/plain: {schema: {type: string}}
+        "200": {$ref: "#/components/responses/Events"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/streams/{stream}/read:
+    parameters: [$ref: "#/components/parameters/stream"]
+    post:
+      operationId: read_from_cut
+      summary: Continue a read at a cut of any length. Needs the read right.
+      parameters:
+        - $ref: "#/components/parameters/to"
+        - $ref: "#/components/parameters/event_from"
+        - $ref: "#/components/parameters/event_to"
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/key_prefix"
+        - $ref: "#/components/parameters/follow"
+        - $ref: "#/components/parameters/speed"
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/format"
+        - $ref: "#/components/parameters/cuts"
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, required: [cut], properties: {cut: {type: string}}}
+      responses:
+        "200": {$ref: "#/components/responses/Events"}
         default: {$ref: "#/components/responses/Error"}
   /v1/streams:
     get:
@@ -391,12 +403,32 @@ components:
   securitySchemes:
     token: {type: http, scheme: bearer}
   parameters:
+    event_from: {name: event_from, in: query, schema: {type: string}, description: Only events whose event time is this time or later.}
+    event_to: {name: event_to, in: query, schema: {type: string}, description: Only events whose event time is before this time.}
+    key: {name: key, in: query, schema: {type: string}}
+    follow: {name: follow, in: query, schema: {type: boolean, default: false}, description: Continue beyond the present tail.}
+    speed: {name: speed, in: query, schema: {type: number}, description: "The seconds of append time to send in one second, or of event time with event_from or event_to."}
+    limit: {name: limit, in: query, schema: {type: integer, minimum: 1}, description: End after this many events.}
+    format: {name: format, in: query, schema: {type: string, enum: [json, value], default: json}}
+    cuts: {name: cuts, in: query, schema: {type: boolean, default: false}, description: Add lines with a cut at which a later read can continue. Excludes limit and format=value.}
     stream: {name: stream, in: path, required: true, schema: {type: string, pattern: "^[A-Za-z0-9._-]{1,249}$"}}
     namespace: {name: namespace, in: path, required: true, schema: {type: string, enum: [streams]}}
     from_time: {name: from, in: query, schema: {type: string}, description: "An inclusive append time: ISO 8601, now, or a duration ago."}
     to: {name: to, in: query, schema: {type: string}, description: "An exclusive append time: ISO 8601, now, or a duration ago."}
     key_prefix: {name: key_prefix, in: query, schema: {type: string}}
   responses:
+    Events:
+      description: One line for each event. After a failure, the connection closes without the last chunk.
+      headers:
+        Resolved-Times: {schema: {type: string}, description: "The time parameters as a query string, with each duration ago replaced by its time."}
+      content:
+        application/x-ndjson:
+          schema:
+            oneOf:
+              - $ref: "#/components/schemas/Event"
+              - {type: object, required: [cut], properties: {cut: {type: string}}}
+              - $ref: "#/components/schemas/Error"
+        text/plain: {schema: {type: string}}
     Success:
       description: Success.
       content: {application/json: {schema: {type: object}}}

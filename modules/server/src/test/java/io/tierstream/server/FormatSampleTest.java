@@ -2,9 +2,11 @@ package io.tierstream.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tierstream.client.Event;
 import io.tierstream.client.EventWriter;
+import io.tierstream.client.GroupStart.Cut;
 import io.tierstream.client.ReaderOptions;
 import io.tierstream.client.WriterOptions;
 import io.tierstream.protocol.netty.LoopbackPorts;
@@ -186,6 +188,23 @@ class FormatSampleTest {
             assertThat(cluster.describeEvents(ReaderOptions.DEFAULT.withEventTimes(from, from.plusSeconds(1))))
                     .isNotEmpty()
                     .containsExactlyElementsOf(expected);
+        }
+    }
+
+    /** The samples' metadata covers a cut that the earlier release has saved. */
+    @ParameterizedTest
+    @MethodSource("listVersions")
+    void storedStreamAcceptsItsNewCutsAndRefusesThoseOfOtherClusters(Path version) throws IOException {
+        extractArchive(version, _ -> true);
+
+        try (SampleCluster cluster = startCluster();
+                var reader = cluster.client.createReader(SampleCluster.MAIN_STREAM, ReaderOptions.DEFAULT)) {
+            Cut cut = Cut.decodeText(reader.getCut().encodeText());
+            var foreignCut = new Cut(cut.streamId(), cut.positions(), cut.fromMicros(), cut.streamNonce() ^ 2);
+
+            cluster.admin.resetGroup(SampleCluster.MAIN_STREAM, "resumed", cut);
+            assertThatThrownBy(() -> cluster.admin.resetGroup(SampleCluster.MAIN_STREAM, "resumed", foreignCut))
+                    .hasMessageContaining("another cluster");
         }
     }
 

@@ -33,14 +33,15 @@ public final class GroupOperations {
 
     public CompletableFuture<GroupDescription> describeGroup(String streamName, String groupName) {
         return StreamGroups.locateGroup(cluster, streamName, groupName)
-                .thenCompose(stream -> stream.fetchSnapshot(groupName))
-                .thenCompose(snapshot -> LagCounter.describeGroup(cluster, snapshot));
+                .thenCompose(stream -> stream.fetchSnapshot(groupName)
+                        .thenCompose(snapshot -> LagCounter.describeGroup(
+                                cluster, snapshot, stream.getStream().nonce())));
     }
 
     /** Describes a group whose coordinating container is known, without the controller. */
     public CompletableFuture<GroupDescription> describeGroup(int containerId, GroupKey group) {
         return cluster.callContainer(containerId, new DescribeGroup(group), GroupSnapshot.class)
-                .thenCompose(snapshot -> LagCounter.describeGroup(cluster, snapshot));
+                .thenCompose(snapshot -> LagCounter.describeGroup(cluster, snapshot, null));
     }
 
     public CompletableFuture<Void> resetGroup(String streamName, String groupName, GroupStart start) {

@@ -14,20 +14,23 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Counts the events after the positions of one group, by following the lineage from them to the tail. */
 final class LagCounter {
     private LagCounter() {}
 
-    static CompletableFuture<GroupDescription> describeGroup(ClusterClient cluster, GroupSnapshot snapshot) {
+    static CompletableFuture<GroupDescription> describeGroup(
+            ClusterClient cluster, GroupSnapshot snapshot, @Nullable Long streamNonce) {
         List<SegmentInfo> segments = snapshot.segments().stream()
                 .map(state -> state.position().segment())
                 .toList();
         return LineageWalk.collectTails(cluster, segments, Integer.MAX_VALUE)
-                .thenApply(walk -> createDescription(snapshot, walk.getTails()));
+                .thenApply(walk -> createDescription(snapshot, walk.getTails(), streamNonce));
     }
 
-    private static GroupDescription createDescription(GroupSnapshot snapshot, List<SegmentTail> tails) {
+    private static GroupDescription createDescription(
+            GroupSnapshot snapshot, List<SegmentTail> tails, @Nullable Long streamNonce) {
         Map<Long, Long> endOffsets = new HashMap<>();
         tails.forEach(tail -> endOffsets.put(tail.segmentId(), tail.endOffset()));
         long lagEventCount =
@@ -45,6 +48,6 @@ final class LagCounter {
                 .findAny()
                 .orElse(Long.MIN_VALUE);
         return new GroupDescription(
-                snapshot.group(), snapshot.members(), List.copyOf(segments), lagEventCount, fromMicros);
+                snapshot.group(), snapshot.members(), List.copyOf(segments), lagEventCount, fromMicros, streamNonce);
     }
 }

@@ -33,7 +33,8 @@ final class StartResolver {
         }
         if (start == GroupStart.Boundary.TAIL) {
             return stream.resolveTail()
-                    .thenApply(tail -> new GroupStart.Cut(stream.getStream().streamId(), tail.getPositions()));
+                    .thenApply(
+                            tail -> GroupStart.Cut.ofStream(stream.getStream(), tail.getPositions(), Long.MIN_VALUE));
         }
         long startMicros = stream.initialLayout().startTimeMicros();
         long fromMicros = start instanceof GroupStart.Time time

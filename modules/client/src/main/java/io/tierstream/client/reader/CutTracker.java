@@ -8,6 +8,7 @@ import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.SegmentFrontier;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.SegmentPosition;
+import io.tierstream.protocol.model.StreamInfo;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -19,7 +20,7 @@ import java.util.Map;
  * read-ahead. Confined to its event loop.
  */
 final class CutTracker {
-    private final long streamId;
+    private final StreamInfo stream;
     private final long fromMicros;
     private final SegmentFrontier frontier;
     private final Map<Long, Long> offsets;
@@ -36,8 +37,8 @@ final class CutTracker {
         }
     }
 
-    CutTracker(GroupStart.Cut start, KeyRange range) {
-        this.streamId = start.streamId();
+    CutTracker(StreamInfo stream, GroupStart.Cut start, KeyRange range) {
+        this.stream = stream;
         this.fromMicros = start.fromMicros();
         this.frontier = new SegmentFrontier(range, start.getSegments());
         this.offsets = start.getOffsets();
@@ -71,7 +72,7 @@ final class CutTracker {
         List<SegmentPosition> positions = frontier.getSegments().stream()
                 .map(segment -> new SegmentPosition(segment, offsets.getOrDefault(segment.segmentId(), 0L)))
                 .toList();
-        return new GroupStart.Cut(streamId, positions, fromMicros);
+        return GroupStart.Cut.ofStream(stream, positions, fromMicros);
     }
 
     private void completeStep(Step step) {

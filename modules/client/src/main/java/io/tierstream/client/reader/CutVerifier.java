@@ -13,13 +13,19 @@ import java.util.concurrent.CompletableFuture;
 public final class CutVerifier {
     private CutVerifier() {}
 
-    /** Fails with {@code INVALID_ARGUMENT} if {@code cut} is of another stream, or beyond the end of a segment. */
+    /** Fails with {@code INVALID_ARGUMENT} if {@code cut} is of another stream or cluster, or beyond the end of a segment. */
     public static CompletableFuture<Void> verifyCut(ClusterClient cluster, StreamInfo stream, GroupStart.Cut cut) {
         if (cut.streamId() != stream.streamId()) {
             throw new TierstreamException(
                     ErrorCode.INVALID_ARGUMENT,
                     "the cut belongs to streamId=%d, but stream='%s' has streamId=%d"
                             .formatted(cut.streamId(), stream.name(), stream.streamId()));
+        }
+        if (cut.streamNonce() != null && !stream.matchesNonce(cut.streamNonce())) {
+            throw new TierstreamException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "the cut belongs to a stream of another cluster, with nonce=%d, but stream='%s' has nonce=%d"
+                            .formatted(cut.streamNonce(), stream.name(), stream.nonce()));
         }
         Map<Long, Long> offsets = cut.getOffsets();
         return StreamCut.fetchTails(cluster, cut.getSegments()).thenAccept(tails -> {

@@ -70,7 +70,7 @@ public final class StreamReader {
         this.listener = listener;
         this.knownSegments = knownSegments;
         this.frontier = new SegmentFrontier(filter.getRoutingRange(), start.getSegments());
-        this.cutTracker = new CutTracker(start, filter.getRoutingRange());
+        this.cutTracker = new CutTracker(stream, start, filter.getRoutingRange());
         this.segments = new SegmentReader(cluster, workers, filter, options.bufferBytes(), new SegmentListener());
         segments.setSpeed(options.speed());
     }
@@ -104,7 +104,7 @@ public final class StreamReader {
             if (options.fromTail()) {
                 return StreamCut.resolveTail(cluster, segments, filter.getRoutingRange())
                         .thenApply(tail -> startReader.apply(
-                                new GroupStart.Cut(layout.stream().streamId(), tail.getPositions(), fromMicros), tail));
+                                GroupStart.Cut.ofStream(layout.stream(), tail.getPositions(), fromMicros), tail));
             }
             GroupStart.Cut cut = options.fromCut();
             CompletableFuture<GroupStart.Cut> verifiedStart = cut == null

@@ -1,5 +1,6 @@
 package io.tierstream.controller.state;
 
+import io.tierstream.protocol.codec.Since;
 import io.tierstream.protocol.codec.TypeId;
 import io.tierstream.protocol.message.ControllerMessage.Extents;
 import io.tierstream.protocol.message.RestoreMessage.AddRestoredStream;
@@ -53,8 +54,12 @@ public sealed interface Command {
 
     /** Adds a stream and the operation that creates its segments. The first of {@code segments} has an empty start. */
     @TypeId(6)
-    record AddStream(long requestToken, String name, StreamConfig config, List<NewSegment> segments)
-            implements Command {}
+    record AddStream(
+            long requestToken,
+            String name,
+            StreamConfig config,
+            List<NewSegment> segments,
+            @Since(3) long nonce) implements Command {}
 
     /** A segment that extends from {@code start} to the start of the next one. */
     record NewSegment(Bytes start, int containerId) {}

@@ -188,7 +188,7 @@ public final class StreamCatalog {
         checkNameIsReleased(command.name());
         checkSuccessors(command.segments(), KeyRange.ALL, containerCount);
 
-        var info = new StreamInfo(nextStreamId++, command.name(), command.config(), 1);
+        var info = new StreamInfo(nextStreamId++, command.name(), command.config(), 1, command.nonce());
         List<SegmentInfo> infos = allocateSegments(command.segments(), null);
         List<Segment> segments = infos.stream()
                 .map(segment -> new Segment(segment, info.streamId(), nextOperationId, true))
@@ -233,7 +233,8 @@ public final class StreamCatalog {
                 retentionBytes,
                 quota);
         if (!config.equals(info.config())) {
-            stream.setInfo(new StreamInfo(info.streamId(), info.name(), config, info.configVersion() + 1));
+            stream.setInfo(
+                    new StreamInfo(info.streamId(), info.name(), config, info.configVersion() + 1, info.nonce()));
             startConfigDelivery(stream);
         }
         return stream.getLayout(false);

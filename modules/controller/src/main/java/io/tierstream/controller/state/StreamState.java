@@ -47,7 +47,10 @@ public final class StreamState {
             List<ScaleRecord> scaleRecords) {}
 
     StreamState(Snapshot snapshot) {
-        info = snapshot.info;
+        // A stream that precedes format version 3 gets its nonce from a random number that all voters have.
+        info = snapshot.info.nonce() == 0 && snapshot.creationToken != 0
+                ? snapshot.info.withNonce(snapshot.creationToken | Long.MIN_VALUE)
+                : snapshot.info;
         creationToken = snapshot.creationToken;
         epoch = snapshot.epoch;
         homeContainerId = snapshot.homeContainerId;

@@ -66,7 +66,8 @@ class MetadataStateTest {
                 1,
                 "fleet",
                 StreamConfig.DEFAULT,
-                List.of(new NewSegment(Bytes.EMPTY, 0), new NewSegment(Bytes.ofUtf8("m"), 0))));
+                List.of(new NewSegment(Bytes.EMPTY, 0), new NewSegment(Bytes.ofUtf8("m"), 0)),
+                0));
         List<Replacement> merge = List.of(new Replacement(List.of(1L, 2L), List.of(new NewSegment(Bytes.EMPTY, 0))));
         var manualMerge = new Command.StartEpoch(1, merge, new Command.UserRequest(2, List.of()));
         assertThat(state.applyCommand(manualMerge))
@@ -83,7 +84,7 @@ class MetadataStateTest {
         MetadataState state = createStateWithContainer();
         for (int index = 1; index <= 100_000; index++) {
             state.applyCommand(new Command.AddStream(
-                    index, "stream-" + index, StreamConfig.DEFAULT, List.of(new NewSegment(Bytes.EMPTY, 0))));
+                    index, "stream-" + index, StreamConfig.DEFAULT, List.of(new NewSegment(Bytes.EMPTY, 0)), 0));
             state.applyCommand(new Command.FinishPhase(index, Operation.Phase.ACTIVATE));
         }
         MetadataState replica = createState();
@@ -97,7 +98,7 @@ class MetadataStateTest {
     void splitsStreamUpToSegmentLimit() {
         MetadataState state = createStateWithContainer();
         state.applyCommand(
-                new Command.AddStream(1, "fleet", StreamConfig.DEFAULT, List.of(new NewSegment(Bytes.EMPTY, 0))));
+                new Command.AddStream(1, "fleet", StreamConfig.DEFAULT, List.of(new NewSegment(Bytes.EMPTY, 0)), 0));
         StreamState stream = state.getStreams().getStream("fleet");
         Message result = new Success();
         for (int index = 1; result instanceof Success; index++) {
@@ -178,7 +179,7 @@ class MetadataStateTest {
                         random.nextInt(-1, 4), random.nextInt(4), new Extents(random.nextInt(9), 0, List.of()));
             case 3 ->
                 new Command.AddStream(
-                        random.nextInt(2), name, StreamConfig.DEFAULT, drawSuccessors(Bytes.EMPTY, random));
+                        random.nextInt(2), name, StreamConfig.DEFAULT, drawSuccessors(Bytes.EMPTY, random), 1);
             case 4 -> new Command.ChangeStreamConfig(name, random.nextLong(3), null, Priority.HIGH, null, null);
             default -> new Command.IncrementSessionEpoch();
         };
