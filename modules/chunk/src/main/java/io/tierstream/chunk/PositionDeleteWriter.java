@@ -3,6 +3,8 @@ package io.tierstream.chunk;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.UnpooledByteBufAllocator;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import java.util.List;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FieldRepetitionType;
@@ -10,8 +12,11 @@ import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Type;
 
-/** Encodes the Parquet file with which an Iceberg table hides rows of one chunk: the columns {@code file_path} and {@code pos}. */
-public final class PositionDeleteWriter {
+/**
+ * Encodes the Parquet file with which an Iceberg table hides rows of one chunk: the columns {@code file_path} and {@code pos}.
+ * A chunk can have hundreds of millions of rows, so it holds only one row group's indexes unencoded. Not thread-safe.
+ */
+public final class PositionDeleteWriter implements AutoCloseable {
     /** Reserved by the Iceberg specification. */
     private static final int FILE_PATH_FIELD_ID = 2147483546;
 
@@ -22,28 +27,62 @@ public final class PositionDeleteWriter {
             ChunkFooter.annotateString(createLeaf("file_path", Type.BYTE_ARRAY, FILE_PATH_FIELD_ID)),
             createLeaf("pos", Type.INT64, POSITION_FIELD_ID));
 
-    private PositionDeleteWriter() {}
+    private static final int GROUP_ROW_COUNT = 1 << 18;
 
-    /** {@code rowIndexes} is ascending and not empty. */
-    public static byte[] encodeDeletes(String chunkUrl, long[] rowIndexes) {
-        try (var output = new ChunkOutput(UnpooledByteBufAllocator.DEFAULT, 0);
-                var compressor = new PageCompressor()) {
-            var writer = new ColumnWriter(new PageWriter(output, compressor));
-            output.reserveBytes(Integer.BYTES).writeInt(ChunkFormat.PARQUET_MAGIC);
-            // The two columns have the types and encodings of the stream name and the event offset.
-            List<ColumnMetaData> columns = List.of(
-                    writer.writeStreamName(chunkUrl, rowIndexes.length).setPath_in_schema(List.of("file_path")),
-                    writer.writeLongs(Column.EVENT_OFFSET, rowIndexes).setPath_in_schema(List.of("pos")));
-            RowGroup group = ChunkFooter.createRowGroup(Integer.BYTES, rowIndexes.length, columns);
-            ByteBuf footer = ChunkFooter.encodeFooter(SCHEMA, List.of(group));
-            output.reserveBytes(footer.readableBytes()).writeBytes(footer);
-            ByteBuf content = output.detachContent();
-            try {
-                return ByteBufUtil.getBytes(content);
-            } finally {
-                content.release();
-            }
+    private final String chunkUrl;
+    private final ChunkOutput output = new ChunkOutput(UnpooledByteBufAllocator.DEFAULT, 0);
+    private final PageCompressor compressor = new PageCompressor();
+    private final ColumnWriter writer = new ColumnWriter(new PageWriter(output, compressor));
+    private final List<RowGroup> groups = new ArrayList<>();
+    private final LongArrayList pendingIndexes = new LongArrayList();
+    private long rowCount;
+
+    public PositionDeleteWriter(String chunkUrl) {
+        this.chunkUrl = chunkUrl;
+        output.reserveBytes(Integer.BYTES).writeInt(ChunkFormat.PARQUET_MAGIC);
+    }
+
+    /** {@code rowIndex} is greater than the previous one. */
+    public void addRow(long rowIndex) {
+        if (pendingIndexes.size() == GROUP_ROW_COUNT) {
+            writeRowGroup();
         }
+        pendingIndexes.add(rowIndex);
+        rowCount++;
+    }
+
+    public long getRowCount() {
+        return rowCount;
+    }
+
+    /** Returns the file. Call it once, after at least one row. */
+    public byte[] encodeDeletes() {
+        writeRowGroup();
+        ByteBuf footer = ChunkFooter.encodeFooter(SCHEMA, groups);
+        output.reserveBytes(footer.readableBytes()).writeBytes(footer);
+        ByteBuf content = output.detachContent();
+        try {
+            return ByteBufUtil.getBytes(content);
+        } finally {
+            content.release();
+        }
+    }
+
+    @Override
+    public void close() {
+        compressor.close();
+        output.close();
+    }
+
+    private void writeRowGroup() {
+        long fileOffset = output.getFileOffset();
+        long[] rowIndexes = pendingIndexes.toLongArray();
+        pendingIndexes.clear();
+        // The two columns have the types and encodings of the stream name and the event offset.
+        List<ColumnMetaData> columns = List.of(
+                writer.writeStreamName(chunkUrl, rowIndexes.length).setPath_in_schema(List.of("file_path")),
+                writer.writeLongs(Column.EVENT_OFFSET, rowIndexes).setPath_in_schema(List.of("pos")));
+        groups.add(ChunkFooter.createRowGroup(fileOffset, rowIndexes.length, columns));
     }
 
     private static SchemaElement createLeaf(String name, Type type, int fieldId) {

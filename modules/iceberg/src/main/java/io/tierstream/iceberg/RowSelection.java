@@ -6,7 +6,7 @@ import io.tierstream.chunk.ChunkMetadata.SliceStatistics;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.SortedMap;
-import java.util.stream.LongStream;
+import java.util.function.LongConsumer;
 
 /**
  * The events of a stream that a snapshot shows.
@@ -25,9 +25,8 @@ record RowSelection(long startMicros, SortedMap<Long, Long> endOffsets, Navigabl
         return isGone(slice) || slice.offsets().min() >= getEndOffset(slice.segmentId());
     }
 
-    /** Returns the ascending indexes of the chunk's rows that are not selected. It reads only slices that span a bound. */
-    long[] findHiddenRows(ChunkMetadata chunk, ChunkMetadata.RangeReader reader) {
-        LongStream.Builder hiddenRows = LongStream.builder();
+    /** Passes on the ascending indexes of the chunk's rows that are not selected. It reads only slices that span a bound. */
+    void findHiddenRows(ChunkMetadata chunk, ChunkMetadata.RangeReader reader, LongConsumer hiddenRows) {
         List<SliceStatistics> slices = chunk.listSlices();
         long firstRowIndex = 0;
         for (int sliceIndex = 0; sliceIndex < slices.size(); sliceIndex++) {
@@ -44,12 +43,11 @@ record RowSelection(long startMicros, SortedMap<Long, Long> endOffsets, Navigabl
                 if (hidden
                         || (times != null && times[index] < startMicros)
                         || (offsets != null && offsets[index] >= endOffset)) {
-                    hiddenRows.add(firstRowIndex + index);
+                    hiddenRows.accept(firstRowIndex + index);
                 }
             }
             firstRowIndex += slice.rowCount();
         }
-        return hiddenRows.build().toArray();
     }
 
     private boolean isGone(SliceStatistics slice) {

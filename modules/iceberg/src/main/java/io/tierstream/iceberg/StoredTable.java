@@ -85,12 +85,12 @@ final class StoredTable implements TableOperations {
         return new TableVersion(bucket.getUrl(keys.getMetadataKey(version)), Bytes.wrap(encodeMetadata()));
     }
 
-    /** Stores a file that hides {@code rowIndexes} of {@code chunk}, for the next version. */
-    DeleteFile writeDeletes(DataFile chunk, long[] rowIndexes) {
+    /** Stores a file that hides {@code hiddenRows} of {@code chunk}, for the next version. */
+    DeleteFile writeDeletes(DataFile chunk, PositionDeleteWriter hiddenRows) {
         String key = keys.createDeleteFileKey(version + 1);
-        byte[] content = PositionDeleteWriter.encodeDeletes(chunk.location(), rowIndexes);
+        byte[] content = hiddenRows.encodeDeletes();
         bucket.writeObject(key, content);
-        return TableSchema.describeDeletes(bucket.getUrl(key), content.length, rowIndexes.length, chunk);
+        return TableSchema.describeDeletes(bucket.getUrl(key), content.length, hiddenRows.getRowCount(), chunk);
     }
 
     /**

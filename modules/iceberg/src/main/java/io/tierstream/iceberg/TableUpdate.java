@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.tierstream.chunk.ChunkMetadata;
 import io.tierstream.chunk.ChunkMetadata.Bounds;
 import io.tierstream.chunk.ChunkMetadata.SliceStatistics;
+import io.tierstream.chunk.PositionDeleteWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Instant;
@@ -167,17 +168,19 @@ final class TableUpdate {
             return new FileChange(key, stored, null, pendingTimeMicros);
         }
         DataFile data = stored == null ? TableSchema.describeChunk(bucket.getUrl(key), sizeBytes, slices) : stored.data;
-        long[] hiddenRows = selection.findHiddenRows(chunk, (offset, length) -> bucket.readRange(key, offset, length));
+        try (var hiddenRows = new PositionDeleteWriter(data.location())) {
+        selection.findHiddenRows(chunk, (offset, length) -> bucket.readRange(key, offset, length), hiddenRows::addRow);
         // With the same start, the cut only advances, so an equal count means the same rows.
         boolean sameRows = stored != null
                 && stored.deletes != null
-                && stored.deletes.recordCount() == hiddenRows.length
+                && stored.deletes.recordCount() == hiddenRows.getRowCount()
                 && selection.startMicros() == progress.startMicros()
                 && !changes.complete();
         TableFile updated = sameRows
                 ? stored
-                : new TableFile(data, hiddenRows.length == 0 ? null : base.writeDeletes(data, hiddenRows));
+                : new TableFile(data, hiddenRows.getRowCount() == 0 ? null : base.writeDeletes(data, hiddenRows));
         return new FileChange(key, stored, updated, pendingTimeMicros);
+}
     }
 
     private ChunkMetadata readFooter(String key, long sizeBytes) {

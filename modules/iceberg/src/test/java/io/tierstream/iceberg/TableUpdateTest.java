@@ -22,6 +22,7 @@ import java.sql.SQLException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -95,19 +96,44 @@ class TableUpdateTest {
         commit(BASE_MICROS + 5, Map.of(3L, 0L), Set.of("a", "b"), Map.of());
         List<String> rows = readRows();
 
-        var concatenation = new ChunkConcatenation("c");
-        List<ObjectRange> ranges = new ArrayList<>();
-        for (EncodedChunk source : sources) {
-            String key = source.slices().getFirst().objectKey();
-            var range =
-                    concatenation.addChunk(source.slices(), store.getObject(key).get());
-            ranges.add(new ObjectRange(key, range.offset(), range.length(), range.checksum()));
-        }
-        store.composeObject("c", ranges, concatenation.encodeFooter()).get();
+        concatenateChunks("c", sources);
         commit(BASE_MICROS + 5, Map.of(3L, 0L), Set.of("c"), Map.of("a", BASE_MICROS, "b", BASE_MICROS + 50));
 
         assertThat(planChunkKeys(Expressions.alwaysTrue())).containsExactly("c");
         assertThat(readRows()).hasSize(100).isEqualTo(rows);
+    }
+
+    /** The indexes of the hidden rows alone would exceed the heap of the tests. */
+    @Test
+    void hidesHundredsOfMillionsOfRowsOfOneChunk() throws Exception {
+        int sliceRowCount = 1 << 17;
+        int expiredSliceCount = 2200;
+        var expiredSlice = new SliceInput("fleet", 1);
+        byte[] record = EventRecord.encode(new byte[1], new byte[1], EventRecord.NO_EVENT_TIME, List.of());
+        ByteBuf block = Unpooled.buffer();
+        EventBlock.writeHeader(block, sliceRowCount * record.length, sliceRowCount, 1, 0, BASE_MICROS, 0, 0);
+        IntStream.range(0, sliceRowCount).forEach(_ -> block.writeBytes(record));
+        expiredSlice.addBlock(block, 0);
+        List<EncodedChunk> sources =
+                new ArrayList<>(Collections.nCopies(expiredSliceCount, storeChunk("a", expiredSlice)));
+        sources.add(storeChunk("b", createSlice(2, 0, 10, BASE_MICROS + 1)));
+        concatenateChunks("c", sources);
+
+        commit(BASE_MICROS + 4, Map.of(3L, 0L), Set.of("c"), Map.of());
+
+        long hiddenCount = (long) expiredSliceCount * sliceRowCount + 3;
+        DeleteFile deletes =
+                planTasks(loadTable(), Expressions.alwaysTrue()).getFirst().deletes().getFirst();
+        assertThat(deletes.recordCount()).isEqualTo(hiddenCount);
+        try (var connection = DriverManager.getConnection("jdbc:duckdb:;autoinstall_known_extensions=false");
+                var statement = connection.createStatement();
+                var result = statement.executeQuery("SELECT count(*), sum(pos)::BIGINT FROM read_parquet('%s')"
+                        .formatted(exportFile(deletes)))) {
+            assertThat(result.next()).isTrue();
+            assertThat(result.getLong(1)).isEqualTo(hiddenCount);
+            // The last slice is sorted by key, so its first three events are its rows 0, 2 and 4.
+            assertThat(result.getLong(2)).isEqualTo(hiddenCount * (hiddenCount - 1) / 2 + 3);
+        }
     }
 
     @Test
@@ -271,6 +297,18 @@ class TableUpdateTest {
         EncodedChunk chunk = ChunkWriter.writeChunk(ByteBufAllocator.DEFAULT, key, List.of(slices));
         store.putObject(key, chunk.content());
         return new EncodedChunk(Unpooled.wrappedBuffer(store.objects.get(key)), chunk.slices());
+    }
+
+    private void concatenateChunks(String mergedKey, List<EncodedChunk> sources) throws Exception {
+        var concatenation = new ChunkConcatenation(mergedKey);
+        List<ObjectRange> ranges = new ArrayList<>();
+        for (EncodedChunk source : sources) {
+            String key = source.slices().getFirst().objectKey();
+            var range =
+                    concatenation.addChunk(source.slices(), store.getObject(key).get());
+            ranges.add(new ObjectRange(key, range.offset(), range.length(), range.checksum()));
+        }
+        store.composeObject(mergedKey, ranges, concatenation.encodeFooter()).get();
     }
 
     private StoredTable loadTable() {
