@@ -14,6 +14,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -27,14 +28,18 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BucketSet implements ObjectStore {
     private static final String SPREAD_PREFIX = "data/";
+    private static final long ATTEMPT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final List<? extends ObjectStore> buckets;
     private final SlowBucketDetector detector;
     private final ProblemRegistry.Reporter reporter;
+    private final LongSupplier clock;
     private @Nullable CompletableFuture<Void> verification;
+    private long attemptStartNanos;
 
     /** {@code clock} returns monotonic nanoseconds. */
     public BucketSet(List<? extends ObjectStore> buckets, LongSupplier clock, ProblemRegistry problems) {
+        this.clock = clock;
         this.detector = new SlowBucketDetector(buckets.size(), clock);
         this.reporter = problems.createReporter(ProblemCode.BUCKET_SLOW);
         this.buckets = List.copyOf(buckets);
@@ -196,10 +201,25 @@ public final class BucketSet implements ObjectStore {
         return result;
     }
 
+    /**
+     * Starts another attempt beside a pending one, and the first result counts. Until its first connection, the SDK's pool can
+     * leave a request pending after a refused connection, and only a later request ends it.
+     */
     private synchronized CompletableFuture<Void> startVerification() {
         if (verification == null || verification.isCompletedExceptionally()) {
-            verification = new BucketLayout(buckets).verifyLayout();
+            verification = new CompletableFuture<>();
+        } else if (verification.isDone() || clock.getAsLong() - attemptStartNanos < ATTEMPT_INTERVAL_NANOS) {
+            return verification;
         }
-        return verification;
+        attemptStartNanos = clock.getAsLong();
+        CompletableFuture<Void> result = verification;
+        var _ = new BucketLayout(buckets).verifyLayout().whenComplete((_, failure) -> {
+            if (failure == null) {
+                result.complete(null);
+            } else {
+                result.completeExceptionally(failure);
+            }
+        });
+        return result;
     }
 }

@@ -106,6 +106,19 @@ class BucketSetTest {
     }
 
     @Test
+    void verifiesAgainWhileAnAttemptGetsNoAnswer() {
+        ObjectStore store = openBuckets(0);
+        buckets.getFirst().setLatency(Latency.between(Duration.ofMinutes(10), Duration.ofMinutes(11)));
+        CompletableFuture<List<String>> waitingListing = store.listKeys("data/", "");
+        world.runFor(Duration.ofSeconds(2));
+
+        buckets.getFirst().setLatency(Latency.between(Duration.ofMillis(1), Duration.ofMillis(2)));
+        putObject(store, "index/1");
+
+        assertThat(waitForResult(waitingListing)).isEmpty();
+    }
+
+    @Test
     void avoidsAFailingBucketUntilItsAvoidanceEnds() {
         ObjectStore store = openBuckets(0, 1, 2);
         putObject(store, "index/1");
