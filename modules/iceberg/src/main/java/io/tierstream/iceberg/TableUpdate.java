@@ -169,18 +169,19 @@ final class TableUpdate {
         }
         DataFile data = stored == null ? TableSchema.describeChunk(bucket.getUrl(key), sizeBytes, slices) : stored.data;
         try (var hiddenRows = new PositionDeleteWriter(data.location())) {
-        selection.findHiddenRows(chunk, (offset, length) -> bucket.readRange(key, offset, length), hiddenRows::addRow);
-        // With the same start, the cut only advances, so an equal count means the same rows.
-        boolean sameRows = stored != null
-                && stored.deletes != null
-                && stored.deletes.recordCount() == hiddenRows.getRowCount()
-                && selection.startMicros() == progress.startMicros()
-                && !changes.complete();
-        TableFile updated = sameRows
-                ? stored
-                : new TableFile(data, hiddenRows.getRowCount() == 0 ? null : base.writeDeletes(data, hiddenRows));
-        return new FileChange(key, stored, updated, pendingTimeMicros);
-}
+            selection.findHiddenRows(
+                    chunk, (offset, length) -> bucket.readRange(key, offset, length), hiddenRows::addRow);
+            // With the same start, the cut only advances, so an equal count means the same rows.
+            boolean sameRows = stored != null
+                    && stored.deletes != null
+                    && stored.deletes.recordCount() == hiddenRows.getRowCount()
+                    && selection.startMicros() == progress.startMicros()
+                    && !changes.complete();
+            TableFile updated = sameRows
+                    ? stored
+                    : new TableFile(data, hiddenRows.getRowCount() == 0 ? null : base.writeDeletes(data, hiddenRows));
+            return new FileChange(key, stored, updated, pendingTimeMicros);
+        }
     }
 
     private ChunkMetadata readFooter(String key, long sizeBytes) {

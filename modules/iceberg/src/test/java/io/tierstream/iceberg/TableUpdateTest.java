@@ -122,13 +122,15 @@ class TableUpdateTest {
         commit(BASE_MICROS + 4, Map.of(3L, 0L), Set.of("c"), Map.of());
 
         long hiddenCount = (long) expiredSliceCount * sliceRowCount + 3;
-        DeleteFile deletes =
-                planTasks(loadTable(), Expressions.alwaysTrue()).getFirst().deletes().getFirst();
+        DeleteFile deletes = planTasks(loadTable(), Expressions.alwaysTrue())
+                .getFirst()
+                .deletes()
+                .getFirst();
         assertThat(deletes.recordCount()).isEqualTo(hiddenCount);
         try (var connection = DriverManager.getConnection("jdbc:duckdb:;autoinstall_known_extensions=false");
                 var statement = connection.createStatement();
-                var result = statement.executeQuery("SELECT count(*), sum(pos)::BIGINT FROM read_parquet('%s')"
-                        .formatted(exportFile(deletes)))) {
+                var result = statement.executeQuery(
+                        "SELECT count(*), sum(pos)::BIGINT FROM read_parquet('%s')".formatted(exportFile(deletes)))) {
             assertThat(result.next()).isTrue();
             assertThat(result.getLong(1)).isEqualTo(hiddenCount);
             // The last slice is sorted by key, so its first three events are its rows 0, 2 and 4.

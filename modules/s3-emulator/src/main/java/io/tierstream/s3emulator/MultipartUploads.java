@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -151,6 +152,7 @@ final class MultipartUploads {
                 fields.getOrDefault("PartNumber", List.of()),
                 fields.getOrDefault("ETag", List.of()));
         Path file = objects.createUploadPath();
+        StoredObject object;
         try (FileChannel channel = FileChannel.open(file, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
             for (Part part : parts) {
                 readPart(part, buffer -> {
@@ -160,6 +162,7 @@ final class MultipartUploads {
                     channel.force(false);
                 });
             }
+            object = StoredObject.fromAttributes(request.key(), Files.readAttributes(file, BasicFileAttributes.class));
             objects.commitUpload(file, request.bucket(), request.key(), false);
         } finally {
             Files.deleteIfExists(file);
@@ -168,6 +171,7 @@ final class MultipartUploads {
         counter.recordTransfer(0);
         return new XmlWriter("CompleteMultipartUploadResult")
                 .addElement("Key", request.key())
+                .addElement("ETag", object.getEntityTag())
                 .toResponse(HttpResponseStatus.OK);
     }
 

@@ -58,11 +58,16 @@ final class BucketLayout {
     }
 
     private static CompletableFuture<Void> checkUnused(ObjectStore bucket) {
-        return bucket.listKeys("", "").thenAccept(keys -> {
-            if (!keys.stream().allMatch(MARKER_KEY::equals)) {
-                throw createMismatch(bucket.getUrl("") + " already has objects");
-            }
-        });
+        // A page may end right after the marker.
+        return bucket.listKeys("", "")
+                .thenCompose(keys -> keys.equals(List.of(MARKER_KEY))
+                        ? bucket.listKeys("", MARKER_KEY)
+                        : CompletableFuture.completedFuture(keys))
+                .thenAccept(keys -> {
+                    if (!keys.isEmpty()) {
+                        throw createMismatch(bucket.getUrl("") + " already has objects");
+                    }
+                });
     }
 
     private CompletableFuture<String> readMarker(int index) {

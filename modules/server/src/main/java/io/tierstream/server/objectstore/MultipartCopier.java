@@ -1,5 +1,7 @@
 package io.tierstream.server.objectstore;
 
+import static io.tierstream.server.objectstore.S3ObjectStore.requireField;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tierstream.client.cluster.Futures;
@@ -51,13 +53,17 @@ final class MultipartCopier {
         if (remainingReadBackCount.getAndUpdate(count -> Math.max(0, count - 1)) > 0) {
             return copyParts(key, ranges, suffix, false).thenCompose(_ -> verifyObject(key, ranges, suffix));
         }
-        return copyParts(key, ranges, suffix, true).exceptionallyCompose(failure -> {
-            if (!isChecksumRefusal(Completions.unwrapFailure(failure))) {
-                return CompletableFuture.failedFuture(failure);
-            }
-            remainingReadBackCount.set(COPIES_PER_REFUSAL);
-            return composeObject(key, ranges, suffix);
-        });
+        long sizeBytes = ranges.stream().mapToLong(ObjectRange::length).sum() + suffix.length;
+        // The caller drops the sources, which are the only other copy.
+        return copyParts(key, ranges, suffix, true)
+                .thenCompose(_ -> store.verifySize(key, sizeBytes))
+                .exceptionallyCompose(failure -> {
+                    if (!isChecksumRefusal(Completions.unwrapFailure(failure))) {
+                        return CompletableFuture.failedFuture(failure);
+                    }
+                    remainingReadBackCount.set(COPIES_PER_REFUSAL);
+                    return composeObject(key, ranges, suffix);
+                });
     }
 
     /** Aborts the incomplete uploads whose keys pass {@code keyFilter}. MinIO lists none for a prefix, so it lists all. */
@@ -76,7 +82,7 @@ final class MultipartCopier {
                                 .filter(upload -> keyFilter.test(upload.key()))
                                 .map(upload -> abortUpload(upload.key(), upload.uploadId()))
                                 .toList())
-                        .thenCompose(_ -> Boolean.TRUE.equals(page.isTruncated())
+                        .thenCompose(_ -> requireField("IsTruncated", page.isTruncated())
                                 ? abortUploadsAfter(keyFilter, page.nextKeyMarker(), page.nextUploadIdMarker())
                                 : CompletableFuture.completedFuture(null)));
     }
@@ -89,7 +95,7 @@ final class MultipartCopier {
                         client -> client.createMultipartUpload(request -> request.bucket(bucket)
                                 .key(key)
                                 .checksumAlgorithm(partChecksums ? ChecksumAlgorithm.CRC32_C : null)))
-                .thenApply(response -> new Upload(key, response.uploadId(), partChecksums))
+                .thenApply(response -> new Upload(key, requireField("UploadId", response.uploadId()), partChecksums))
                 .thenCompose(upload -> Futures.collectResults(ObjectRange.startRequests(
                                 ranges.size() + 1,
                                 index -> index < ranges.size()
@@ -114,7 +120,8 @@ final class MultipartCopier {
                                 .uploadId(upload.id)
                                 .partNumber(partNumber)))
                 .thenApply(response -> {
-                    CopyPartResult result = response.copyPartResult();
+                    CopyPartResult result = requireField("CopyPartResult", response.copyPartResult());
+                    String entityTag = requireField("ETag", result.eTag());
                     String checksum = upload.partChecksums ? result.checksumCRC32C() : null;
                     if (checksum != null) {
                         range.verifyChecksum(ByteBuffer.wrap(Base64.getDecoder().decode(checksum))
@@ -125,7 +132,7 @@ final class MultipartCopier {
                                 "the response to UploadPartCopy has no ChecksumCRC32C",
                                 new UnsupportedOperationException());
                     }
-                    return describePart(partNumber, result.eTag(), checksum);
+                    return describePart(partNumber, entityTag, checksum);
                 });
     }
 
@@ -145,9 +152,10 @@ final class MultipartCopier {
                                         .partNumber(partNumber)
                                         .checksumCRC32C(checksum),
                                 new UploadBody(Unpooled.wrappedBuffer(content), PIECE_BYTES)))
-                .thenApply(response -> describePart(partNumber, response.eTag(), checksum));
+                .thenApply(response -> describePart(partNumber, requireField("ETag", response.eTag()), checksum));
     }
 
+    /** S3 sends status 200 before it assembles the object, so only the body confirms it. */
     private CompletableFuture<Void> completeUpload(Upload upload, List<CompletedPart> parts) {
         return store.submitRequest(
                 "CompleteMultipartUpload",
@@ -156,7 +164,7 @@ final class MultipartCopier {
                                 .key(upload.key)
                                 .uploadId(upload.id)
                                 .multipartUpload(completed -> completed.parts(parts)))
-                        .thenAccept(_ -> {}));
+                        .thenAccept(response -> requireField("ETag", response.eTag())));
     }
 
     private CompletableFuture<Void> abortUpload(String key, String uploadId) {

@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
 import java.nio.ByteBuffer;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.async.AsyncResponseTransformer;
@@ -43,7 +44,10 @@ final class RangeDownload implements AsyncResponseTransformer<GetObjectResponse,
     @Override
     public void onResponse(GetObjectResponse response) {
         String contentRange = response.contentRange();
-        if (contentRange == null || !contentRange.startsWith("bytes " + byteRange + "/")) {
+        if (contentRange == null && Objects.requireNonNullElse(response.contentLength(), 0L) == 0) {
+            result.completeExceptionally(
+                    new TierstreamException(ErrorCode.UNAVAILABLE, "the response has no Content-Range and no content"));
+        } else if (contentRange == null || !contentRange.startsWith("bytes " + byteRange + "/")) {
             result.completeExceptionally(new TierstreamException(
                     ErrorCode.DATA_CORRUPT,
                     "Content-Range=%s is not the requested range %s".formatted(contentRange, byteRange)));

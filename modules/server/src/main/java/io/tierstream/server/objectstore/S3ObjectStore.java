@@ -33,7 +33,6 @@ import software.amazon.awssdk.core.async.AsyncResponseTransformer;
 import software.amazon.awssdk.core.exception.ApiCallTimeoutException;
 import software.amazon.awssdk.services.s3.S3AsyncClient;
 import software.amazon.awssdk.services.s3.model.DeletedObject;
-import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.services.s3.model.S3Error;
@@ -46,6 +45,9 @@ import software.amazon.awssdk.services.s3.model.S3Object;
  * <p>Each call makes one attempt and fails only with a {@link TierstreamException}: {@code OBJECT_NOT_FOUND},
  * {@code DATA_CORRUPT} for a range that ends after the object, {@code TIMEOUT}, {@code CLOSED}, and otherwise
  * {@code UNAVAILABLE}. Checksums and signatures are computed on this store's threads, never on the caller's.
+ *
+ * <p>The SDK reports success for a response with status 200 whose body is empty, or chunked and cut off. So a response counts
+ * only if it has a field that proves its result.
  */
 public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(S3ObjectStore.class);
@@ -113,7 +115,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
                                         .ifNoneMatch(ifNoneMatch)
                                         .checksumCRC32C(body.computeChecksum()),
                                 body)
-                        .thenAccept(_ -> {}),
+                        .thenAccept(response -> requireField("ETag", response.eTag())),
                 succeeded -> {
                     if (System.nanoTime() - startNanos > fastUploadNanos) {
                         partBytes = SLOW_PART_BYTES;
@@ -154,7 +156,33 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
                 key,
                 client -> client.getObject(
                                 request -> request.bucket(bucket).key(key), AsyncResponseTransformer.toBytes())
-                        .thenApply(response -> Unpooled.wrappedBuffer(response.asByteArrayUnsafe())));
+                        .thenCompose(response -> {
+                            byte[] content = response.asByteArrayUnsafe();
+                            // The SDK compares the content with Content-Length, if the response has one.
+                            return (content.length > 0 && response.response().contentLength() != null
+                                            ? CompletableFuture.completedFuture(null)
+                                            : verifySize(key, content.length))
+                                    .thenApply(_ -> Unpooled.wrappedBuffer(content));
+                        }));
+    }
+
+    /** Fails unless the object exists and has {@code expectedBytes}. */
+    CompletableFuture<Void> verifySize(String key, long expectedBytes) {
+        return getObjectSize(key).thenAccept(sizeBytes -> {
+            if (sizeBytes != expectedBytes) {
+                throw new TierstreamException(
+                        ErrorCode.UNAVAILABLE,
+                        "%s has %d bytes, but %d were transferred".formatted(getUrl(key), sizeBytes, expectedBytes));
+            }
+        });
+    }
+
+    /** Returns {@code value}, the field {@code name} of a response, or fails if the response lacks it. */
+    static <T> T requireField(String name, @Nullable T value) {
+        if (value == null || value.equals("")) {
+            throw new TierstreamException(ErrorCode.UNAVAILABLE, "the response is incomplete: it has no " + name);
+        }
+        return value;
     }
 
     @Override
@@ -163,7 +191,21 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
                 "HEAD",
                 key,
                 client -> client.headObject(request -> request.bucket(bucket).key(key))
-                        .thenApply(HeadObjectResponse::contentLength));
+                        .thenApply(response -> {
+                            requireField("ETag", response.eTag());
+                            return requireField("Content-Length", response.contentLength());
+                        })
+                        .exceptionallyCompose(failure -> getErrorCode(failure) == ErrorCode.OBJECT_NOT_FOUND
+                                ? confirmAbsence(key)
+                                : CompletableFuture.failedFuture(failure)));
+    }
+
+    /** Always fails. A response to HEAD has no error code, so its status 404 may also be of a missing bucket or a gateway. */
+    private CompletableFuture<Long> confirmAbsence(String key) {
+        return getRange(key, 0, 1).thenApply(content -> {
+            content.release();
+            throw new TierstreamException(ErrorCode.UNAVAILABLE, "the status is 404, but GET finds the object");
+        });
     }
 
     @Override
@@ -238,7 +280,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
                         .startAfter(startAfter.isEmpty() ? null : startAfter)
                         .continuationToken(continuationToken.isEmpty() ? null : continuationToken))
                 .thenCompose(page -> {
-                    if (!page.contents().isEmpty() || !Boolean.TRUE.equals(page.isTruncated())) {
+                    if (!page.contents().isEmpty() || !requireField("IsTruncated", page.isTruncated())) {
                         return CompletableFuture.completedFuture(
                                 page.contents().stream().map(S3Object::key).toList());
                     }

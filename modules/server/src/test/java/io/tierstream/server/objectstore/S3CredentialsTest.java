@@ -269,7 +269,9 @@ class S3CredentialsTest {
         if (!forBucket) {
             issuerRelease.join();
         }
-        String bucketResponse = body.isEmpty() ? "<ListBucketResult/>" : "<DeleteResult/>";
+        String bucketResponse = body.isEmpty()
+                ? "<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>"
+                : "<DeleteResult/>";
         byte[] response = (forBucket ? bucketResponse : createIssuerResponse(path)).getBytes(UTF_8);
         exchange.sendResponseHeaders(forBucket ? 200 : issuerStatus, response.length);
         exchange.getResponseBody().write(response);
