@@ -41,6 +41,8 @@ class RestoreTest {
             scenario.scaleStream(STREAM_NAME);
         }
         scenario.world.runFor(Duration.ofSeconds(1));
+        scenario.appendEvents(STREAM_NAME); // The start passes a mark only if an expired event follows it.
+        scenario.world.runFor(Duration.ofMillis(100));
         scenario.truncateStream(STREAM_NAME);
 
         assertFirstKeySurvivesWithOneCurrentManifest(scenario);

@@ -14,8 +14,10 @@ import io.tierstream.protocol.message.RetentionMessage.FoundLineageMark;
 import io.tierstream.protocol.message.RetentionMessage.GetRetentionReport;
 import io.tierstream.protocol.message.RetentionMessage.RetentionReport;
 import io.tierstream.protocol.message.RetentionMessage.StoredInterval;
+import io.tierstream.protocol.message.RetentionMessage.StreamUsage;
 import io.tierstream.protocol.model.ClusterView.Ownership;
 import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.LineageMark;
 import io.tierstream.protocol.model.ProblemCode;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.StreamInfo;
@@ -28,12 +30,17 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Advances the starts of streams, by their retention settings and on request, for one leadership. Confined to its event
@@ -48,6 +55,11 @@ public final class RetentionManager {
     private static final long ROUND_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long POLL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long MARK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    /** For the measurement before a requested truncation, which takes effect without the object store too. */
+    private static final long REQUEST_MEASURE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private static final long BACKGROUND_MEASURE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
     private static final int STREAMS_PER_ROUND = 1000;
 
     /** A requested time that is ahead of the cluster's by at most this much is waited for. */
@@ -65,6 +77,17 @@ public final class RetentionManager {
     private final ContainerClient containers;
     private final Proposer proposer;
     private final Map<Integer, Long> minAppendTimesByContainer = new HashMap<>();
+    private final StreamMeter meter;
+    private final Map<Long, SizeBoundSearch> sizeSearchesByStream = new HashMap<>();
+
+    /** For streams with events on both sides of the clock's origin, the last append time before it, once requested. */
+    private final Map<Long, Long> lastTimesBeforeOrigin = new HashMap<>();
+
+    /** The ids of the streams whose start a limit is advancing. The two limits do not wait for each other. */
+    private final Set<Long> advancingByAge = new HashSet<>();
+
+    private final Set<Long> advancingBySize = new HashSet<>();
+
     private long clusterTimeMicros;
     private long delayEndNanos;
     private String lastExaminedName = "";
@@ -79,6 +102,7 @@ public final class RetentionManager {
         this.delayProblem = loop.getProblemRegistry().createReporter(ProblemCode.RETENTION_DELAYED);
         this.containers = containers;
         this.proposer = proposer;
+        this.meter = new StreamMeter(containers);
         loop.schedule(ROUND_INTERVAL_NANOS, this::runRound);
     }
 
@@ -88,7 +112,7 @@ public final class RetentionManager {
      */
     public void truncateStream(StreamState stream, long beforeMicros, Consumer<Message> callback) {
         if (beforeMicros <= getMinAppendTime(stream)) {
-            advanceStart(stream, beforeMicros, false, callback);
+            advanceStart(stream, beforeMicros, null, callback);
             return;
         }
         long nowMicros = clock.getTimeMicros();
@@ -141,6 +165,9 @@ public final class RetentionManager {
         }
         if (!streams.hasNext()) {
             lastExaminedName = "";
+            Predicate<Long> isDeleted = streamId -> state.getStreams().findStream(streamId) == null;
+            sizeSearchesByStream.keySet().removeIf(isDeleted);
+            lastTimesBeforeOrigin.keySet().removeIf(isDeleted);
         }
         return selected;
     }
@@ -180,33 +207,64 @@ public final class RetentionManager {
 
     /** A missing report only makes a stream look smaller, so that more of it is kept. */
     private void applyPolicies(Collection<Message> results) {
-        Map<Long, List<StoredInterval>> intervalsByStream = new TreeMap<>();
+        Map<Long, List<StreamUsage>> usagesByStream = new TreeMap<>();
         for (Message result : results) {
             if (result instanceof RetentionReport report) {
                 report.streams()
-                        .forEach(usage -> intervalsByStream
+                        .forEach(usage -> usagesByStream
                                 .computeIfAbsent(usage.streamId(), _ -> new ArrayList<>())
-                                .addAll(usage.intervals()));
+                                .add(usage));
             }
         }
         ClockState trustedClock = clock.isTrusted() ? state.getClock() : null;
-        intervalsByStream.forEach((streamId, intervals) -> {
+        usagesByStream.forEach((streamId, usages) -> {
             StreamState stream = state.getStreams().findStream(streamId);
             if (stream != null) {
-                long startMicros = stream.getStart().timeMicros();
                 long nowMicros = Math.min(clusterTimeMicros, getMinAppendTime(stream));
-                StreamConfig config = stream.getInfo().config();
-                long newStartMicros = RetentionPolicy.computeStartTime(
-                        config.withRetention(0, config.retentionBytes()), startMicros, nowMicros, intervals);
+                List<StoredInterval> intervals = usages.stream()
+                        .flatMap(usage -> usage.intervals().stream())
+                        .toList();
                 if (trustedClock != null) {
-                    newStartMicros =
-                            Math.max(newStartMicros, computeStartByAge(stream, trustedClock, nowMicros, intervals));
+                    applyLimit(
+                            stream,
+                            computeStartByAge(stream, trustedClock, nowMicros, intervals),
+                            stream.getInfo(),
+                            advancingByAge);
                 }
-                if (newStartMicros > Math.max(startMicros, 0)) {
-                    advanceStart(stream, newStartMicros, true, _ -> {}); // The next round decides again.
-                }
+                applySizeLimit(
+                        stream,
+                        nowMicros,
+                        intervals,
+                        usages.stream().mapToLong(StreamUsage::storedBytes).sum());
             }
         });
+    }
+
+    /** The intervals only propose times. A time becomes the start once the indexes have enough bytes after it. */
+    private void applySizeLimit(StreamState stream, long nowMicros, List<StoredInterval> intervals, long storedBytes) {
+        StreamInfo info = stream.getInfo();
+        long limitBytes = info.config().retentionBytes();
+        if (limitBytes == 0 || storedBytes <= limitBytes) {
+            return;
+        }
+        var input = new SizeBoundSearch.Input(
+                RetentionPolicy.listSizeCandidates(limitBytes, stream.getStart().timeMicros(), nowMicros, intervals),
+                storedBytes,
+                limitBytes);
+        SizeBoundSearch previous = sizeSearchesByStream.get(info.streamId());
+        if (!input.candidatesMicros().isEmpty() && (previous == null || !previous.coversInput(input))) {
+            sizeSearchesByStream.put(
+                    info.streamId(),
+                    new SizeBoundSearch(
+                            meter, stream, input, timeMicros -> applyLimit(stream, timeMicros, info, advancingBySize)));
+        }
+    }
+
+    /** Advances the start to a time that follows from the settings of {@code info}. After a failure, a later round decides again. */
+    private void applyLimit(StreamState stream, long timeMicros, StreamInfo info, Set<Long> busyStreamIds) {
+        if (!closed && timeMicros > Math.max(stream.getStart().timeMicros(), 0) && busyStreamIds.add(info.streamId())) {
+            advanceStart(stream, timeMicros, info.configVersion(), _ -> busyStreamIds.remove(info.streamId()));
+        }
     }
 
     private long computeStartByAge(
@@ -217,7 +275,9 @@ public final class RetentionManager {
         long retentionMicros = TimeUnit.MILLISECONDS.toMicros(config.retentionMillis());
         long cutoffMicros = clockState.excludeTimeBeforeOrigin(
                 clockState.computeAgeCutoff(nowMicros - ClockMessage.TOLERANCE_MICROS, retentionMicros),
-                intervals.stream().mapToLong(StoredInterval::lastMicros));
+                LongStream.concat(
+                        intervals.stream().mapToLong(StoredInterval::lastMicros),
+                        LongStream.of(findLastTimeBeforeOrigin(stream, clockState, intervals))));
         long newStartMicros =
                 RetentionPolicy.computeStartTime(ageLimit, startMicros, cutoffMicros + retentionMicros, intervals);
         long downtimeMicros = getAssumedDowntimeMicros();
@@ -234,6 +294,25 @@ public final class RetentionManager {
         return newStartMicros;
     }
 
+    /** An interval that spans the origin hides the last append time before it. Returns 0 until the indexes have given it. */
+    private long findLastTimeBeforeOrigin(StreamState stream, ClockState clockState, List<StoredInterval> intervals) {
+        long streamId = stream.getInfo().streamId();
+        long limitMicros = clockState.getOriginLimitMicros();
+        if (intervals.stream()
+                        .anyMatch(interval ->
+                                interval.firstMicros() < limitMicros && interval.lastMicros() >= limitMicros)
+                && lastTimesBeforeOrigin.putIfAbsent(streamId, 0L) == null) {
+            meter.measureStream(stream, limitMicros, BACKGROUND_MEASURE_TIMEOUT_NANOS, result -> {
+                if (result.complete()) {
+                    lastTimesBeforeOrigin.put(streamId, Math.max(result.total().lastEarlierMicros(), 0));
+                } else {
+                    lastTimesBeforeOrigin.remove(streamId);
+                }
+            });
+        }
+        return lastTimesBeforeOrigin.getOrDefault(streamId, 0L);
+    }
+
     private long getAssumedDowntimeMicros() {
         ClockState clockState = state.getClock();
         return clockState == null ? 0 : clockState.getAssumedDowntimeMicros();
@@ -247,24 +326,50 @@ public final class RetentionManager {
                 .orElse(0);
     }
 
-    private void advanceStart(StreamState stream, long timeMicros, boolean automatic, Consumer<Message> callback) {
-        StreamInfo info = stream.getInfo();
-        Long configVersion = automatic ? info.configVersion() : null;
-        Consumer<Message> submitter = result -> proposer.submitCommand(
-                new Command.AdvanceStart(
-                        info.streamId(),
-                        timeMicros,
-                        result instanceof FoundLineageMark found ? found.mark() : null,
-                        configVersion),
-                callback);
-        if (stream.hasLineageMarks()) {
+    /** {@code configVersion} is that of the settings from which the time follows, or null for a request. */
+    private void advanceStart(
+            StreamState stream, long timeMicros, @Nullable Long configVersion, Consumer<Message> callback) {
+        long streamId = stream.getInfo().streamId();
+        findStartMark(
+                stream,
+                timeMicros,
+                configVersion == null ? REQUEST_MEASURE_TIMEOUT_NANOS : BACKGROUND_MEASURE_TIMEOUT_NANOS,
+                mark -> proposer.submitCommand(
+                        new Command.AdvanceStart(streamId, timeMicros, mark, configVersion), callback));
+    }
+
+    /**
+     * Finds the latest mark that an event before {@code timeMicros} follows, if any. The ancestors of a later one must stay,
+     * because a reader that has read every expired event can have its position in them.
+     */
+    private void findStartMark(
+            StreamState stream, long timeMicros, long measureTimeoutNanos, Consumer<@Nullable LineageMark> callback) {
+        if (!stream.hasLineageMarks()) {
+            callback.accept(null);
+            return;
+        }
+        meter.measureStream(stream, timeMicros, measureTimeoutNanos, result -> {
+            long lastExpiredMicros = result.total().lastEarlierMicros();
+            if (lastExpiredMicros == Long.MIN_VALUE) {
+                callback.accept(null);
+                return;
+            }
             containers.sendRequest(
                     stream.getHomeContainerId(),
-                    new FindLineageMark(info.streamId(), timeMicros),
+                    new FindLineageMark(stream.getInfo().streamId(), lastExpiredMicros),
                     MARK_TIMEOUT_NANOS,
-                    submitter);
-        } else {
-            submitter.accept(new FoundLineageMark(null));
-        }
+                    found -> callback.accept(
+                            found instanceof FoundLineageMark(LineageMark mark)
+                                            && mark != null
+                                            && isOfLineage(stream, mark)
+                                    ? mark
+                                    : null));
+        });
+    }
+
+    /** A mark with segments that the stream has never had would remove all its segments. */
+    private static boolean isOfLineage(StreamState stream, LineageMark mark) {
+        return stream.getSegments().stream()
+                .anyMatch(segment -> segment.info().segmentId() >= mark.getSegmentIdLimit() - 1);
     }
 }

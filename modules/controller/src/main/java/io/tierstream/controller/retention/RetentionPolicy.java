@@ -16,7 +16,8 @@ final class RetentionPolicy {
     private RetentionPolicy() {}
 
     /**
-     * Returns the new start time, which is {@code startMicros} when no truncation is due.
+     * Returns the new start time, which is {@code startMicros} when no truncation is due. Under a size limit it is only an
+     * estimate, since the intervals have the sizes from before compaction.
      *
      * @param intervals the unexpired, tiered events of all containers
      */
@@ -41,6 +42,19 @@ final class RetentionPolicy {
                     Math.max(newStartMicros, Math.min(findSizeBound(config.retentionBytes(), intervals), nowMicros));
         }
         return newStartMicros;
+    }
+
+    /** Returns the times, in ascending order, of which a size limit can make one the new start time. */
+    static List<Long> listSizeCandidates(
+            long limitBytes, long startMicros, long nowMicros, List<StoredInterval> intervals) {
+        long estimateMicros =
+                computeStartTime(StreamConfig.DEFAULT.withRetention(0, limitBytes), startMicros, nowMicros, intervals);
+        return intervals.stream()
+                .map(interval -> Math.min(interval.lastMicros() + 1, estimateMicros))
+                .filter(timeMicros -> timeMicros > Math.max(startMicros, 0))
+                .distinct()
+                .sorted()
+                .toList();
     }
 
     /** Returns the latest time that frees an interval and leaves whole intervals of at least {@code limitBytes}. */

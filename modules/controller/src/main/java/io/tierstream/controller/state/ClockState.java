@@ -95,13 +95,18 @@ public record ClockState(long version, long timeMicros, List<Step> steps, long o
      * @param appendTimesMicros some append times of the stream; omitting one can only lower the result
      */
     public long excludeTimeBeforeOrigin(long cutoffMicros, LongStream appendTimesMicros) {
-        long limitMicros = originMicros - ClockMessage.TOLERANCE_MICROS; // A store may stamp this much early.
+        long limitMicros = getOriginLimitMicros();
         if (cutoffMicros >= limitMicros) {
             return cutoffMicros;
         }
         return cutoffMicros
                 - limitMicros
                 + appendTimesMicros.filter(time -> time < limitMicros).max().orElse(0);
+    }
+
+    /** Returns the least append time of an event that follows the origin, since a store may stamp slightly early. */
+    public long getOriginLimitMicros() {
+        return originMicros - ClockMessage.TOLERANCE_MICROS;
     }
 
     private int findAssumedDowntime() {

@@ -74,6 +74,8 @@ public final class AccessRules {
             ClockMessage.ClockSample.class,
             RetentionMessage.GetRetentionReport.class,
             RetentionMessage.RetentionReport.class,
+            RetentionMessage.MeasureStream.class,
+            RetentionMessage.StreamMeasurement.class,
             RetentionMessage.ExpireStream.class,
             RetentionMessage.ListMarkedStreams.class,
             RetentionMessage.MarkedStreams.class,

@@ -40,8 +40,34 @@ public sealed interface RetentionMessage extends Message {
     @TypeId(203)
     record RetentionReport(List<StreamUsage> streams) implements RetentionMessage {}
 
-    /** {@code intervals} start with the oldest. Without a size limit they are merged into one. */
-    record StreamUsage(long streamId, List<StoredInterval> intervals) {}
+    /**
+     * A container's part of a stream.
+     *
+     * @param intervals start with the oldest. Without a size limit they are merged into one.
+     * @param storedBytes the present size of the slices in the index
+     */
+    record StreamUsage(long streamId, List<StoredInterval> intervals, long storedBytes) {}
+
+    /** Asks a container about a stream's events on either side of a time. The result is {@link StreamMeasurement}. */
+    @TypeId(583)
+    record MeasureStream(long streamId, long timeMicros) implements RetentionMessage {}
+
+    /**
+     * What the index has on either side of the time of a {@link MeasureStream}.
+     *
+     * @param laterBytes the present size of the slices that start at or after the time
+     * @param lastEarlierMicros the append time of an event before the time, or {@link Long#MIN_VALUE}. It is the last one,
+     *     unless a slice or an untiered run has events on both sides.
+     */
+    @TypeId(584)
+    record StreamMeasurement(long laterBytes, long lastEarlierMicros) implements RetentionMessage {
+        public static final StreamMeasurement EMPTY = new StreamMeasurement(0, Long.MIN_VALUE);
+
+        public StreamMeasurement mergeWith(StreamMeasurement other) {
+            return new StreamMeasurement(
+                    laterBytes + other.laterBytes, Math.max(lastEarlierMicros, other.lastEarlierMicros));
+        }
+    }
 
     /** Slices with append times in [{@code firstMicros}, {@code lastMicros}], and their size when they were tiered. */
     record StoredInterval(long firstMicros, long lastMicros, long storedBytes) {

@@ -178,6 +178,16 @@ public final class Catalog {
                 .thenApply(entries -> entries.stream().map(SliceEntry::slice).toList());
     }
 
+    /** Returns summaries of all live slices of a stream. One with events on both sides of {@code timeMicros} is of one slice. */
+    public CompletableFuture<List<IndexSummary>> partitionSlices(long streamId, long timeMicros) {
+        return context.index()
+                .collectSummaries(
+                        IndexRange.ofStream(streamId),
+                        _ -> true,
+                        summary ->
+                                summary.minFirstTimeMicros() >= timeMicros || summary.maxLastTimeMicros() < timeMicros);
+    }
+
     /** Returns the ids of a stream's segments from {@code fromSegmentId} on, in memory or in the index. */
     public CompletableFuture<List<Long>> listSegmentIds(long streamId, long fromSegmentId) {
         Set<Long> segmentIds = new TreeSet<>();

@@ -73,7 +73,7 @@ public final class ObjectKeys {
         return "data/shared/" + getIncarnationPath(incarnationId) + firstIndex + "-shared.parquet";
     }
 
-    long getOwnerEpoch() {
+    public long getOwnerEpoch() {
         return ownerEpoch;
     }
 

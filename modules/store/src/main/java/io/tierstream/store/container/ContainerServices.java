@@ -110,8 +110,7 @@ final class ContainerServices {
         this.lifecycle = new SegmentLifecycle(context, appendService, readService);
         this.queries = new StreamQueries(context.state());
         this.groupService = new GroupService(context);
-        this.retention =
-                new RetentionService(context, groupService, readService, target.objectStore(), catalog::awaitWritable);
+        this.retention = new RetentionService(context, groupService, readService, target, catalog);
         this.restore = new RestoreService(
                 context, catalog, lifecycle::recreateSegments, groupService, retention, target, clusterId);
     }

@@ -70,12 +70,25 @@ public final class IndexReader {
 
     /** Summarizes the slices of {@code range} whose last event is at or after {@code sinceMicros}. */
     public CompletableFuture<IndexSummary> summarizeSlices(IndexRange range, long sinceMicros) {
-        Predicate<IndexSummary> filter = summary -> summary.maxLastTimeMicros() >= sinceMicros;
+        return collectSummaries(
+                        range,
+                        summary -> summary.maxLastTimeMicros() >= sinceMicros,
+                        summary -> summary.minLastTimeMicros() >= sinceMicros)
+                .thenApply(parts -> parts.stream().reduce(IndexSummary.EMPTY, IndexSummary::combineWith));
+    }
+
+    /**
+     * Returns summaries that together cover the slices of {@code range} that pass {@code filter}, each slice once.
+     *
+     * @param isFinal whether a subtree's summary stands for its slices, so that its page is not read
+     */
+    public CompletableFuture<List<IndexSummary>> collectSummaries(
+            IndexRange range, Predicate<IndexSummary> filter, Predicate<IndexSummary> isFinal) {
         return retryOnNewRoot(() -> {
             List<IndexSummary> parts = new ArrayList<>();
             streamRecentEntries(range, filter).forEach(entry -> parts.add(entry.getSummary()));
             Predicate<PageReference> needsPage = page -> {
-                boolean whole = range.encloses(page) && page.summary().minLastTimeMicros() >= sinceMicros;
+                boolean whole = range.encloses(page) && isFinal.test(page.summary());
                 if (whole) {
                     parts.add(page.summary());
                 }
@@ -83,7 +96,7 @@ public final class IndexReader {
             };
             return new Traversal(range, filter, needsPage, entry -> parts.add(entry.getSummary()))
                     .visitPages(() -> true)
-                    .thenApply(_ -> parts.stream().reduce(IndexSummary.EMPTY, IndexSummary::combineWith));
+                    .thenApply(_ -> parts);
         });
     }
 

@@ -9,28 +9,35 @@ import io.tierstream.protocol.message.RetentionMessage.FindLineageMark;
 import io.tierstream.protocol.message.RetentionMessage.FoundLineageMark;
 import io.tierstream.protocol.message.RetentionMessage.GetRetentionReport;
 import io.tierstream.protocol.message.RetentionMessage.ListMarkedStreams;
+import io.tierstream.protocol.message.RetentionMessage.MeasureStream;
 import io.tierstream.protocol.message.RetentionMessage.RetentionReport;
 import io.tierstream.protocol.message.RetentionMessage.SaveLineageMark;
 import io.tierstream.protocol.message.RetentionMessage.StoredInterval;
+import io.tierstream.protocol.message.RetentionMessage.StreamMeasurement;
 import io.tierstream.protocol.message.RetentionMessage.StreamUsage;
 import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.Generations;
 import io.tierstream.protocol.model.LineageMark;
-import io.tierstream.protocol.runtime.ObjectStore;
+import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.runtime.Timer;
+import io.tierstream.store.catalog.Catalog;
 import io.tierstream.store.group.GroupService;
+import io.tierstream.store.index.IndexSummary;
 import io.tierstream.store.log.ContainerContext;
 import io.tierstream.store.read.ReadService;
 import io.tierstream.store.state.RetentionRecord;
 import io.tierstream.store.state.RetentionState;
+import io.tierstream.store.state.Run;
 import io.tierstream.store.state.StoreRecord;
 import io.tierstream.store.state.StoreRecord.AppendTimeAdvanced;
 import io.tierstream.store.state.StoredStream;
+import io.tierstream.store.tiering.TieringTarget;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,20 +50,22 @@ public final class RetentionService {
     private final GroupService groupService;
     private final ReadService readService;
     private final LineageArchive archive;
-    private final Supplier<CompletableFuture<Void>> writePermission;
+    private final Catalog catalog;
+    private final long generation;
     private final RetentionState retention;
 
     public RetentionService(
             ContainerContext context,
             GroupService groupService,
             ReadService readService,
-            ObjectStore objectStore,
-            Supplier<CompletableFuture<Void>> writePermission) {
-        this.writePermission = writePermission;
+            TieringTarget target,
+            Catalog catalog) {
+        this.catalog = catalog;
+        this.generation = Generations.getGeneration(target.keys().getOwnerEpoch());
         this.context = context;
         this.groupService = groupService;
         this.readService = readService;
-        this.archive = new LineageArchive(objectStore);
+        this.archive = new LineageArchive(target.objectStore());
         this.retention = context.state().getRetention();
     }
 
@@ -64,6 +73,7 @@ public final class RetentionService {
     public static boolean isMarkRequest(Message request) {
         return request instanceof SaveLineageMark
                 || request instanceof FindLineageMark
+                || request instanceof MeasureStream
                 || request instanceof DeleteLineageMarks
                 || request instanceof ListMarkedStreams;
     }
@@ -71,19 +81,19 @@ public final class RetentionService {
     public void handleMarkRequest(Message request, Consumer<Message> sender) {
         switch (request) {
             case FindLineageMark(long streamId, long timeMicros) -> findMark(streamId, timeMicros, sender);
+            case MeasureStream(long streamId, long timeMicros) ->
+                sendOutcome(measureStream(streamId, timeMicros), sender);
             case SaveLineageMark(long streamId, LineageMark mark)
             when context.state().findLiveStream(streamId) != null
                     && mark.getSegmentIdLimit() > retention.getStart(streamId).getSegmentIdLimit() ->
                 sendOutcome(
-                        writePermission
-                                .get()
+                        catalog.awaitWritable()
                                 .thenCompose(_ -> archive.saveMark(streamId, mark))
                                 .thenApply(_ -> new Success()),
                         sender);
             case DeleteLineageMarks delete ->
                 sendOutcome(
-                        writePermission
-                                .get()
+                        catalog.awaitWritable()
                                 .thenCompose(_ -> archive.deleteMarks(delete, getDeletionStartKey(delete)))
                                 .thenApply(_ -> new Success()),
                         sender);
@@ -92,12 +102,13 @@ public final class RetentionService {
         }
     }
 
+    /** Reports no stream until the bucket is known to be this cluster's, so that nothing expires during a salvage. */
     public RetentionReport createReport(GetRetentionReport request) {
         if (request.minAppendTimeMicros() > context.state().getMinAppendTimeMicros()) {
             context.writer().appendRecord(new AppendTimeAdvanced(request.minAppendTimeMicros()));
         }
         List<StreamUsage> usages = new ArrayList<>();
-        for (long streamId : request.streamIds()) {
+        for (long streamId : catalog.awaitOpened().isDone() ? request.streamIds() : List.<Long>of()) {
             StoredStream stream = context.state().findLiveStream(streamId);
             List<StoredInterval> intervals = stream == null ? List.of() : retention.getIntervals(streamId);
             if (stream != null && !intervals.isEmpty()) {
@@ -106,7 +117,8 @@ public final class RetentionService {
                         stream.getInfo().config().retentionBytes() > 0
                                 ? intervals
                                 : intervals.stream().reduce(StoredInterval::mergeWith).stream()
-                                        .toList()));
+                                        .toList(),
+                        stream.getSliceTotals().storedBytes()));
             }
         }
         return new RetentionReport(usages);
@@ -148,19 +160,60 @@ public final class RetentionService {
         return startMicros > 0 ? LineageArchive.getTimePrefix(request.streamId(), startMicros) : "";
     }
 
-    /** Recent events stay readable by time while the object store is down, through the whole lineage. */
+    /** Fails while the index still has the slices that a restore has discarded. */
+    private CompletableFuture<StreamMeasurement> measureStream(long streamId, long timeMicros) {
+        StoredStream stream = context.state().findLiveStream(streamId);
+        if (stream == null) {
+            return CompletableFuture.completedFuture(StreamMeasurement.EMPTY);
+        }
+        if (!stream.getPendingRemovals().isEmpty()
+                && !retention.getDiscardedSegmentIds(streamId).isEmpty()) {
+            throw new TierstreamException(
+                    ErrorCode.UNAVAILABLE, "segments of streamId=%d are being removed".formatted(streamId));
+        }
+        long lastUntieredMicros = stream.getUnfinishedSegments().stream()
+                .flatMap(segment -> segment.getRuns().stream())
+                .mapToLong(Run::getLastAppendTimeMicros)
+                .filter(lastMicros -> lastMicros < timeMicros)
+                .max()
+                .orElse(Long.MIN_VALUE);
+        return catalog.partitionSlices(streamId, timeMicros)
+                .thenApply(parts -> parts.stream()
+                        .map(part -> measurePart(part, timeMicros))
+                        .reduce(new StreamMeasurement(0, lastUntieredMicros), StreamMeasurement::mergeWith));
+    }
+
+    private static StreamMeasurement measurePart(IndexSummary part, long timeMicros) {
+        if (part.minFirstTimeMicros() >= timeMicros) {
+            return new StreamMeasurement(part.storedBytes(), Long.MIN_VALUE);
+        }
+        return new StreamMeasurement(
+                0, part.maxLastTimeMicros() < timeMicros ? part.maxLastTimeMicros() : part.minFirstTimeMicros());
+    }
+
+    /**
+     * Answers without a mark if the object store is slow, or if the bucket may have the marks of another history: those of
+     * a restored cluster, or those that this cluster wrote before a rollback of its data directories.
+     */
     private void findMark(long streamId, long timeMicros, Consumer<Message> sender) {
         var result = new CompletableFuture<FoundLineageMark>();
         Timer timer = context.loop().schedule(FIND_TIMEOUT_NANOS, () -> result.complete(new FoundLineageMark(null)));
         var _ = result.thenAccept(sender);
-        var _ = archive.findMark(streamId, timeMicros)
+        var _ = catalog.awaitWritable()
+                .thenCompose(_ -> archive.findMark(streamId, timeMicros))
                 .whenComplete((found, error) -> context.loop().execute(() -> {
                     timer.cancel();
                     if (error != null) {
                         LOGGER.warn("Seeking in streamId={} without a lineage mark: {}", streamId, error.getMessage());
                     }
-                    result.complete(error == null ? found : new FoundLineageMark(null));
+                    result.complete(
+                            error == null && !isOfLaterGeneration(found.mark()) ? found : new FoundLineageMark(null));
                 }));
+    }
+
+    /** A running node learns of a restore only at its next reading of the owner record. */
+    private boolean isOfLaterGeneration(@Nullable LineageMark mark) {
+        return mark != null && Generations.getGeneration(mark.getSegmentIdLimit() - 1) > generation;
     }
 
     private void sendOutcome(CompletableFuture<? extends Message> operation, Consumer<Message> sender) {

@@ -5,8 +5,9 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The stored size of a stream's unexpired slices in one container, by append time. The number of intervals is bounded, and
- * they grow with age, so the size of the events after any time is known to within a fraction of itself.
+ * The size that a stream's unexpired slices in one container had when they were tiered, by append time. The number of
+ * intervals is bounded, and they grow with age. Compaction and restores do not change it, so it only proposes the times at
+ * which a size limit measures the index.
  */
 public record SizeHistogram(List<StoredInterval> intervals) {
     private static final int MAX_INTERVALS = 64;

@@ -1,0 +1,82 @@
+package io.tierstream.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierstream.client.Event;
+import io.tierstream.client.StreamDescription;
+import io.tierstream.client.StreamUpdate;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The limits of a stream follow what the index holds after compactions and restores. */
+class RetentionLimitTest {
+    private static final String STREAM_NAME = "fleet";
+
+    private final RestoreScenario scenario = new RestoreScenario(1, Duration.ofSeconds(1), 3);
+
+    @BeforeEach
+    void createStream() {
+        scenario.createStream(STREAM_NAME, 6);
+    }
+
+    @Test
+    void sizeLimitAboveTheCompactedSizeExpiresNothing() {
+        appendWindows(100);
+        List<Event> events = scenario.readEvents(STREAM_NAME);
+
+        setLimits(0, describeStream().storedBytes() + 1);
+        scenario.world.runFor(Duration.ofSeconds(20));
+
+        assertThat(scenario.readEvents(STREAM_NAME)).hasSameSizeAs(events);
+    }
+
+    @Test
+    void sizeLimitBelowTheCompactedSizeKeepsAtLeastTheLimit() {
+        appendWindows(100);
+        long storedBytes = describeStream().storedBytes();
+
+        setLimits(0, storedBytes / 2);
+        scenario.world.runFor(Duration.ofSeconds(30));
+
+        assertThat(describeStream().storedBytes()).isBetween(storedBytes / 2, storedBytes * 3 / 4);
+    }
+
+    @Test
+    void ageLimitContinuesAfterARestoreOfAStreamThatIsStillWritten() {
+        Instant firstTime = scenario.getWallTime();
+        appendWindows(100);
+        Duration retention = Duration.between(firstTime, scenario.getWallTime()).plusSeconds(10);
+        setLimits(retention.toMillis(), 0);
+        scenario.awaitResult(scenario.getAdmin().flushStream(STREAM_NAME));
+        scenario.replaceCluster(3);
+        scenario.restoreCluster();
+
+        appendWindows(60);
+
+        assertThat(describeStream().startTime()).isNotNull();
+        assertThat(Objects.requireNonNull(describeStream().startTime()))
+                .isBetween(firstTime.plusSeconds(10), scenario.getWallTime().minus(retention));
+    }
+
+    /** Tiers {@code windowCount} windows with one event in each segment, and waits for their compaction. */
+    private void appendWindows(int windowCount) {
+        for (int count = 0; count < windowCount; count++) {
+            scenario.appendEvents(STREAM_NAME);
+            scenario.world.runFor(Duration.ofMillis(500));
+        }
+        scenario.world.runFor(Duration.ofSeconds(8));
+    }
+
+    private void setLimits(long retentionMillis, long retentionBytes) {
+        scenario.awaitResult(scenario.getAdmin()
+                .updateStream(STREAM_NAME, new StreamUpdate(null, retentionMillis, null, retentionBytes, null)));
+    }
+
+    private StreamDescription describeStream() {
+        return scenario.awaitResult(scenario.getAdmin().describeStream(STREAM_NAME));
+    }
+}
