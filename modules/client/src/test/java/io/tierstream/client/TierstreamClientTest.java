@@ -209,6 +209,28 @@ class TierstreamClientTest {
     }
 
     @Test
+    void completesEveryEventAfterACallbacksError() {
+        var callCount = new AtomicLong();
+        try (EventWriter writer = client.createWriter(STREAM)) {
+            for (int index = 0; index < 100; index++) {
+                writer.append(
+                        null,
+                        VALUE,
+                        (context, error) -> {
+                            callCount.addAndGet(error == null ? 1 : 0);
+                            if (context == 50) {
+                                throw new AssertionError("an expected error from a test's callback");
+                            }
+                        },
+                        index);
+            }
+        }
+
+        assertThat(callCount).hasValue(100);
+        assertThat(readAll()).hasSize(100);
+    }
+
+    @Test
     void throwsTheFailureOfAWriterFromEveryLaterCall() {
         changeCluster(() -> segment.refusalCode = ErrorCode.SESSION_SUPERSEDED);
         EventWriter writer = client.createWriter(STREAM);

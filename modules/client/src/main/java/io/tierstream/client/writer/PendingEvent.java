@@ -90,7 +90,7 @@ public final class PendingEvent {
         next = null; // A dead event in the old generation would otherwise keep all later ones alive.
         try {
             callback.onComplete(context, error);
-        } catch (RuntimeException exception) {
+        } catch (Throwable exception) { // Other JVM languages throw checked exceptions, and tests throw errors.
             LOGGER.warn("The append callback for sequence={} threw an exception", sequence, exception);
         }
     }
