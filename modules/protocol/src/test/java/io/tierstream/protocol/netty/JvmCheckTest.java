@@ -1,5 +1,10 @@
 package io.tierstream.protocol.netty;
 
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import java.nio.file.Path;
+import static org.assertj.core.api.Assertions.assertThat;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,6 +19,32 @@ class JvmCheckTest {
 
         assertThatThrownBy(() -> JvmCheck.checkJvm(version, () -> true)).hasMessageContainingAll(text, "25.0.3");
         assertThatNoException().isThrownBy(() -> JvmCheck.checkJvm(version, () -> false));
+    }
+
+    @Test
+    void refusesAJvmThatCannotExtractZstd(@TempDir Path directory) throws Exception {
+        Path absentDirectory = directory.resolve("absent");
+        Process process = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-Djava.io.tmpdir=" + absentDirectory,
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        CheckedProgram.class.getName())
+                .redirectErrorStream(true)
+                .start();
+
+        assertThat(process.getInputStream().readAllBytes())
+                .asString(UTF_8)
+                .contains("TierstreamException", "set java.io.tmpdir=" + absentDirectory);
+        assertThat(process.waitFor()).isEqualTo(1);
+    }
+
+    public static final class CheckedProgram {
+        private CheckedProgram() {}
+
+        public static void main(String[] arguments) {
+            JvmCheck.checkRunningJvm();
+        }
     }
 
     @ParameterizedTest
