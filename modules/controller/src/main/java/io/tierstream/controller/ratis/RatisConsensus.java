@@ -362,6 +362,8 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
                     recovery.recordState(state);
                 } else if (result instanceof BarrierCommitted(long term, long index)) {
                     recovery.recordBarrier(TermIndex.valueOf(term, index));
+                } else if (method == RaftMethod.GET_VOTER_STATE) {
+                    recovery.recordSilence(address);
                 }
             });
         }

@@ -1,5 +1,6 @@
 package io.tierstream.controller.ratis;
 
+import java.util.TreeSet;
 import io.tierstream.protocol.message.ControllerMessage.VoterState;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.RaftVoter;
@@ -40,6 +41,10 @@ final class VoterRecovery {
     private final List<RaftVoter> configuredVoters;
     private final Map<Integer, VoterState> answers = new TreeMap<>();
     private final Set<Integer> lostIds = new HashSet<>();
+
+    /** The voters that have answered, but not the latest query. */
+    private final Set<Integer> unreachableIds = new TreeSet<>();
+
     private @Nullable TermIndex boundingEntry;
     private TermIndex barrierEntry = NO_ENTRY;
     private long boundingTerm;
@@ -53,6 +58,17 @@ final class VoterRecovery {
     /** Records the state of a voter, this one included, as read after this process started. */
     synchronized void recordState(VoterState state) {
         answers.put(state.nodeId(), state);
+        unreachableIds.remove(state.nodeId());
+        evaluateAnswers();
+    }
+
+    /** Records that a query to {@code address} has failed. The voter's earlier answer counts until it is declared lost. */
+    synchronized void recordSilence(Address address) {
+        for (RaftVoter voter : getAllVoters()) {
+            if (voter.address().equals(address) && voter.nodeId() != nodeId && answers.containsKey(voter.nodeId())) {
+                unreachableIds.add(voter.nodeId());
+            }
+        }
         evaluateAnswers();
     }
 
@@ -132,7 +148,7 @@ final class VoterRecovery {
             return "controller voter %d is expected at the Raft address %s; to move it, run 'tierstream cluster change-voters' with --remove %d, then with --add %d"
                     .formatted(nodeId, committedAddress.get(), nodeId, nodeId);
         }
-        if (boundingEntry != null) {
+        if (boundingEntry != null && !isBoundUnreachable(boundingEntry)) {
             return "controller voter %d needs a leader, from which it catches up to log index %d"
                     .formatted(nodeId, boundingEntry.getIndex());
         }
@@ -140,13 +156,25 @@ final class VoterRecovery {
             return "controller voter %d has found no log, and nodes %s have other controller.voters; make the settings equal to found a cluster, or list a current voter to join one"
                     .formatted(nodeId, findDisagreeingIds());
         }
-        List<Integer> silentIds = findSilentIds(voters);
+        List<Integer> silentIds = boundingEntry != null ? findUndeclaredIds() : findSilentIds(voters);
         String resolution = "run 'tierstream cluster declare-lost NODE_ID' for each, which can lose recent metadata";
         return silentIds.isEmpty()
                 ? "controller voters %s have empty disks; restore them, or %s"
                         .formatted(findEmptyIds(voters), resolution)
                 : "controller voter %d has started and cannot vote until voters %s answer; if they never will, %s"
                         .formatted(nodeId, silentIds, resolution);
+    }
+
+    /** Returns whether only voters that no longer answer can supply {@code bound}. */
+    private boolean isBoundUnreachable(TermIndex bound) {
+        return !recovered && !findUndeclaredIds().isEmpty()
+                && findAnswers(getAllVoters())
+                        .filter(state -> !unreachableIds.contains(state.nodeId()))
+                        .allMatch(state -> getLastEntry(state).compareTo(bound) < 0);
+    }
+
+    private List<Integer> findUndeclaredIds() {
+        return unreachableIds.stream().filter(id -> !lostIds.contains(id)).toList();
     }
 
     private void evaluateAnswers() {
@@ -156,7 +184,9 @@ final class VoterRecovery {
         }
         if (getVoterSets().stream().allMatch(this::areAnswersSufficient)) {
             // An entry that only a removed voter holds would be a bound that no candidate reaches.
+            // So would one that only a lost voter holds. A voter that is declared lost, but still answers, counts.
             TermIndex lastEntry = findAnswers(getAllVoters())
+                    .filter(state -> !lostIds.contains(state.nodeId()) || !unreachableIds.contains(state.nodeId()))
                     .map(VoterRecovery::getLastEntry)
                     .reduce(barrierEntry, BinaryOperator.maxBy(Comparator.naturalOrder()));
             if (boundingEntry == null) {

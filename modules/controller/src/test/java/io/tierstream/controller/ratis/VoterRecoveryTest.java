@@ -62,6 +62,35 @@ class VoterRecoveryTest {
     }
 
     @Test
+    void boundDropsWhenItsOnlyHolderIsSilentAndDeclaredLost() {
+        recordAnswersWithLongestLogAtVoter2();
+        recovery.recordSilence(THREE.get(1).address());
+        assertThat(recovery.isRecovered()).isFalse();
+        assertThat(recovery.getAwaitedCondition()).contains("until voters [2] answer", "declare-lost");
+
+        recovery.declareLost(2);
+        assertThat(recovery.isRecovered()).isTrue();
+        assertThat(recovery.getMinLeaderTerm()).isEqualTo(4);
+    }
+
+    @Test
+    void boundStaysWhileItsHolderAnswersAlthoughDeclaredLost() {
+        recordAnswersWithLongestLogAtVoter2();
+        recovery.recordSilence(THREE.get(1).address());
+        recovery.recordState(createState(2, 4, 1, 11, true, THREE));
+        recovery.declareLost(2);
+
+        assertThat(recovery.isRecovered()).isFalse();
+        assertThat(recovery.getAwaitedCondition()).contains("needs a leader");
+    }
+
+    private void recordAnswersWithLongestLogAtVoter2() {
+        recovery.recordState(createState(1, 1, 1, 10, false, THREE));
+        recovery.recordState(createState(2, 4, 1, 11, true, THREE));
+        recovery.recordState(createState(3, 1, 1, 10, false, THREE));
+    }
+
+    @Test
     void threeRecoveredVotersOfFiveSufficeOnlyWithABarrier() {
         var five = new VoterRecovery(1, FIVE);
         IntStream.of(1, 2).forEach(id -> five.recordState(createState(id, 1, 1, 10, false, FIVE)));
