@@ -1,6 +1,5 @@
 package io.tierstream.controller.ratis;
 
-import java.util.TreeSet;
 import io.tierstream.protocol.message.ControllerMessage.VoterState;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.RaftVoter;
@@ -13,6 +12,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -167,7 +167,8 @@ final class VoterRecovery {
 
     /** Returns whether only voters that no longer answer can supply {@code bound}. */
     private boolean isBoundUnreachable(TermIndex bound) {
-        return !recovered && !findUndeclaredIds().isEmpty()
+        return !recovered
+                && !findUndeclaredIds().isEmpty()
                 && findAnswers(getAllVoters())
                         .filter(state -> !unreachableIds.contains(state.nodeId()))
                         .allMatch(state -> getLastEntry(state).compareTo(bound) < 0);

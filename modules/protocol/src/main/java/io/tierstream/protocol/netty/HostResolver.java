@@ -4,6 +4,7 @@ import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -18,28 +19,28 @@ import java.util.concurrent.RejectedExecutionException;
 final class HostResolver {
     /** A blocking name lookup. */
     interface Lookup {
-        InetAddress getAddress(String host) throws UnknownHostException;
+        InetAddress[] getAddresses(String host) throws UnknownHostException;
     }
 
     private final Lookup lookup;
-    private final Map<String, CompletableFuture<InetAddress>> pendingLookups = new ConcurrentHashMap<>();
+    private final Map<String, CompletableFuture<List<InetAddress>>> pendingLookups = new ConcurrentHashMap<>();
     private final ExecutorService executor = Executors.newCachedThreadPool(new DefaultThreadFactory("resolver", true));
 
     HostResolver(Lookup lookup) {
         this.lookup = lookup;
     }
 
-    CompletableFuture<InetAddress> resolveHost(String host) {
+    CompletableFuture<List<InetAddress>> resolveHost(String host) {
         InetAddress literal = NetUtil.createInetAddressFromIpAddressString(host);
         if (literal != null) {
-            return CompletableFuture.completedFuture(literal);
+            return CompletableFuture.completedFuture(List.of(literal));
         }
-        var result = new CompletableFuture<InetAddress>();
-        CompletableFuture<InetAddress> pendingResult = pendingLookups.putIfAbsent(host, result);
+        var result = new CompletableFuture<List<InetAddress>>();
+        CompletableFuture<List<InetAddress>> pendingResult = pendingLookups.putIfAbsent(host, result);
         if (pendingResult != null) {
             return pendingResult;
         }
-        result.whenComplete((address, error) -> pendingLookups.remove(host));
+        result.whenComplete((addresses, error) -> pendingLookups.remove(host));
         try {
             executor.execute(() -> runLookup(host, result));
         } catch (RejectedExecutionException exception) {
@@ -52,9 +53,9 @@ final class HostResolver {
         executor.shutdownNow();
     }
 
-    private void runLookup(String host, CompletableFuture<InetAddress> result) {
+    private void runLookup(String host, CompletableFuture<List<InetAddress>> result) {
         try {
-            result.complete(lookup.getAddress(host));
+            result.complete(List.of(lookup.getAddresses(host)));
         } catch (UnknownHostException | RuntimeException exception) {
             result.completeExceptionally(exception);
         }

@@ -55,7 +55,7 @@ public final class NettyRuntime implements AutoCloseable {
 
     /** Creates a runtime whose sockets all use {@code tls}, or plaintext if it is null. */
     public NettyRuntime(Consumer<Throwable> fatalErrorHandler, @Nullable Tls tls) {
-        this(fatalErrorHandler, SocketProvider.getDefault(), InetAddress::getByName, CONNECT_TIMEOUT, tls);
+        this(fatalErrorHandler, SocketProvider.getDefault(), InetAddress::getAllByName, CONNECT_TIMEOUT, tls);
     }
 
     NettyRuntime(

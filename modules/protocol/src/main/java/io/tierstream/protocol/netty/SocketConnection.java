@@ -92,9 +92,10 @@ final class SocketConnection extends AbstractConnection implements ChannelInput.
                 .getHostResolver()
                 .resolveHost(address.host())
                 .whenCompleteAsync(
-                        (host, error) -> loop.getExecutor().runTaskGuarded(() -> {
+                        (hosts, error) -> loop.getExecutor().runTaskGuarded(() -> {
                             if (error == null) {
-                                connection.openChannel(address.host(), new InetSocketAddress(host, address.port()));
+                                connection.openChannel(
+                                        address.host(), new InetSocketAddress(hosts.get(0), address.port()));
                             } else {
                                 connection.failConnect(address, error);
                             }
@@ -353,6 +354,7 @@ final class SocketConnection extends AbstractConnection implements ChannelInput.
                 .addListener(registration -> socket.connect(address).addListener(attempt -> {
                     if (attempt.isSuccess()) {
                         onConnected(socket);
+                        HostWatch.watchHost(loop, this, socket, hostName, address.getAddress());
                     } else {
                         failConnect(address, attempt.cause());
                     }

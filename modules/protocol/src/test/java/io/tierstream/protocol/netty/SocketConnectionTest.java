@@ -26,6 +26,8 @@ import java.net.Socket;
 import java.net.UnknownHostException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -93,8 +95,8 @@ class SocketConnectionTest {
     void blockedNameLookupDelaysNoOtherConnectionAndEndsWithTheConnectTimeout() {
         var lookupResult = new CompletableFuture<InetAddress>();
         HostResolver.Lookup lookup = host -> switch (host) {
-            case "blocked" -> lookupResult.join();
-            case "known" -> InetAddress.getLoopbackAddress();
+            case "blocked" -> new InetAddress[] {lookupResult.join()};
+            case "known" -> new InetAddress[] {InetAddress.getLoopbackAddress()};
             default -> throw new UnknownHostException(host);
         };
         try (var runtime = new NettyRuntime(
@@ -108,6 +110,29 @@ class SocketConnectionTest {
             blocked.assertClosed();
         } finally {
             lookupResult.cancel(false);
+        }
+    }
+
+    @Test
+    void closesAConnectionOnlyOnceItsHostNameHasMovedToAnotherAddress() throws Exception {
+        InetAddress peer = InetAddress.getLoopbackAddress();
+        InetAddress other = InetAddress.getByName("127.0.0.2");
+        var answers =
+                new ArrayDeque<>(List.of(List.of(peer), List.<InetAddress>of(), List.of(other, peer), List.of(other)));
+        HostResolver.Lookup lookup = host -> {
+            List<InetAddress> answer = answers.remove();
+            if (answer.isEmpty()) {
+                throw new UnknownHostException(host);
+            }
+            return answer.toArray(InetAddress[]::new);
+        };
+        try (var runtime = new NettyRuntime(
+                fixture.fatalErrors::add, SocketProvider.getDefault(), lookup, Duration.ofSeconds(2))) {
+            Endpoint endpoint = connectAndSend(runtime.createLoop("client"), "moving");
+
+            assertThat(fixture.takeAcceptedEndpoint().takeMessage()).isEqualTo(new Success());
+            endpoint.assertClosed();
+            assertThat(answers).isEmpty();
         }
     }
 

@@ -45,10 +45,10 @@ final class TransportFixture implements AutoCloseable {
 
     TransportFixture(Transport transport) throws IOException {
         SocketProvider provider = transport == Transport.NIO_SOCKETS ? SocketProvider.NIO : SocketProvider.getDefault();
-        serverRuntime = new NettyRuntime(fatalErrors::add, provider, InetAddress::getByName, TIMEOUT);
+        serverRuntime = new NettyRuntime(fatalErrors::add, provider, InetAddress::getAllByName, TIMEOUT);
         clientRuntime = transport == Transport.IN_PROCESS
                 ? serverRuntime
-                : new NettyRuntime(fatalErrors::add, provider, InetAddress::getByName, TIMEOUT);
+                : new NettyRuntime(fatalErrors::add, provider, InetAddress::getAllByName, TIMEOUT);
         server = serverRuntime.listen(HOST, 0, HOST);
         serverLoop = serverRuntime.createLoop("server");
         clientLoop = clientRuntime.createLoop("client");
