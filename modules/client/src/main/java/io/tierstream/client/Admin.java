@@ -91,7 +91,8 @@ public interface Admin {
 
     /**
      * Takes over the bucket from the cluster that the nodes' setting {@code restore.cluster-id} names, and restores its
-     * streams. This cluster must have none. After a failure, call it again.
+     * streams. This cluster must never have had one. After a failure, call it again: until it has succeeded, the
+     * cluster creates no stream and serves no Kafka group.
      */
     RestoreResult restoreCluster();
 

@@ -43,6 +43,7 @@ import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.Message.Success;
 import io.tierstream.protocol.message.RestoreMessage.AddRestoredStream;
 import io.tierstream.protocol.message.RestoreMessage.BeginRestore;
+import io.tierstream.protocol.message.RestoreMessage.FinishRestore;
 import io.tierstream.protocol.message.RetentionMessage.DeleteStream;
 import io.tierstream.protocol.message.RetentionMessage.TruncateStream;
 import io.tierstream.protocol.message.SecurityMessage.CreateToken;
@@ -185,6 +186,8 @@ final class Leader {
                 answerAfterBarrier(reply, () -> new Tokens(state.getTokens().listTokens()));
             case BeginRestore begin -> proposer.submitCommand(new Command.EnterGeneration(begin), reply);
             case AddRestoredStream add -> proposer.submitCommand(new Command.RestoreStream(add), reply);
+            case FinishRestore(long generation) ->
+                proposer.submitCommand(new Command.RecordRestoreFinished(generation), reply);
             case AllocateSessionEpoch _ -> proposer.submitCommand(new Command.IncrementSessionEpoch(), reply);
             case UpdateExtents(int containerId, long ownerEpoch, Extents extents) ->
                 proposer.submitCommand(new Command.ReplaceExtents(containerId, ownerEpoch, extents), reply);

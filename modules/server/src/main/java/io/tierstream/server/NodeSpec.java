@@ -27,6 +27,10 @@ public record NodeSpec(
         JournalConfig journal,
         StoreConfig store,
         HistoryConfig history) {
+    public NodeSpec {
+        self = self.withRestoreSourceSet(!restoredClusterId.isEmpty());
+    }
+
     /**
      * Derives the components' configurations from a node's settings. Half of the memory budget goes to the containers and
      * an eighth to history reads. The rest is left for the journal, connections and the allocator's overhead.

@@ -13,6 +13,7 @@ import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.security.EdgeSecurity;
 import io.tierstream.simulation.ScriptedCluster;
 import io.tierstream.simulation.cluster.SimulatedCluster;
+import io.tierstream.simulation.cluster.SimulatedNode;
 import io.tierstream.store.config.StoreConfig;
 import io.tierstream.testkit.SimulatedProcess;
 import io.tierstream.testkit.SimulatedWorld;
@@ -44,6 +45,7 @@ final class SimulatedListeners {
     final AdminOperations admin;
     final List<SimulatedProcess> processes = new ArrayList<>();
     final List<KafkaLoop> loops = new ArrayList<>();
+    private final SimulatedProcess adminProcess;
     private final List<ProducePipeline> pipelines = new ArrayList<>();
 
     /** The topic has one partition, or is an ordered stream of three segments. */
@@ -52,16 +54,29 @@ final class SimulatedListeners {
     }
 
     SimulatedListeners(long seed, boolean partitioned, long heapBytes) {
-        world = new SimulatedWorld(seed);
-        cluster = new SimulatedCluster(world, ScriptedCluster.createConfig(3, StoreConfig.createDefault(64 << 20)));
-        client = new ClusterClient(world.startProcess("admin").createEventLoop(), cluster.getAddresses(), TIMEOUT);
-        admin = new AdminOperations(client);
-        world.runFor(Duration.ofSeconds(20));
-        awaitResult(
-                partitioned
+        this(
+                new SimulatedWorld(seed),
+                world -> new SimulatedCluster(
+                        world, ScriptedCluster.createConfig(3, StoreConfig.createDefault(64 << 20))),
+                admin -> partitioned
                         ? admin.createStream(TOPIC, StreamConfig.DEFAULT.withPartitions(1), List.of())
                         : admin.createStream(
-                                TOPIC, StreamConfig.DEFAULT, List.of(Bytes.ofUtf8("3"), Bytes.ofUtf8("6"))));
+                                TOPIC, StreamConfig.DEFAULT, List.of(Bytes.ofUtf8("3"), Bytes.ofUtf8("6"))),
+                heapBytes);
+    }
+
+    private SimulatedListeners(
+            SimulatedWorld world,
+            Function<SimulatedWorld, SimulatedCluster> clusterFactory,
+            Function<AdminOperations, CompletableFuture<?>> setup,
+            long heapBytes) {
+        this.world = world;
+        cluster = clusterFactory.apply(world);
+        adminProcess = world.startProcess("admin");
+        client = new ClusterClient(adminProcess.createEventLoop(), cluster.getAddresses(), TIMEOUT);
+        admin = new AdminOperations(client);
+        world.runFor(Duration.ofSeconds(20));
+        awaitResult(setup.apply(admin));
         ClusterView view = awaitResult(client.fetchView(TIMEOUT));
         for (int index = 0; index < LISTENER_COUNT; index++) {
             SimulatedProcess process = world.startProcess("listener" + index);
@@ -81,6 +96,18 @@ final class SimulatedListeners {
             loops.add(loop);
             pipelines.add(new ProducePipeline(new SplittableRandom(index)));
         }
+    }
+
+    /** Loses this cluster, and returns a new one on its bucket that has yet to be restored. */
+    SimulatedListeners replaceCluster() {
+        String clusterId = awaitResult(client.fetchView(TIMEOUT)).clusterId();
+        cluster.getNodes().forEach(node -> node.getProcess().losePower());
+        processes.forEach(SimulatedProcess::kill);
+        adminProcess.kill();
+        world.runFor(Duration.ofSeconds(5));
+        var next = new SimulatedCluster(world, cluster.getConfig(), cluster.getObjectStore(), clusterId);
+        next.getNodes().forEach(SimulatedNode::start);
+        return new SimulatedListeners(world, _ -> next, AdminOperations::getClusterStatus, 1 << 30);
     }
 
     <T> CompletableFuture<T> callListener(int listenerIndex, Function<Backend, CompletableFuture<T>> call) {

@@ -14,6 +14,7 @@ import io.tierstream.client.group.GroupOperations;
 import io.tierstream.client.writer.StreamWriter;
 import io.tierstream.client.writer.WriterFactory;
 import io.tierstream.protocol.event.EventRecord;
+import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Request;
 import io.tierstream.protocol.message.Message.Success;
 import io.tierstream.protocol.message.RestoreMessage;
@@ -50,6 +51,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -91,6 +93,10 @@ final class RestoreScenario {
         return client.admin;
     }
 
+    ClusterClient getClient() {
+        return client.cluster;
+    }
+
     SimulatedCluster getCluster() {
         return cluster;
     }
@@ -113,9 +119,13 @@ final class RestoreScenario {
 
     /** Appends one event to each key. */
     void appendEvents(String name) {
+        appendEvents(name, KEYS);
+    }
+
+    void appendEvents(String name, List<Bytes> keys) {
         StreamWriter writer =
                 awaitResult(new WriterFactory(client.cluster, Duration.ZERO).openWriter(name, WriterOptions.DEFAULT));
-        for (Bytes key : KEYS) {
+        for (Bytes key : keys) {
             byte[] value = Long.toString(eventCount).getBytes(StandardCharsets.UTF_8);
             writer.append(
                     eventCount++,
@@ -239,6 +249,23 @@ final class RestoreScenario {
         node.start();
         client = startClient(world, cluster);
         return restoreWithInterruptions();
+    }
+
+    /** Runs a restore, and kills its client when the first request that satisfies {@code isLastStep} is delivered. */
+    void interruptRestore(Predicate<Message> isLastStep) {
+        Client interrupted = client;
+        world.getNetwork().addObserver((_, _, _, message) -> {
+            if (interrupted.process.isAlive()
+                    && message instanceof Request request
+                    && isLastStep.test(request.body())) {
+                world.schedule(0, interrupted.process::kill);
+            }
+        });
+        CompletableFuture<RestoreResult> result = getAdmin().restoreCluster();
+        world.runUntil(() -> !interrupted.process.isAlive(), TIMEOUT);
+        world.runFor(Duration.ofSeconds(1));
+        assertThat(result).isNotDone();
+        client = startClient(world, cluster);
     }
 
     RestoreResult restoreCluster() {

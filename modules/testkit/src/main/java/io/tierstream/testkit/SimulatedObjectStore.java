@@ -49,6 +49,7 @@ public final class SimulatedObjectStore {
     private Consumer<String> deletionObserver = key -> {};
     private Predicate<String> deletionRefusal = key -> false;
     private Predicate<String> uploadRefusal = key -> false;
+    private Predicate<String> emptyListingPrefixes = prefix -> false;
     private boolean outage;
     private boolean writeConditionsIgnored;
     private long putCount;
@@ -114,6 +115,11 @@ public final class SimulatedObjectStore {
     /** Sets the keys whose unconditional uploads fail without effect, as under a bucket policy that denies them. */
     public void setUploadRefusal(Predicate<String> refusal) {
         uploadRefusal = refusal;
+    }
+
+    /** Makes the listings of the selected prefixes succeed without any key. */
+    public void setEmptyListingPrefixes(Predicate<String> selector) {
+        emptyListingPrefixes = selector;
     }
 
     /** Makes conditional writes unconditional, as on a service that ignores {@code If-None-Match}. */
@@ -324,7 +330,7 @@ public final class SimulatedObjectStore {
                     "LIST",
                     prefix,
                     () -> objects.tailMap(startAfter, false).keySet().stream()
-                            .filter(key -> key.startsWith(prefix))
+                            .filter(key -> key.startsWith(prefix) && !emptyListingPrefixes.test(prefix))
                             .limit(PAGE_SIZE)
                             .toList());
         }

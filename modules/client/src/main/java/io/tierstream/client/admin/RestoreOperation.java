@@ -61,6 +61,7 @@ final class RestoreOperation {
     private final Map<String, RestoredStream> restoredStreams = new TreeMap<>();
     private final Set<String> omittedNames = new TreeSet<>();
     private long generation;
+    private List<Integer> manifestContainerIds = List.of();
 
     /** {@code existingStreams} are those of the controller, which an interrupted restore has added. */
     RestoreOperation(ClusterClient cluster, List<StreamInfo> existingStreams) {
@@ -70,18 +71,28 @@ final class RestoreOperation {
     }
 
     CompletableFuture<RestoreResult> restoreCluster() {
-        return cluster.callContainer(0, new ClaimBucket(existingStreamIds.isEmpty()), BucketClaimed.class)
+        long requestToken = cluster.getLoop().getRandom().nextLong();
+        return cluster.callController(new GetClusterStatus(), ClusterStatus.class)
+                .thenCompose(status -> cluster.callContainer(
+                        0, new ClaimBucket(requestToken, status.view().pendingRestore() != null), BucketClaimed.class))
                 .thenCompose(claim -> {
                     generation = claim.generation();
-                    return cluster.callController(new BeginRestore(generation, claim.containerCount()), Success.class);
+                    manifestContainerIds = claim.manifestContainerIds();
+                    return beginRestore(manifestContainerIds.isEmpty() ? 0 : Collections.max(manifestContainerIds) + 1);
                 })
                 .thenCompose(ignored -> cluster.callController(new GetClusterStatus(), ClusterStatus.class))
                 .thenCompose(status -> Futures.collectResults(status.view().containers().stream()
                         .map(container -> listStreams(container.containerId(), 0))
                         .toList()))
                 .thenCompose(ignored -> restoreRemainingStreams())
+                .thenCompose(ignored -> cluster.callController(new FinishRestore(generation), Success.class))
                 .thenCompose(ignored -> cluster.callContainer(0, new FinishRestore(generation), Success.class))
                 .thenApply(ignored -> createResult());
+    }
+
+    private CompletableFuture<Success> beginRestore(int containerCount) {
+        return cluster.callController(
+                new BeginRestore(generation, containerCount, manifestContainerIds), Success.class);
     }
 
     private CompletableFuture<Void> listStreams(int containerId, long afterStreamId) {
@@ -188,10 +199,9 @@ final class RestoreOperation {
         List<CompletableFuture<Success>> calls = new ArrayList<>();
         segments.stream()
                 .collect(Collectors.groupingBy(SegmentInfo::containerId, TreeMap::new, Collectors.toList()))
-                .forEach((id, part) ->
-                        calls.add(cluster.callController(new BeginRestore(generation, id + 1), Success.class)
-                                .thenCompose(ignored -> cluster.callContainer(
-                                        id, new RecreateSegments(stream, part, startMicros), Success.class))));
+                .forEach((id, part) -> calls.add(beginRestore(id + 1)
+                        .thenCompose(ignored -> cluster.callContainer(
+                                id, new RecreateSegments(stream, part, startMicros), Success.class))));
         return Futures.collectResults(calls);
     }
 

@@ -3,6 +3,7 @@ package io.tierstream.controller.state;
 import io.tierstream.controller.state.Command.Assignment;
 import io.tierstream.controller.state.Command.ReplaceExtents;
 import io.tierstream.controller.state.Command.UpdateCluster;
+import io.tierstream.protocol.codec.Since;
 import io.tierstream.protocol.message.ControllerMessage.Drain;
 import io.tierstream.protocol.message.ControllerMessage.Extents;
 import io.tierstream.protocol.model.Address;
@@ -10,6 +11,7 @@ import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ClusterView.Member;
 import io.tierstream.protocol.model.ClusterView.NodeState;
 import io.tierstream.protocol.model.ClusterView.Ownership;
+import io.tierstream.protocol.model.ClusterView.PendingRestore;
 import io.tierstream.protocol.model.ContainerStatus;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Extent;
@@ -27,6 +29,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The replicated members, container owners and extent registers. Version 0 has no cluster id. A command that throws has
@@ -39,6 +42,7 @@ public final class ClusterState {
     private final MetadataState.Observer observer;
     private final List<Address> initialVoters;
     private final SortedSet<Integer> drainingIds;
+    private @Nullable PendingRestore pendingRestore;
     private ClusterView view;
 
     /** An immutable copy. */
@@ -49,14 +53,16 @@ public final class ClusterState {
             List<Ownership> containers,
             List<Extents> extents,
             List<Integer> voterIds,
-            List<Integer> drainingIds) {
-        static final Snapshot EMPTY = new Snapshot("", 0, List.of(), List.of(), List.of(), List.of(), List.of());
+            List<Integer> drainingIds,
+            @Since(3) @Nullable PendingRestore pendingRestore) {
+        static final Snapshot EMPTY = new Snapshot("", 0, List.of(), List.of(), List.of(), List.of(), List.of(), null);
     }
 
     /** The view lists {@code initialVoters}, which come from the settings, until the voters have been recorded. */
     ClusterState(Snapshot snapshot, List<Address> initialVoters, MetadataState.Observer observer) {
         this.initialVoters = initialVoters;
         this.drainingIds = new TreeSet<>(snapshot.drainingIds);
+        this.pendingRestore = snapshot.pendingRestore;
         this.view = createView(
                 snapshot.clusterId, snapshot.version, snapshot.members, snapshot.containers, snapshot.voterIds);
         this.extentsByContainer = new ArrayList<>(snapshot.extents);
@@ -146,7 +152,8 @@ public final class ClusterState {
                 .toList();
     }
 
-    void updateCluster(UpdateCluster command) {
+    /** {@code unused} is whether no stream has ever existed. Only such a cluster awaits a restore; another is being salvaged. */
+    void updateCluster(UpdateCluster command, boolean unused) {
         if (command.baseVersion() != view.version()) {
             throw Validation.createConflict(
                     "baseVersion=%d is not the view's version=%d".formatted(command.baseVersion(), view.version()));
@@ -176,6 +183,12 @@ public final class ClusterState {
         while (extentsByContainer.size() < containers.size()) {
             extentsByContainer.add(NO_EXTENTS);
         }
+        if (unused) {
+            boolean awaited = members.values().stream()
+                    .anyMatch(member ->
+                            member.state() != NodeState.LOST && member.node().restoreSourceSet());
+            pendingRestore = awaited ? new PendingRestore(List.of()) : null;
+        }
         String clusterId = view.version() == 0 ? command.clusterId() : view.clusterId();
         replaceView(clusterId, List.copyOf(members.values()), List.copyOf(containers), view.voterIds());
     }
@@ -199,6 +212,19 @@ public final class ClusterState {
         return view.containers().isEmpty()
                 ? 0
                 : Generations.getGeneration(view.containers().getFirst().epoch());
+    }
+
+    /** {@code manifestContainerIds} is null in a command that precedes format version 3, which nothing finishes. */
+    void beginRestore(long generation, int containerCount, @Nullable List<Integer> manifestContainerIds) {
+        pendingRestore = manifestContainerIds == null ? null : new PendingRestore(manifestContainerIds);
+        enterGeneration(generation, containerCount);
+    }
+
+    void finishRestore(long generation) {
+        if (pendingRestore != null && generation > 0 && generation == getGeneration()) {
+            pendingRestore = null;
+            replaceView(view.clusterId(), view.members(), view.containers(), view.voterIds());
+        }
     }
 
     /** Grants every container at least the first epoch of {@code generation}, and adds containers up to {@code containerCount}. */
@@ -236,11 +262,11 @@ public final class ClusterState {
         replaceView(view.clusterId(), view.members(), view.containers(), voterIds);
     }
 
-    void markNodeLost(int nodeId) {
+    void markNodeLost(int nodeId, boolean unused) {
         Member member = getMember(nodeId);
         if (member.state() == NodeState.DOWN) {
             List<Member> lost = List.of(new Member(member.node(), NodeState.LOST));
-            updateCluster(new UpdateCluster(view.clusterId(), view.version(), lost, List.of()));
+            updateCluster(new UpdateCluster(view.clusterId(), view.version(), lost, List.of()), unused);
         } else if (member.state() != NodeState.LOST) {
             throw Validation.createError("nodeId=%d has state=%s; only a node that is DOWN can be declared lost"
                     .formatted(nodeId, member.state()));
@@ -262,7 +288,8 @@ public final class ClusterState {
                 view.containers(),
                 List.copyOf(extentsByContainer),
                 view.voterIds(),
-                List.copyOf(drainingIds));
+                List.copyOf(drainingIds),
+                pendingRestore);
     }
 
     private Member getMember(int nodeId) {
@@ -292,6 +319,12 @@ public final class ClusterState {
                 .map(member -> member.node().address())
                 .toList();
         return new ClusterView(
-                clusterId, version, voterIds.isEmpty() ? initialVoters : voters, members, containers, voterIds);
+                clusterId,
+                version,
+                voterIds.isEmpty() ? initialVoters : voters,
+                members,
+                containers,
+                voterIds,
+                pendingRestore);
     }
 }

@@ -133,4 +133,8 @@ public sealed interface Command {
 
     @TypeId(33)
     record RestoreStream(AddRestoredStream request) implements Command {}
+
+    /** Ends the view's pending restore. */
+    @TypeId(34)
+    record RecordRestoreFinished(long generation) implements Command {}
 }

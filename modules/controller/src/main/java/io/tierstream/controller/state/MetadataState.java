@@ -10,6 +10,7 @@ import io.tierstream.protocol.message.RestoreMessage.BeginRestore;
 import io.tierstream.protocol.message.SecurityMessage.Tokens;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.ClusterView;
+import io.tierstream.protocol.model.ClusterView.PendingRestore;
 import io.tierstream.protocol.model.Generations;
 import io.tierstream.protocol.model.Limits;
 import io.tierstream.protocol.model.TierstreamException;
@@ -94,19 +95,20 @@ public final class MetadataState {
         try {
             switch (command) {
                 case Command.Barrier _ -> {}
-                case Command.UpdateCluster update -> cluster.updateCluster(update);
-                case Command.MarkNodeLost(int nodeId) -> cluster.markNodeLost(nodeId);
+                case Command.UpdateCluster update -> cluster.updateCluster(update, streams.isUnused());
+                case Command.MarkNodeLost(int nodeId) -> cluster.markNodeLost(nodeId, streams.isUnused());
                 case Command.SetDraining(int nodeId, boolean draining) -> cluster.setDraining(nodeId, draining);
                 case Command.RemoveMember(int nodeId) -> cluster.removeMember(nodeId);
                 case Command.RecordVoters(List<Integer> voterIds) -> cluster.recordVoters(voterIds);
                 case Command.ReplaceExtents replace -> cluster.replaceExtents(replace);
-                case Command.AddStream add -> streams.addStream(add, containerCount);
+                case Command.AddStream add -> addStream(add, containerCount);
                 case Command.StartEpoch start -> streams.startEpoch(start, containerCount);
                 case Command.FinishPhase finish -> streams.finishPhase(finish.operationId(), finish.phase());
                 case Command.AdvanceStart advance -> streams.advanceStart(advance);
                 case Command.EnterGeneration(BeginRestore request) -> enterGeneration(request);
                 case Command.RestoreStream(AddRestoredStream request) ->
                     streams.addRestoredStream(request, containerCount);
+                case Command.RecordRestoreFinished(long generation) -> cluster.finishRestore(generation);
                 case Command.RemoveStream remove -> streams.removeStream(remove);
                 case Command.ChangeStreamConfig change -> {
                     return streams.changeConfig(change);
@@ -178,6 +180,14 @@ public final class MetadataState {
                 : recorded;
     }
 
+    /** A new stream could take the name or the id of one in the bucket. No log before format version 3 has a pending restore. */
+    private void addStream(Command.AddStream command, int containerCount) {
+        if (getView().pendingRestore() != null && streams.findStream(command.name()) == null) {
+            throw PendingRestore.createRefusal();
+        }
+        streams.addStream(command, containerCount);
+    }
+
     private void enterGeneration(BeginRestore request) {
         Limits.checkRange("generation", request.generation(), 1, Generations.getGeneration(Long.MAX_VALUE) - 1);
         Limits.checkRange("containerCount", request.containerCount(), 0, 1 << 20);
@@ -187,7 +197,7 @@ public final class MetadataState {
             }
             streams.enterGeneration(request.generation());
             clock = clock == null ? null : clock.withOrigin(clock.timeMicros());
-            cluster.enterGeneration(request.generation(), request.containerCount());
+            cluster.beginRestore(request.generation(), request.containerCount(), request.manifestContainerIds());
         } else if (request.generation() == cluster.getGeneration()
                 && request.containerCount() > getView().containers().size()) {
             cluster.enterGeneration(request.generation(), request.containerCount());

@@ -109,6 +109,11 @@ public final class StreamCatalog {
                         });
     }
 
+    /** Returns whether no stream has ever been created, and no restore has begun. */
+    boolean isUnused() {
+        return nextStreamId == Snapshot.EMPTY.nextStreamId;
+    }
+
     /** Returns whether some stream of this generation may have been deleted. */
     public boolean mayHaveDeletedStreams() {
         return nextStreamId != streamsByName.size() + 1;

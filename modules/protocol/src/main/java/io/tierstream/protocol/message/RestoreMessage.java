@@ -1,5 +1,6 @@
 package io.tierstream.protocol.message;
 
+import io.tierstream.protocol.codec.Since;
 import io.tierstream.protocol.codec.TypeId;
 import io.tierstream.protocol.model.LineageMark;
 import io.tierstream.protocol.model.SegmentInfo;
@@ -13,20 +14,27 @@ public sealed interface RestoreMessage extends Message {
     /**
      * Asks any container to take the bucket over, after which no cluster changes it. The result is {@link BucketClaimed}.
      *
-     * @param clusterEmpty if false, only a restore that this cluster has begun is continued
+     * @param requestToken identifies a run of the restore, whose repeats get the result of its first request
+     * @param restorePending whether the view has a pending restore; if not, only one that this cluster has begun is continued
      */
     @TypeId(210)
-    record ClaimBucket(boolean clusterEmpty) implements RestoreMessage {}
+    record ClaimBucket(long requestToken, boolean restorePending) implements RestoreMessage {}
 
+    /** {@code manifestContainerIds} are the containers that have a manifest, in order. */
     @TypeId(211)
-    record BucketClaimed(long generation, int containerCount) implements RestoreMessage {}
+    record BucketClaimed(long generation, List<Integer> manifestContainerIds) implements RestoreMessage {}
 
     /**
      * Makes the controller of an empty cluster enter a generation, in which each container starts from its manifest. A
      * repeat with a greater {@code containerCount} adds containers. The result is {@code Success}.
+     *
+     * @param manifestContainerIds those of {@link BucketClaimed}; null before format version 3
      */
     @TypeId(212)
-    record BeginRestore(long generation, int containerCount) implements RestoreMessage {}
+    record BeginRestore(
+            long generation,
+            int containerCount,
+            @Since(3) @Nullable List<Integer> manifestContainerIds) implements RestoreMessage {}
 
     /** Waits until a container has loaded its manifest, and lists its streams. The result is {@link ManifestStreams}. */
     @TypeId(213)
@@ -104,7 +112,10 @@ public sealed interface RestoreMessage extends Message {
             List<Integer> containerIds)
             implements RestoreMessage {}
 
-    /** Asks any container to let the cluster change the bucket from now on. The result is {@code Success}. */
+    /**
+     * Makes the controller end the view's pending restore, and then any container let the cluster change the bucket. In this
+     * order, a restore that is interrupted between the two can be repeated. The result is {@code Success}.
+     */
     @TypeId(220)
     record FinishRestore(long generation) implements RestoreMessage {}
 

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param voters the addresses of the controller voters
  * @param containers indexed by container id
  * @param voterIds the node ids of {@code voters}; empty in the first views, in which those come from the settings
+ * @param pendingRestore null unless the cluster awaits a restore, or has not finished one
  */
 public record ClusterView(
         String clusterId,
@@ -18,8 +19,19 @@ public record ClusterView(
         List<Address> voters,
         List<Member> members,
         List<Ownership> containers,
-        List<Integer> voterIds) {
+        List<Integer> voterIds,
+        @Nullable PendingRestore pendingRestore) {
     public static final int NO_NODE = -1;
+
+    public ClusterView(
+            String clusterId,
+            long version,
+            List<Address> voters,
+            List<Member> members,
+            List<Ownership> containers,
+            List<Integer> voterIds) {
+        this(clusterId, version, voters, members, containers, voterIds, null);
+    }
 
     /** Creates a view of a cluster that has not recorded its voters yet. */
     public ClusterView(
@@ -51,6 +63,19 @@ public record ClusterView(
      * @param nodeId the owner, or {@link #NO_NODE}
      */
     public record Ownership(int containerId, long epoch, int nodeId, long incarnation) {}
+
+    /**
+     * Until a restore has finished, the absence of a stream or a committed offset proves nothing, and no stream is created.
+     *
+     * @param manifestContainerIds the containers that must start from a manifest; empty until the bucket is claimed
+     */
+    public record PendingRestore(List<Integer> manifestContainerIds) {
+        public static TierstreamException createRefusal() {
+            return new TierstreamException(
+                    ErrorCode.UNAVAILABLE,
+                    "the cluster was started with restore.cluster-id, and `tierstream restore` has not finished");
+        }
+    }
 
     public @Nullable Member findMember(int nodeId) {
         for (Member member : members) {

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param kafkaPort the port of the Kafka listener on the host of {@code address}, or 0 if there is none
  * @param httpUrl the base URL of the HTTP listener, or null if there is none
  * @param reopenedJournalIncarnation the incarnation of a journal replica that was reopened after an I/O error, or 0
+ * @param restoreSourceSet whether the node has the setting {@code restore.cluster-id}
  */
 public record NodeInfo(
         int nodeId,
@@ -23,7 +24,8 @@ public record NodeInfo(
         int containerCapacity,
         int kafkaPort,
         @Nullable String httpUrl,
-        @Since(2) long reopenedJournalIncarnation) {
+        @Since(2) long reopenedJournalIncarnation,
+        @Since(3) boolean restoreSourceSet) {
     /** Describes a node whose journal replica has the incarnation of its process. */
     public NodeInfo(
             int nodeId,
@@ -34,7 +36,7 @@ public record NodeInfo(
             int containerCapacity,
             int kafkaPort,
             @Nullable String httpUrl) {
-        this(nodeId, incarnation, address, zone, roles, containerCapacity, kafkaPort, httpUrl, 0);
+        this(nodeId, incarnation, address, zone, roles, containerCapacity, kafkaPort, httpUrl, 0, false);
     }
 
     /** Describes a node without Kafka and HTTP listeners. */
@@ -51,7 +53,30 @@ public record NodeInfo(
     /** Returns this node after its journal replica has been reopened as {@code journalIncarnation}. */
     public NodeInfo withJournalIncarnation(long journalIncarnation) {
         return new NodeInfo(
-                nodeId, incarnation, address, zone, roles, containerCapacity, kafkaPort, httpUrl, journalIncarnation);
+                nodeId,
+                incarnation,
+                address,
+                zone,
+                roles,
+                containerCapacity,
+                kafkaPort,
+                httpUrl,
+                journalIncarnation,
+                restoreSourceSet);
+    }
+
+    public NodeInfo withRestoreSourceSet(boolean set) {
+        return new NodeInfo(
+                nodeId,
+                incarnation,
+                address,
+                zone,
+                roles,
+                containerCapacity,
+                kafkaPort,
+                httpUrl,
+                reopenedJournalIncarnation,
+                set);
     }
 
     public NodeInfo withoutRole(Role removedRole) {
@@ -66,7 +91,8 @@ public record NodeInfo(
                 containerCapacity,
                 kafkaPort,
                 httpUrl,
-                reopenedJournalIncarnation);
+                reopenedJournalIncarnation,
+                restoreSourceSet);
     }
 
     /** Encoded by ordinal: add constants only at the end. */

@@ -34,6 +34,16 @@ public record CatalogManifest(int containerId, long completeBeforeMicros, Checkp
         return readNewest(bucket, ManifestKey.PREFIX, MAX_READ_ATTEMPTS);
     }
 
+    /** Returns the containers that have a manifest, without reading any. */
+    public static CompletableFuture<List<Integer>> listContainerIds(BucketClient bucket) {
+        return listKeys(bucket, ManifestKey.PREFIX)
+                .thenApply(keys -> keys.stream()
+                        .filter(key -> ManifestKey.parseKey(key).isPresent())
+                        .map(key -> Integer.valueOf(key.substring(ManifestKey.PREFIX.length(), key.lastIndexOf('/'))))
+                        .distinct()
+                        .toList());
+    }
+
     /** Returns the greatest owner epoch of all manifests, or 0. */
     public static CompletableFuture<Long> fetchMaxEpoch(BucketClient bucket) {
         return listKeys(bucket, ManifestKey.PREFIX)

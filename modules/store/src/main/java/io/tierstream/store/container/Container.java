@@ -59,7 +59,6 @@ public final class Container implements ContainerLog.Listener {
     private final BucketAccess bucketAccess;
     private final TieringTarget target;
     private final Consumer<ContainerStatus> statusListener;
-    private final ContainerState state = new ContainerState();
     private final EntryCache cache = new EntryCache();
     private final Set<ClientConnection> connections = new LinkedHashSet<>();
     private final long startNanos;
@@ -69,6 +68,7 @@ public final class Container implements ContainerLog.Listener {
     private final ManifestLoader manifestLoader;
     private final ServiceRegistry.Registration registration;
     private final CommitSampler commitSampler = new CommitSampler();
+    private ContainerState state = new ContainerState();
     private @Nullable LogWriter servingWriter;
     private @Nullable ContainerServices services;
     private @Nullable LogRecovery replay;
@@ -77,6 +77,7 @@ public final class Container implements ContainerLog.Listener {
     private long replayEndNanos;
     private long sampledBytes;
     private boolean logRecovered;
+    private boolean restorePending;
     private boolean closed;
 
     /**
@@ -112,7 +113,8 @@ public final class Container implements ContainerLog.Listener {
                 new ObjectKeys(containerId, ownership.epoch(), loop.getRandom().nextLong()));
         this.log = environment.logFactory().openLog(sharedLoop, containerId, ownership.epoch(), view, this);
         this.manifestLoader = new ManifestLoader(
-                loop, new BucketClient(loop, target.objectStore(), environment.workers()), ownership, state);
+                loop, new BucketClient(loop, target.objectStore(), environment.workers()), ownership, view);
+        this.restorePending = view.pendingRestore() != null;
         this.loadShares = environment.loadShares();
         this.budget = new ContainerBudget(config, environment.memoryBytes(), log);
         this.registration =
@@ -123,6 +125,7 @@ public final class Container implements ContainerLog.Listener {
 
     public void onViewChanged(ClusterView view) {
         if (!closed) {
+            restorePending = view.pendingRestore() != null;
             updateBudget(view);
             log.onViewChanged(view);
         }
@@ -201,8 +204,12 @@ public final class Container implements ContainerLog.Listener {
     }
 
     private void onReplayed(LogRecovery.Result recovery) {
-        if (manifestLoader.isLoadNeeded()) {
-            manifestLoader.loadManifest(() -> startServing(recovery, true));
+        if (manifestLoader.isLoadNeeded(state)) {
+            manifestLoader.loadManifest(loadedState -> {
+                state = loadedState;
+                sampledBytes = 0;
+                startServing(recovery, true);
+            });
         } else {
             startServing(recovery, false);
         }
@@ -220,7 +227,8 @@ public final class Container implements ContainerLog.Listener {
                 clusterId,
                 writerMemory,
                 subscriptionLimit,
-                steadyRates);
+                steadyRates,
+                () -> restorePending);
         services = recoveredServices;
         servingWriter = writer;
         replay = null;

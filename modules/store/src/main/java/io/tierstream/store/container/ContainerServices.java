@@ -60,6 +60,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -87,6 +88,7 @@ final class ContainerServices {
     private final GroupService groupService;
     private final RetentionService retention;
     private final RestoreService restore;
+    private final BooleanSupplier restorePending;
 
     ContainerServices(
             ContainerContext context,
@@ -95,8 +97,10 @@ final class ContainerServices {
             String clusterId,
             WriterMemory writerMemory,
             SubscriptionLimit subscriptionLimit,
-            SteadyRates steadyRates) {
+            SteadyRates steadyRates,
+            BooleanSupplier restorePending) {
         this.context = context;
+        this.restorePending = restorePending;
         this.containerId = target.keys().getContainerId();
         this.catalog = new Catalog(context, access, target.objectStore(), target.workers(), target.keys());
         this.commitProbe = new CommitProbe(context);
@@ -306,7 +310,8 @@ final class ContainerServices {
             }
             case GetUntieredSealedSegments request -> queries.getUntieredSealedSegments(request.streamId());
             case GetStreamTotals request -> queries.getTotals(request.streamId());
-            case TableMessage request -> new TableService(context).executeRequest(request);
+            case TableMessage request ->
+                new TableService(context, restorePending.getAsBoolean()).executeRequest(request);
             case GetRetentionReport request -> retention.createReport(request);
             case ExpireStream request -> runStep(() -> retention.expireStream(request));
             case GroupRequest request -> groupService.executeRequest(request);

@@ -3,7 +3,6 @@ package io.tierstream.store.restore;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Success;
 import io.tierstream.protocol.message.RestoreMessage;
-import io.tierstream.protocol.message.RestoreMessage.BucketClaimed;
 import io.tierstream.protocol.message.RestoreMessage.ClaimBucket;
 import io.tierstream.protocol.message.RestoreMessage.DiscardLineageMarks;
 import io.tierstream.protocol.message.RestoreMessage.DiscardSegments;
@@ -26,10 +25,7 @@ import io.tierstream.protocol.model.SegmentPosition;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.runtime.ObjectStore;
 import io.tierstream.store.catalog.Catalog;
-import io.tierstream.store.catalog.CatalogManifest;
-import io.tierstream.store.catalog.ObjectScan;
 import io.tierstream.store.group.GroupService;
-import io.tierstream.store.index.BucketClient;
 import io.tierstream.store.index.Tasks;
 import io.tierstream.store.log.ContainerContext;
 import io.tierstream.store.retention.LineageArchive;
@@ -42,15 +38,10 @@ import io.tierstream.store.state.StoreRecord;
 import io.tierstream.store.tiering.TieringTarget;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /** Serves a container's steps of a restore. Confined to its loop, on which its futures complete. */
 public final class RestoreService {
@@ -63,11 +54,7 @@ public final class RestoreService {
     private final GroupService groups;
     private final RetentionService retention;
     private final ObjectStore objectStore;
-    private final BucketClient bucket;
-    private final String clusterId;
-
-    /** The scan of a large bucket can outlast a request, whose repeat then waits for the same one. */
-    private final Map<List<Integer>, CompletableFuture<Void>> scansByContainerIds = new HashMap<>();
+    private final BucketTakeover takeover;
 
     public RestoreService(
             ContainerContext context,
@@ -84,15 +71,14 @@ public final class RestoreService {
         this.groups = groups;
         this.retention = retention;
         this.objectStore = target.objectStore();
-        this.bucket = new BucketClient(context.loop(), objectStore, target.workers());
-        this.clusterId = clusterId;
+        this.takeover = new BucketTakeover(context.loop(), target, clusterId);
     }
 
     /** Returns the result, which the caller sends once the state is committed. */
     public CompletableFuture<Message> executeRequest(RestoreMessage request) {
         return CompletableFuture.completedFuture(request).thenCompose(body -> switch (body) {
-            case ClaimBucket claim -> fetchOwner().thenCompose(owner -> claimBucket(owner, claim.clusterEmpty()));
-            case FinishRestore(long generation) -> fetchOwner().thenCompose(owner -> openBucket(owner, generation));
+            case ClaimBucket claim -> takeover.claimBucket(claim);
+            case FinishRestore finish -> takeover.openBucket(finish);
             case ListManifestStreams list -> CompletableFuture.completedFuture(listStreams(list));
             case ListSegmentIds(long streamId, long fromSegmentId) ->
                 catalog.listSegmentIds(streamId, fromSegmentId).thenApply(SegmentIds::new);
@@ -108,7 +94,9 @@ public final class RestoreService {
             case LowerRestoreTime(long timeMicros) -> CompletableFuture.completedFuture(lowerRestoreTime(timeMicros));
             case DiscardSegments discard -> CompletableFuture.completedFuture(discardSegments(discard));
             case DiscardLineageMarks(long streamId, List<SegmentInfo> frontier) ->
-                returnToLoop(new LineageArchive(objectStore).deleteMarksAfter(streamId, frontier))
+                new LineageArchive(objectStore)
+                        .deleteMarksAfter(streamId, frontier)
+                        .whenCompleteAsync((_, _) -> {}, context.loop())
                         .thenApply(_ -> new Success());
             case GetDiscardedSegments(long streamId) ->
                 CompletableFuture.completedFuture(
@@ -120,103 +108,7 @@ public final class RestoreService {
     }
 
     public void close() {
-        bucket.close();
-    }
-
-    private CompletableFuture<BucketOwner> fetchOwner() {
-        return returnToLoop(BucketOwner.NONE.fetchLatest(objectStore));
-    }
-
-    private CompletableFuture<BucketOwner> createOwner(BucketOwner previous, boolean restoring) {
-        return returnToLoop(previous.createNext(objectStore, clusterId, restoring));
-    }
-
-    private <T> CompletableFuture<T> returnToLoop(CompletableFuture<T> future) {
-        return future.whenCompleteAsync((_, _) -> {}, context.loop());
-    }
-
-    /** Reads the manifests first, so that a bucket which cannot be restored stays with its owner. */
-    private CompletableFuture<Message> claimBucket(BucketOwner owner, boolean clusterEmpty) {
-        boolean resumed = owner.clusterId().equals(clusterId);
-        if (owner.equals(BucketOwner.NONE) || owner.allowsChangesBy(clusterId)) {
-            throw createError(
-                    "bucket %s has no other cluster's history to restore; start a new cluster on the lost cluster's bucket, with restore.cluster-id"
-                            .formatted(objectStore.getUrl("")));
-        } else if (!resumed && !clusterEmpty) {
-            throw createError("a restore needs a cluster without streams");
-        }
-        return checkOwnerRecords(owner)
-                .thenCompose(_ -> countContainers())
-                .thenCompose(_ -> resumed ? CompletableFuture.completedFuture(owner) : createOwner(owner, true))
-                .thenCompose(claim -> countContainers()
-                        .thenApply(
-                                count -> new BucketClaimed(checkOwnership(claim).generation(), count)));
-    }
-
-    /** A copy that lacks its last owner records would make the restored cluster repeat a generation. */
-    private CompletableFuture<Void> checkOwnerRecords(BucketOwner owner) {
-        return CatalogManifest.fetchMaxEpoch(bucket).thenAccept(epoch -> {
-            if (Generations.getGeneration(epoch) > owner.generation()) {
-                throw new TierstreamException(
-                        ErrorCode.DATA_CORRUPT,
-                        "the bucket is incomplete: it has manifests of generation=%d, but no key='%s'"
-                                .formatted(
-                                        Generations.getGeneration(epoch),
-                                        BucketOwner.PREFIX + (owner.generation() + 1)));
-            }
-        });
-    }
-
-    /** Without a manifest, the restored cluster would lack all events of a container. */
-    private CompletableFuture<Integer> countContainers() {
-        return CatalogManifest.readAllNewest(bucket).thenCompose(manifests -> {
-            Set<Integer> containerIds =
-                    manifests.stream().map(CatalogManifest::containerId).collect(Collectors.toSet());
-            int count = containerIds.stream().mapToInt(id -> id + 1).max().orElse(0);
-            return checkNoObjects(IntStream.rangeClosed(0, count)
-                            .filter(id -> !containerIds.contains(id))
-                            .boxed()
-                            .toList())
-                    .thenApply(_ -> count);
-        });
-    }
-
-    private CompletableFuture<Void> checkNoObjects(List<Integer> containerIds) {
-        scansByContainerIds.values().removeIf(CompletableFuture::isCompletedExceptionally);
-        return scansByContainerIds.computeIfAbsent(containerIds, this::scanForObjects);
-    }
-
-    /** The scan starts with the packs, which every container with a long history has. */
-    private CompletableFuture<Void> scanForObjects(List<Integer> containerIds) {
-        var scan = ObjectScan.ofContainers(bucket, containerIds);
-        return Tasks.mapInParallel(containerIds, id -> bucket.listKeys("data/container-" + id + "/", ""))
-                .thenAccept(version1Pages -> version1Pages.forEach(RestoreService::checkEmpty))
-                .thenCompose(_ -> Tasks.repeatWhileTrue(() -> scan.listNextPage()
-                        .thenAccept(RestoreService::checkEmpty)
-                        .thenApply(_ -> !scan.isFinished())));
-    }
-
-    private static void checkEmpty(List<String> keys) {
-        if (!keys.isEmpty()) {
-            throw new TierstreamException(
-                    ErrorCode.DATA_CORRUPT, "the container of key='%s' has no manifest".formatted(keys.getFirst()));
-        }
-    }
-
-    private CompletableFuture<Message> openBucket(BucketOwner owner, long generation) {
-        return (owner.equals(new BucketOwner(generation, clusterId, true))
-                        ? createOwner(owner, false)
-                        : CompletableFuture.completedFuture(owner))
-                .thenApply(this::checkOwnership)
-                .thenApply(_ -> new Success());
-    }
-
-    private BucketOwner checkOwnership(BucketOwner owner) {
-        if (!owner.clusterId().equals(clusterId)) {
-            throw new TierstreamException(
-                    ErrorCode.FOREIGN_BUCKET, "clusterId=%s has taken the bucket over".formatted(owner.clusterId()));
-        }
-        return owner;
+        takeover.close();
     }
 
     private ManifestStreams listStreams(ListManifestStreams request) {

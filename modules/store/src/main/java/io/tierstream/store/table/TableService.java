@@ -11,6 +11,7 @@ import io.tierstream.protocol.message.TableMessage.Table;
 import io.tierstream.protocol.message.TableMessage.TableUpdated;
 import io.tierstream.protocol.message.TableMessage.TableValues;
 import io.tierstream.protocol.message.TableMessage.UpdateTable;
+import io.tierstream.protocol.model.ClusterView.PendingRestore;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.store.group.GroupLog;
 import io.tierstream.store.log.ContainerContext;
@@ -18,8 +19,13 @@ import io.tierstream.store.state.StoreRecord;
 import io.tierstream.store.state.TableCatalog;
 import org.jspecify.annotations.Nullable;
 
-/** Serves the tables of a recovered container. Confined to the container's event loop. */
-public record TableService(ContainerContext context) {
+/**
+ * Serves the tables of a recovered container. Confined to the container's event loop.
+ *
+ * @param restorePending whether tables, or the topics that they name, may yet be restored. A Kafka consumer would take
+ *     their absence for "no offset", so only the query for monitoring is answered.
+ */
+public record TableService(ContainerContext context, boolean restorePending) {
     /** Every checkpoint repeats the tables. */
     private static final long MAX_CONTAINER_BYTES = 32 << 20;
 
@@ -33,6 +39,9 @@ public record TableService(ContainerContext context) {
 
     /** Returns the result of {@code request}, which the caller sends after an ownership check. */
     public Message executeRequest(TableMessage request) {
+        if (restorePending && !(request instanceof FindTables)) {
+            throw PendingRestore.createRefusal();
+        }
         TableCatalog tables = context.state().getTables();
         return switch (request) {
             case GetTable(String name) -> tables.getTable(name);

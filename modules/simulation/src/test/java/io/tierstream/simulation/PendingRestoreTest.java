@@ -1,0 +1,154 @@
+package io.tierstream.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tierstream.client.RestoreResult;
+import io.tierstream.client.partition.TableHandle;
+import io.tierstream.protocol.message.ControllerMessage.Layout;
+import io.tierstream.protocol.message.RestoreMessage.AddRestoredStream;
+import io.tierstream.protocol.message.RestoreMessage.FinishRestore;
+import io.tierstream.protocol.message.RestoreMessage.ListSegmentIds;
+import io.tierstream.protocol.message.TableMessage;
+import io.tierstream.protocol.message.TableMessage.TableEntry;
+import io.tierstream.protocol.message.TableMessage.TableUpdated;
+import io.tierstream.protocol.message.TableMessage.UpdateTable;
+import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.StreamConfig;
+import io.tierstream.simulation.cluster.SimulatedNode;
+import io.tierstream.testkit.Latency;
+import io.tierstream.testkit.SimulatedObjectStore;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Nothing that happens to a new cluster before its restore has finished costs the history in the bucket. */
+class PendingRestoreTest {
+    private static final String STREAM_NAME = "fleet";
+
+    private final RestoreScenario scenario = new RestoreScenario(1, Duration.ofSeconds(30), 3);
+    private final SimulatedObjectStore bucket = scenario.getCluster().getObjectStore();
+
+    @BeforeEach
+    void createHistory() {
+        scenario.createStream(STREAM_NAME, 6);
+        scenario.moveGroupToTail(STREAM_NAME);
+        scenario.appendEvents(STREAM_NAME);
+        scenario.awaitResult(scenario.getAdmin().flushStream(STREAM_NAME));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void creationWaitsForTheRestore(boolean interrupted) {
+        scenario.replaceCluster(3);
+        if (interrupted) {
+            scenario.interruptRestore(ListSegmentIds.class::isInstance);
+        }
+
+        CompletableFuture<Layout> creation =
+                scenario.getAdmin().createStream(STREAM_NAME, StreamConfig.DEFAULT, List.of());
+        scenario.world.runFor(Duration.ofSeconds(5));
+        assertThat(creation).isNotDone();
+        scenario.restoreCluster();
+
+        assertThatThrownBy(() -> scenario.awaitResult(creation)).hasMessageContaining("already exists");
+        assertHistoryRestored();
+    }
+
+    @Test
+    void clusterThatOnceHadAStreamLeavesTheBucketUnclaimed() {
+        startClusterBeforeItsSetting(() -> {
+            scenario.createStream("smoke-test", 1);
+            scenario.deleteStream("smoke-test");
+        });
+        List<String> keys = bucket.getKeys();
+
+        assertThatThrownBy(scenario::restoreCluster).hasMessageContaining("has never had a stream");
+
+        assertThat(bucket.getKeys()).isEqualTo(keys);
+    }
+
+    @Test
+    void restoreKeepsNoTableOfTheNewCluster() {
+        var update = new UpdateTable(
+                "early", TableMessage.ABSENT_VERSION, 3_600_000, List.of(new TableEntry("key", Bytes.ofUtf8("value"))));
+        startClusterBeforeItsSetting(
+                () -> scenario.awaitResult(scenario.getClient().callContainer(0, update, TableUpdated.class)));
+
+        scenario.restoreCluster();
+
+        assertThat(scenario.awaitResult(TableHandle.fetchTable(scenario.getClient(), 0, "early"))
+                        .entries())
+                .isEmpty();
+        assertHistoryRestored();
+    }
+
+    @Test
+    void groupHasItsPositionsInAStreamOfAnInterruptedRestore() {
+        scenario.replaceCluster(3);
+
+        scenario.interruptRestore(AddRestoredStream.class::isInstance);
+
+        assertThat(scenario.fetchGroupLag(STREAM_NAME)).isEqualTo(6);
+    }
+
+    @Test
+    void restoreThatIsInterruptedInItsLastStepCanBeRepeated() {
+        scenario.replaceCluster(3);
+        scenario.interruptRestore(FinishRestore.class::isInstance);
+
+        scenario.checkResult(scenario.restoreCluster());
+
+        scenario.createStream("later", 1);
+        assertHistoryRestored();
+    }
+
+    @Test
+    void containerDoesNotStartEmptyAfterAnEmptyListing() {
+        scenario.replaceCluster(3);
+        bucket.setEmptyListingPrefixes(prefix -> prefix.matches("manifest/container-\\d+/"));
+
+        CompletableFuture<RestoreResult> result = scenario.getAdmin().restoreCluster();
+        scenario.world.runFor(Duration.ofSeconds(5));
+        bucket.setEmptyListingPrefixes(_ -> false);
+        scenario.awaitResult(result);
+
+        assertHistoryRestored();
+    }
+
+    @Test
+    void restoreCompletesOnASlowBucket() {
+        scenario.replaceCluster(3);
+        long latencyNanos = Duration.ofSeconds(1).toNanos();
+        bucket.setLatency(new Latency(latencyNanos, latencyNanos, 0, latencyNanos));
+
+        scenario.checkResult(scenario.restoreCluster());
+
+        assertThat(scenario.readEvents(STREAM_NAME)).hasSize(6);
+    }
+
+    /** Without the bucket, the nodes do not notice that they lack {@code restore.cluster-id}. */
+    private void startClusterBeforeItsSetting(Runnable earlyRequests) {
+        String clusterId = scenario.fetchClusterId();
+        scenario.setObjectStoreOutage(true);
+        scenario.startNewCluster(3, "");
+        scenario.waitUntilReady();
+        earlyRequests.run();
+        scenario.stopCluster();
+        scenario.setObjectStoreOutage(false);
+        for (SimulatedNode node : scenario.getCluster().getNodes()) {
+            node.setRestoredClusterId(clusterId);
+        }
+        scenario.startCluster(scenario.getCluster());
+        scenario.waitUntilReady();
+    }
+
+    private void assertHistoryRestored() {
+        assertThat(scenario.readEvents(STREAM_NAME)).hasSize(6);
+        scenario.checkOperation();
+    }
+}

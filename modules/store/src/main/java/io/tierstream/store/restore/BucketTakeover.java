@@ -1,0 +1,173 @@
+package io.tierstream.store.restore;
+
+import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.message.Message.Success;
+import io.tierstream.protocol.message.RestoreMessage;
+import io.tierstream.protocol.message.RestoreMessage.BucketClaimed;
+import io.tierstream.protocol.message.RestoreMessage.ClaimBucket;
+import io.tierstream.protocol.message.RestoreMessage.FinishRestore;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.Generations;
+import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.protocol.runtime.ObjectStore;
+import io.tierstream.store.catalog.CatalogManifest;
+import io.tierstream.store.catalog.ObjectScan;
+import io.tierstream.store.index.BucketClient;
+import io.tierstream.store.index.Tasks;
+import io.tierstream.store.tiering.TieringTarget;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The first and the last step of a restore, which change the bucket's owner. On a slow bucket, a step outlasts its request,
+ * so a repeat of the request gets the result of the same attempt. Confined to its container's loop.
+ */
+final class BucketTakeover {
+    private final EventLoop loop;
+    private final ObjectStore objectStore;
+    private final BucketClient bucket;
+    private final String clusterId;
+
+    /** The latest attempt of each request. An operator's runs of a restore are few. */
+    private final Map<RestoreMessage, CompletableFuture<Message>> attemptsByRequest = new HashMap<>();
+
+    /** The scan of a large bucket can outlast a run of the restore, whose repeat then waits for the same one. */
+    private final Map<List<Integer>, CompletableFuture<Void>> scansByContainerIds = new HashMap<>();
+
+    BucketTakeover(EventLoop loop, TieringTarget target, String clusterId) {
+        this.loop = loop;
+        this.objectStore = target.objectStore();
+        this.bucket = new BucketClient(loop, objectStore, target.workers());
+        this.clusterId = clusterId;
+    }
+
+    CompletableFuture<Message> claimBucket(ClaimBucket request) {
+        return joinAttempt(request, owner -> claimBucket(owner, request.restorePending()));
+    }
+
+    CompletableFuture<Message> openBucket(FinishRestore request) {
+        return joinAttempt(request, owner -> openBucket(owner, request.generation()));
+    }
+
+    void close() {
+        bucket.close();
+    }
+
+    /** Starts an attempt unless one is running or has succeeded. */
+    private CompletableFuture<Message> joinAttempt(
+            RestoreMessage request, Function<BucketOwner, CompletableFuture<Message>> step) {
+        attemptsByRequest.values().removeIf(CompletableFuture::isCompletedExceptionally);
+        return attemptsByRequest.computeIfAbsent(request, _ -> fetchOwner().thenCompose(step));
+    }
+
+    private CompletableFuture<BucketOwner> fetchOwner() {
+        return returnToLoop(BucketOwner.NONE.fetchLatest(objectStore));
+    }
+
+    private CompletableFuture<BucketOwner> createOwner(BucketOwner previous, boolean restoring) {
+        return returnToLoop(previous.createNext(objectStore, clusterId, restoring));
+    }
+
+    private <T> CompletableFuture<T> returnToLoop(CompletableFuture<T> future) {
+        return future.whenCompleteAsync((_, _) -> {}, loop);
+    }
+
+    /** Reads the manifests first, so that a bucket which cannot be restored stays with its owner. */
+    private CompletableFuture<Message> claimBucket(BucketOwner owner, boolean restorePending) {
+        boolean resumed = owner.clusterId().equals(clusterId);
+        if (owner.equals(BucketOwner.NONE) || owner.allowsChangesBy(clusterId)) {
+            throw new TierstreamException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "bucket %s has no other cluster's history to restore; start a new cluster on the lost cluster's bucket, with restore.cluster-id"
+                            .formatted(objectStore.getUrl("")));
+        } else if (!resumed && !restorePending) {
+            throw new TierstreamException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "a restore needs a cluster that has never had a stream; start one from empty data directories, with restore.cluster-id");
+        }
+        return checkOwnerRecords(owner)
+                .thenCompose(_ -> CatalogManifest.readAllNewest(bucket))
+                .thenCompose(manifests -> checkContainers(manifests.stream().map(CatalogManifest::containerId)))
+                .thenCompose(
+                        containerIds -> (resumed ? CompletableFuture.completedFuture(owner) : createOwner(owner, true))
+                                .thenCompose(claim -> completeClaim(checkOwnership(claim), containerIds)));
+    }
+
+    /** The previous owner may have added containers until the claim. */
+    private CompletableFuture<Message> completeClaim(BucketOwner claim, List<Integer> earlierIds) {
+        return CatalogManifest.listContainerIds(bucket)
+                .thenCompose(listedIds -> checkContainers(Stream.concat(earlierIds.stream(), listedIds.stream())))
+                .thenApply(containerIds -> new BucketClaimed(claim.generation(), containerIds));
+    }
+
+    /** A copy that lacks its last owner records would make the restored cluster repeat a generation. */
+    private CompletableFuture<Void> checkOwnerRecords(BucketOwner owner) {
+        return CatalogManifest.fetchMaxEpoch(bucket).thenAccept(epoch -> {
+            if (Generations.getGeneration(epoch) > owner.generation()) {
+                throw new TierstreamException(
+                        ErrorCode.DATA_CORRUPT,
+                        "the bucket is incomplete: it has manifests of generation=%d, but no key='%s'"
+                                .formatted(
+                                        Generations.getGeneration(epoch),
+                                        BucketOwner.PREFIX + (owner.generation() + 1)));
+            }
+        });
+    }
+
+    /** Returns the ids, distinct and in order. Fails if another container has objects, all of whose events would be lost. */
+    private CompletableFuture<List<Integer>> checkContainers(Stream<Integer> manifestContainerIds) {
+        NavigableSet<Integer> containerIds = manifestContainerIds.collect(Collectors.toCollection(TreeSet::new));
+        return checkNoObjects(IntStream.rangeClosed(0, containerIds.isEmpty() ? 0 : containerIds.last() + 1)
+                        .filter(id -> !containerIds.contains(id))
+                        .boxed()
+                        .toList())
+                .thenApply(_ -> List.copyOf(containerIds));
+    }
+
+    private CompletableFuture<Void> checkNoObjects(List<Integer> containerIds) {
+        scansByContainerIds.values().removeIf(CompletableFuture::isCompletedExceptionally);
+        return scansByContainerIds.computeIfAbsent(containerIds, this::scanForObjects);
+    }
+
+    /** The scan starts with the packs, which every container with a long history has. */
+    private CompletableFuture<Void> scanForObjects(List<Integer> containerIds) {
+        var scan = ObjectScan.ofContainers(bucket, containerIds);
+        return Tasks.mapInParallel(containerIds, id -> bucket.listKeys("data/container-" + id + "/", ""))
+                .thenAccept(version1Pages -> version1Pages.forEach(BucketTakeover::checkEmpty))
+                .thenCompose(_ -> Tasks.repeatWhileTrue(() -> scan.listNextPage()
+                        .thenAccept(BucketTakeover::checkEmpty)
+                        .thenApply(_ -> !scan.isFinished())));
+    }
+
+    private static void checkEmpty(List<String> keys) {
+        if (!keys.isEmpty()) {
+            throw new TierstreamException(
+                    ErrorCode.DATA_CORRUPT, "the container of key='%s' has no manifest".formatted(keys.getFirst()));
+        }
+    }
+
+    private CompletableFuture<Message> openBucket(BucketOwner owner, long generation) {
+        return (owner.equals(new BucketOwner(generation, clusterId, true))
+                        ? createOwner(owner, false)
+                        : CompletableFuture.completedFuture(owner))
+                .thenApply(this::checkOwnership)
+                .thenApply(_ -> new Success());
+    }
+
+    private BucketOwner checkOwnership(BucketOwner owner) {
+        if (!owner.clusterId().equals(clusterId)) {
+            throw new TierstreamException(
+                    ErrorCode.FOREIGN_BUCKET, "clusterId=%s has taken the bucket over".formatted(owner.clusterId()));
+        }
+        return owner;
+    }
+}
