@@ -16,6 +16,7 @@ import io.tierstream.protocol.model.Partitions;
 import io.tierstream.protocol.model.Priority;
 import io.tierstream.protocol.model.Routing;
 import io.tierstream.protocol.model.StreamConfig;
+import io.tierstream.protocol.rpc.ChangeGuard;
 import io.tierstream.text.JsonReports;
 import java.util.List;
 import java.util.Map;
@@ -35,8 +36,6 @@ final class AdminHandler implements RequestHandler {
     private final Route route;
     private final Parameters parameters;
     private final ClusterClient cluster;
-    private final AdminOperations admin;
-    private final GroupOperations groups;
     private final RequestBody body;
 
     AdminHandler(Exchange exchange, Route route, Parameters parameters) {
@@ -44,8 +43,6 @@ final class AdminHandler implements RequestHandler {
         this.route = route;
         this.parameters = parameters;
         this.cluster = exchange.getClients().getCluster();
-        this.admin = new AdminOperations(cluster);
-        this.groups = new GroupOperations(cluster, exchange.getLoop().getWorkers());
         this.body = new RequestBody(exchange, route);
     }
 
@@ -70,7 +67,8 @@ final class AdminHandler implements RequestHandler {
 
     private CompletableFuture<Map<String, Object>> executeRequest() {
         return switch (route) {
-            case DESCRIBE_CLUSTER -> admin.getClusterStatus().thenApply(ClusterReports::describeCluster);
+            case DESCRIBE_CLUSTER ->
+                new AdminOperations(cluster).getClusterStatus().thenApply(ClusterReports::describeCluster);
             case GET_CLUSTER_LOAD -> ClusterReports.fetchLoad(cluster);
             case LIST_STREAMS ->
                 cluster.callController(
@@ -85,6 +83,9 @@ final class AdminHandler implements RequestHandler {
     }
 
     private CompletableFuture<Map<String, Object>> executeStreamRequest(String name) {
+        ChangeGuard guard = exchange.createGuard();
+        var admin = new AdminOperations(cluster, guard);
+        var groups = new GroupOperations(cluster, exchange.getLoop().getWorkers(), guard);
         return switch (route) {
             case CREATE_STREAM -> {
                 JsonBody json = parseBody(CREATE_FIELDS);

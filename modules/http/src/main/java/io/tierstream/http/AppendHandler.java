@@ -11,6 +11,7 @@ import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Limits;
 import io.tierstream.protocol.model.Right;
 import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.rpc.ChangeGuard;
 import io.tierstream.text.InvalidLineException;
 import io.tierstream.text.JsonReports;
 import io.tierstream.text.Line;
@@ -90,6 +91,8 @@ final class AppendHandler implements RequestHandler {
         exchange.checkRight(Right.APPEND, streamName);
         budget.checkLimit();
         exchange.setHandler(this);
+        ChangeGuard guard = exchange.createGuard();
+        guard.checkCaller();
         exchange.pauseInput();
         if (writerId == null) {
             resendableRecords = new ArrayList<>();
@@ -105,7 +108,10 @@ final class AppendHandler implements RequestHandler {
                     }
                     return opened;
                 });
-        exchange.awaitResult(opening, _ -> exchange.resumeInput());
+        exchange.awaitResult(opening, _ -> {
+            guard.checkCaller(); // A session that opened late would supersede that of the client's next request.
+            exchange.resumeInput();
+        });
     }
 
     @Override

@@ -27,6 +27,8 @@ import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Right;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.model.TokenInfo;
+import io.tierstream.protocol.netty.EdgeChangeGuard;
+import io.tierstream.protocol.rpc.ChangeGuard;
 import io.tierstream.protocol.security.EdgeSession;
 import io.tierstream.text.JsonText;
 import java.io.IOException;
@@ -50,6 +52,7 @@ final class Exchange {
     private final HttpConnection connection;
     private final Channel channel;
     private final HttpRequest request;
+    private final long readNanos;
     private final HttpResponse response = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
     private @Nullable EdgeSession session;
     private @Nullable RequestHandler handler;
@@ -64,11 +67,12 @@ final class Exchange {
     /** Whether the client would take an orderly close for the end of the response, as in HTTP/1.0. */
     private boolean resetOnClose;
 
-    Exchange(HttpLoop loop, HttpConnection connection, Channel channel, HttpRequest request) {
+    Exchange(HttpLoop loop, HttpConnection connection, Channel channel, HttpRequest request, long readNanos) {
         this.loop = loop;
         this.connection = connection;
         this.channel = channel;
         this.request = request;
+        this.readNanos = readNanos;
         if (request.decoderResult().isSuccess()) {
             keepAlive = HttpUtil.isKeepAlive(request);
             bodyPending = HttpUtil.isTransferEncodingChunked(request) || HttpUtil.getContentLength(request, 0L) > 0;
@@ -111,6 +115,11 @@ final class Exchange {
                                     JsonText.formatConstant(right),
                                     streamName.isEmpty() ? "*" : streamName));
         }
+    }
+
+    /** Returns the guard of an operation that starts at this call. */
+    ChangeGuard createGuard() {
+        return new EdgeChangeGuard(channel, loop.getPauses(), readNanos);
     }
 
     void checkRevocation() {

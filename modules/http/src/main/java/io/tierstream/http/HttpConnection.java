@@ -56,6 +56,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private boolean inputComplete;
     private boolean processing;
 
+    /** When the oldest of {@link #input} was read at the earliest. */
+    private long readNanos;
+
     /** How much longer the client may take to send what is expected of it. */
     private int inputSecondsLeft = FIRST_REQUEST_TIMEOUT_SECONDS;
 
@@ -84,6 +87,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
         if (message instanceof HttpObject object && channel.isActive()) {
+            if (input.isEmpty()) {
+                readNanos = loop.getEventLoop().getNanos();
+            }
             input.add(object);
             headMeter.recordDecoded(object);
             processInput();
@@ -166,7 +172,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     private void processObject(HttpObject object) {
         if (object instanceof HttpRequest request) {
-            exchange = new Exchange(loop, this, channel, request);
+            exchange = new Exchange(loop, this, channel, request, readNanos);
             inputComplete = false;
         }
         Exchange current = requireNonNull(exchange);

@@ -3,6 +3,7 @@ package io.tierstream.http;
 import io.tierstream.client.reader.ReadMemory;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.protocol.runtime.PauseDetector;
 import io.tierstream.protocol.security.EdgeSession;
 import java.util.HashMap;
 import java.util.Map;
@@ -20,6 +21,7 @@ final class HttpLoop {
     private final MemoryBudget inputBudget;
     private final MemoryBudget headBudget;
     private final ReadAdmission readAdmission;
+    private final PauseDetector pauses;
     private final Map<Long, TokenClients> clientsByToken = new HashMap<>();
     private @Nullable ClusterView view;
 
@@ -31,11 +33,16 @@ final class HttpLoop {
         this.inputBudget = new MemoryBudget("request bodies", budgetBytes);
         this.headBudget = new MemoryBudget("request lines and headers", 0);
         this.readAdmission = new ReadAdmission(loop, workers, readMemory, budgetBytes);
+        this.pauses = new PauseDetector(loop);
         loop.execute(this::sweepClients);
     }
 
     EventLoop getEventLoop() {
         return loop;
+    }
+
+    PauseDetector getPauses() {
+        return pauses;
     }
 
     Executor getWorkers() {

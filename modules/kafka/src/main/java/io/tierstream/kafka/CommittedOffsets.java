@@ -14,6 +14,7 @@ import io.tierstream.protocol.message.TableMessage.TableEntry;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Generations;
 import io.tierstream.protocol.model.StreamInfo;
+import io.tierstream.protocol.rpc.ChangeGuard;
 import io.tierstream.protocol.runtime.Completions;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -42,11 +43,12 @@ import org.apache.kafka.common.requests.OffsetFetchResponse;
 record CommittedOffsets(Backend backend, GroupCoordinator coordinator) {
     private static final int MAX_METADATA_LENGTH = 4096;
 
-    CompletableFuture<OffsetCommitResponseData> commitOffsets(OffsetCommitRequestData request) {
+    CompletableFuture<OffsetCommitResponseData> commitOffsets(OffsetCommitRequestData request, ChangeGuard guard) {
         Map<String, CompletableFuture<Layout>> layouts =
                 fetchLayouts(request.topics().stream().map(OffsetCommitRequestTopic::name));
         return waitForLayouts(layouts)
                 .thenCompose(_ -> coordinator.useGroup(request.groupId(), group -> {
+                    guard.checkLookup();
                     group.membership.checkCommit(request);
                     group.removeObsoleteOffsets(this::findKeysOfDeletedTopics);
                     var response = new OffsetCommitResponseData();

@@ -8,6 +8,7 @@ import io.tierstream.client.kafka.GroupSnapshot.MemberSettings;
 import io.tierstream.client.kafka.GroupSnapshot.MemberSnapshot;
 import io.tierstream.client.kafka.GroupSnapshot.Protocol;
 import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.rpc.ChangeGuard;
 import io.tierstream.protocol.security.EdgeSession;
 import java.util.HashMap;
 import java.util.List;
@@ -52,7 +53,7 @@ final class GroupRequests {
 
     /** May be called from any thread. */
     CompletableFuture<ApiMessage> submitRequest(
-            EdgeSession session, RequestHeader header, String clientHost, AbstractRequest request) {
+            EdgeSession session, RequestHeader header, String clientHost, AbstractRequest request, ChangeGuard guard) {
         return completedFuture(session)
                 .thenComposeAsync(
                         _ -> {
@@ -60,7 +61,7 @@ final class GroupRequests {
                             GroupCoordinator coordinator = coordinatorsByPrincipal.computeIfAbsent(
                                     session.getTokenInfo().principal(), _ -> new GroupCoordinator(backend));
                             coordinator.setBackend(backend);
-                            return executeRequest(backend, coordinator, header, clientHost, request)
+                            return executeRequest(backend, coordinator, header, clientHost, request, guard)
                                     .<ApiMessage>thenApply(response -> response);
                         },
                         loop.getEventLoop())
@@ -74,15 +75,17 @@ final class GroupRequests {
             GroupCoordinator coordinator,
             RequestHeader header,
             String clientHost,
-            AbstractRequest request) {
+            AbstractRequest request,
+            ChangeGuard guard) {
         return switch (request.data()) {
             case JoinGroupRequestData data ->
-                coordinator.useGroup(
-                        data.groupId(),
-                        group -> group.joinMember(
-                                data,
-                                getSettings(data, header, clientHost),
-                                header.apiVersion() >= FIRST_JOIN_VERSION_WITH_ID_OFFER));
+                coordinator.useGroup(data.groupId(), group -> {
+                    guard.checkLookup(); // A late join of a static member would fence its successor.
+                    return group.joinMember(
+                            data,
+                            getSettings(data, header, clientHost),
+                            header.apiVersion() >= FIRST_JOIN_VERSION_WITH_ID_OFFER);
+                });
             case SyncGroupRequestData data ->
                 coordinator.useGroup(data.groupId(), group -> group.membership.sync(data));
             case HeartbeatRequestData data ->
@@ -95,7 +98,7 @@ final class GroupRequests {
                 coordinator.useGroup(
                         data.groupId(),
                         group -> completedFuture(leaveGroup(group.membership, data, header.apiVersion())));
-            case OffsetCommitRequestData data -> new CommittedOffsets(backend, coordinator).commitOffsets(data);
+            case OffsetCommitRequestData data -> new CommittedOffsets(backend, coordinator).commitOffsets(data, guard);
             case OffsetFetchRequestData data -> new CommittedOffsets(backend, coordinator).fetchOffsets(data);
             case ListGroupsRequestData data ->
                 coordinator
@@ -113,7 +116,7 @@ final class GroupRequests {
             case DeleteGroupsRequestData data ->
                 Futures.collectResults(data.groupsNames().stream()
                                 .distinct()
-                                .map(groupId -> deleteGroup(coordinator, groupId))
+                                .map(groupId -> deleteGroup(coordinator, groupId, guard))
                                 .toList())
                         .thenApply(results ->
                                 new DeleteGroupsResponseData().setResults(new DeletableGroupResultCollection(results)));
@@ -182,9 +185,11 @@ final class GroupRequests {
                         KafkaErrors.convertGroupError(error).error().code()));
     }
 
-    private static CompletableFuture<DeletableGroupResult> deleteGroup(GroupCoordinator coordinator, String groupId) {
+    private static CompletableFuture<DeletableGroupResult> deleteGroup(
+            GroupCoordinator coordinator, String groupId, ChangeGuard guard) {
         return coordinator
                 .useGroup(groupId, group -> {
+                    guard.checkLookup();
                     if (!group.exists()) {
                         throw Errors.GROUP_ID_NOT_FOUND.exception();
                     } else if (group.membership.getState() != GroupState.EMPTY) {

@@ -14,6 +14,8 @@ import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.netty.EdgeBacklog;
+import io.tierstream.protocol.netty.EdgeChangeGuard;
+import io.tierstream.protocol.rpc.ChangeGuard;
 import io.tierstream.protocol.security.EdgeSecurity;
 import io.tierstream.protocol.security.EdgeSession;
 import java.io.IOException;
@@ -90,6 +92,9 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
     /** The length of the complete requests that have not been decoded. */
     private long frameBytes;
 
+    /** When the oldest of {@link #frames}, or the request that is starting, was read at the earliest. */
+    private long readNanos;
+
     /** Whether a produce request waits for a layout or for memory, before which no later one may reach a writer. */
     private boolean awaitingAdmission;
 
@@ -130,6 +135,9 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object frame) {
+        if (frames.isEmpty()) {
+            readNanos = loop.getEventLoop().getNanos();
+        }
         frames.add((ByteBuf) frame);
         frameBytes += frames.getLast().readableBytes();
         advanceRequests();
@@ -260,12 +268,16 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
                 new MetadataRequests(getBackend()).describeCluster(data, header.apiVersion());
             case FindCoordinatorRequestData data ->
                 completedFuture(new MetadataRequests(getBackend()).findCoordinator(data, clientKind));
-            case CreateTopicsRequestData data -> new TopicRequests(getBackend()).createTopics(data);
-            case DeleteTopicsRequestData data -> new TopicRequests(getBackend()).deleteTopics(data);
+            case CreateTopicsRequestData data -> new TopicRequests(getBackend()).createTopics(data, createGuard());
+            case DeleteTopicsRequestData data -> new TopicRequests(getBackend()).deleteTopics(data, createGuard());
             case DescribeConfigsRequestData data -> new TopicRequests(getBackend()).describeConfigs(data);
             default ->
                 groups.submitRequest(
-                        getSession(), header, ((InetSocketAddress) channel.remoteAddress()).getHostString(), request);
+                        getSession(),
+                        header,
+                        ((InetSocketAddress) channel.remoteAddress()).getHostString(),
+                        request,
+                        createGuard());
         };
     }
 
@@ -288,6 +300,10 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
                     queueAdvance();
                 })
                 .thenCompose(Function.identity());
+    }
+
+    private ChangeGuard createGuard() {
+        return new EdgeChangeGuard(channel, loop.getPauses(), readNanos);
     }
 
     private ProduceRequests createProduceRequests() {

@@ -5,6 +5,7 @@ import io.netty.buffer.Unpooled;
 import io.tierstream.client.reader.ReadMemory;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.protocol.runtime.PauseDetector;
 import io.tierstream.protocol.runtime.Ramp;
 import io.tierstream.protocol.runtime.RateMeter;
 import io.tierstream.protocol.security.EdgeSession;
@@ -35,6 +36,7 @@ final class KafkaLoop {
     private final ReadMemory readMemory;
     private final ProduceMemory produceMemory;
     private final ListenerHeap heap;
+    private final PauseDetector pauses;
     private final Map<Long, Backend> backendsByToken = new HashMap<>();
     private final Set<FetchSession> fetchSessions = new LinkedHashSet<>();
     private final ByteBuf scratchBuffer = Unpooled.buffer();
@@ -48,6 +50,7 @@ final class KafkaLoop {
         this.readMemory = readMemory;
         this.produceMemory = new ProduceMemory(loop, heap.produceBytes() / config.loopCount());
         this.heap = heap;
+        this.pauses = new PauseDetector(loop);
         loop.execute(this::sweepBackends);
         loop.execute(this::dropStalledCursors);
     }
@@ -58,6 +61,10 @@ final class KafkaLoop {
 
     EventLoop getEventLoop() {
         return loop;
+    }
+
+    PauseDetector getPauses() {
+        return pauses;
     }
 
     void recordProducedEvents(int eventCount) {

@@ -9,6 +9,7 @@ import io.tierstream.client.cluster.Futures;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Partitions;
 import io.tierstream.protocol.model.StreamConfig;
+import io.tierstream.protocol.rpc.ChangeGuard;
 import io.tierstream.protocol.runtime.Completions;
 import java.util.List;
 import java.util.Map;
@@ -59,10 +60,10 @@ record TopicRequests(Backend backend) {
             "segment.ms",
             "compression.type");
 
-    CompletableFuture<CreateTopicsResponseData> createTopics(CreateTopicsRequestData request) {
+    CompletableFuture<CreateTopicsResponseData> createTopics(CreateTopicsRequestData request, ChangeGuard guard) {
         var response = new CreateTopicsResponseData();
         return Futures.collectResults(request.topics().stream()
-                        .map(topic -> convertOutcome(createTopic(topic, request.validateOnly()))
+                        .map(topic -> convertOutcome(createTopic(topic, request.validateOnly(), guard))
                                 .thenApply(error -> new CreatableTopicResult()
                                         .setName(topic.name())
                                         .setErrorCode(error.error().code())
@@ -71,10 +72,10 @@ record TopicRequests(Backend backend) {
                 .thenApply(results -> response.setTopics(new CreatableTopicResultCollection(results)));
     }
 
-    CompletableFuture<DeleteTopicsResponseData> deleteTopics(DeleteTopicsRequestData request) {
+    CompletableFuture<DeleteTopicsResponseData> deleteTopics(DeleteTopicsRequestData request, ChangeGuard guard) {
         return Futures.collectResults(request.topicNames().stream()
                         .distinct()
-                        .map(name -> convertOutcome(deleteTopic(name))
+                        .map(name -> convertOutcome(deleteTopic(name, guard))
                                 .thenApply(error -> new DeletableTopicResult()
                                         .setName(name)
                                         .setErrorCode(error.error().code())))
@@ -89,7 +90,7 @@ record TopicRequests(Backend backend) {
                 .thenApply(results -> new DescribeConfigsResponseData().setResults(results));
     }
 
-    private CompletableFuture<?> createTopic(CreatableTopic topic, boolean validateOnly) {
+    private CompletableFuture<?> createTopic(CreatableTopic topic, boolean validateOnly, ChangeGuard guard) {
         StreamConfig config;
         try {
             Topic.validate(topic.name());
@@ -98,7 +99,7 @@ record TopicRequests(Backend backend) {
             return failedFuture(exception);
         }
         if (!validateOnly) {
-            return new AdminOperations(backend.getCluster()).createStream(topic.name(), config, List.of());
+            return new AdminOperations(backend.getCluster(), guard).createStream(topic.name(), config, List.of());
         }
         return backend.getLayouts().fetchLayout(topic.name()).handle((_, error) -> {
             if (error == null) {
@@ -110,8 +111,8 @@ record TopicRequests(Backend backend) {
         });
     }
 
-    private CompletableFuture<?> deleteTopic(String name) {
-        return new AdminOperations(backend.getCluster())
+    private CompletableFuture<?> deleteTopic(String name, ChangeGuard guard) {
+        return new AdminOperations(backend.getCluster(), guard)
                 .deleteStream(name)
                 .thenRun(() -> backend.getLayouts().removeLayout(name));
     }

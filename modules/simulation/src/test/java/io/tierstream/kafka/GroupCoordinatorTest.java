@@ -8,6 +8,7 @@ import io.tierstream.client.partition.TableHandle;
 import io.tierstream.protocol.message.TableMessage.TableEntry;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.StreamConfig;
+import io.tierstream.protocol.rpc.ChangeGuard;
 import io.tierstream.protocol.security.EdgeSecurity;
 import java.time.Duration;
 import java.util.List;
@@ -137,6 +138,6 @@ class GroupCoordinatorTest {
         var header = new RequestHeader(request.apiKey(), request.version(), "client", 0);
         return listeners.awaitResult(coordinators
                 .get(listenerIndex)
-                .submitRequest(EdgeSecurity.DISABLED.authenticate(null), header, "host", request));
+                .submitRequest(EdgeSecurity.DISABLED.authenticate(null), header, "host", request, ChangeGuard.NONE));
     }
 }

@@ -8,6 +8,7 @@ import io.tierstream.client.admin.AdminOperations;
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.protocol.message.Message.Request;
 import io.tierstream.protocol.message.RestoreMessage.ListSegmentIds;
+import io.tierstream.protocol.rpc.ChangeGuard;
 import io.tierstream.testkit.SimulatedProcess;
 import java.time.Duration;
 import java.util.List;
@@ -60,7 +61,7 @@ class RestoredOffsetsTest {
                 .setPartitions(List.of(new OffsetCommitRequestPartition().setCommittedOffset(COMMITTED_OFFSET)));
         var request = new OffsetCommitRequestData().setGroupId(GROUP_ID).setTopics(List.of(offsets));
         listeners.awaitResult(
-                listeners.callListener(0, backend -> createOffsets(backend).commitOffsets(request)));
+                listeners.callListener(0, backend -> createOffsets(backend).commitOffsets(request, ChangeGuard.NONE)));
         listeners.awaitResult(listeners.admin.flushStream(TOPIC));
         listeners.world.runFor(Duration.ofSeconds(40)); // Every container writes a manifest.
         return listeners;

@@ -46,6 +46,7 @@ import io.tierstream.protocol.model.Routing;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.rpc.ChangeGuard;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -58,37 +59,62 @@ import org.jspecify.annotations.Nullable;
 /** The non-blocking form of {@link Admin}, which documents the operations. Confined to its cluster client's loop. */
 public final class AdminOperations {
     private final ClusterClient cluster;
+    private final ChangeGuard guard;
 
     public AdminOperations(ClusterClient cluster) {
+        this(cluster, ChangeGuard.NONE);
+    }
+
+    /** Creates the operations of one request of a listener, whose {@code guard} can refuse a change of a stream. */
+    public AdminOperations(ClusterClient cluster, ChangeGuard guard) {
+        this.guard = guard;
         this.cluster = cluster;
     }
 
     public CompletableFuture<Layout> createStream(String name, StreamConfig config, List<Bytes> splitKeys) {
         var request = new CreateStream(createToken(), name, config, convertKeys(config.routing(), splitKeys));
-        return cluster.callController(request, Layout.class);
+        if (guard.equals(ChangeGuard.NONE)) {
+            return cluster.callController(request, Layout.class);
+        }
+        // The creation decides the result. The lookup only shows that the controller is reachable while the caller
+        // waits.
+        return getLayout(name).handle((layout, error) -> error).thenCompose(ignored -> {
+            guard.checkLookup();
+            return cluster.callController(request, Layout.class);
+        });
     }
 
     public CompletableFuture<Layout> updateStream(String name, StreamUpdate update) {
+        return getLayoutForChange(name).thenCompose(layout -> configureStream(layout.stream(), update));
+    }
+
+    /** Repeats the update, with a new lookup, if a concurrent one has replaced the settings of {@code stream}. */
+    private CompletableFuture<Layout> configureStream(StreamInfo stream, StreamUpdate update) {
         var request = new ConfigureStream(
                 createToken(),
-                name,
+                stream.name(),
                 update.segmentTargetBytesPerSecond(),
                 update.retentionMillis(),
                 update.priority(),
                 update.retentionBytes(),
                 update.quotaBytesPerSecond());
-        return cluster.callController(request, Layout.class);
+        return cluster.callController(request, Layout.class)
+                .exceptionallyCompose(error -> Failures.unwrapError(error).getCode() == ErrorCode.FENCED
+                        ? getLayoutForChange(stream.name())
+                                .thenCompose(layout ->
+                                        configureStream(StreamStarts.checkSameStream(stream, layout).stream(), update))
+                        : CompletableFuture.failedFuture(error));
     }
 
     public CompletableFuture<Void> truncateStream(String name, Instant beforeTime) {
         long beforeMicros = TimeBounds.of(beforeTime, null).fromMicros();
-        return getLayout(name)
+        return getLayoutForChange(name)
                 .thenCompose(layout -> removeEvents(
                         layout, new TruncateStream(name, layout.stream().streamId(), beforeMicros)));
     }
 
     public CompletableFuture<Void> deleteStream(String name) {
-        return getLayout(name)
+        return getLayoutForChange(name)
                 .thenCompose(layout -> removeEvents(
                         layout, new DeleteStream(name, layout.stream().streamId())));
     }
@@ -127,7 +153,7 @@ public final class AdminOperations {
     }
 
     public CompletableFuture<Layout> scaleStream(String name, List<Bytes> splitKeys, List<Bytes> mergeKeys) {
-        return getLayout(name).thenCompose(layout -> {
+        return getLayoutForChange(name).thenCompose(layout -> {
             Routing routing = layout.stream().config().routing();
             var request = new ScaleStream(
                     createToken(), name, convertKeys(routing, splitKeys), convertKeys(routing, mergeKeys));
@@ -136,7 +162,7 @@ public final class AdminOperations {
     }
 
     public CompletableFuture<Layout> movePartitions(String name, List<Integer> partitions) {
-        return getLayout(name).thenCompose(layout -> {
+        return getLayoutForChange(name).thenCompose(layout -> {
             int partitionCount = layout.stream().config().partitionCount();
             for (int partition : partitions) {
                 if (partition < 0 || partition >= partitionCount) {
@@ -247,6 +273,13 @@ public final class AdminOperations {
 
     public CompletableFuture<Void> changeVoters(List<Integer> addedIds, List<Integer> removedIds) {
         return sendCommand(new ChangeVoters(createToken(), List.copyOf(addedIds), List.copyOf(removedIds)));
+    }
+
+    private CompletableFuture<Layout> getLayoutForChange(String name) {
+        return getLayout(name).thenApply(layout -> {
+            guard.checkLookup();
+            return layout;
+        });
     }
 
     private CompletableFuture<Void> sendCommand(Message request) {

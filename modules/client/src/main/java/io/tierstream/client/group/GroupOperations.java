@@ -10,6 +10,7 @@ import io.tierstream.protocol.message.GroupMessage.GroupSnapshot;
 import io.tierstream.protocol.message.GroupMessage.GroupSummary;
 import io.tierstream.protocol.message.GroupMessage.Groups;
 import io.tierstream.protocol.message.GroupMessage.ResetGroup;
+import io.tierstream.protocol.rpc.ChangeGuard;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -18,9 +19,16 @@ import java.util.concurrent.Executor;
 public final class GroupOperations {
     private final ClusterClient cluster;
     private final Executor workers;
+    private final ChangeGuard guard;
 
     /** {@code workers} decode the slices that a reset to a time reads. */
     public GroupOperations(ClusterClient cluster, Executor workers) {
+        this(cluster, workers, ChangeGuard.NONE);
+    }
+
+    /** Creates the operations of one request of a listener, whose {@code guard} can refuse a reset or a deletion. */
+    public GroupOperations(ClusterClient cluster, Executor workers, ChangeGuard guard) {
+        this.guard = guard;
         this.cluster = cluster;
         this.workers = workers;
     }
@@ -46,10 +54,15 @@ public final class GroupOperations {
 
     public CompletableFuture<Void> resetGroup(String streamName, String groupName, GroupStart start) {
         return StreamGroups.locate(cluster, streamName)
-                .thenCompose(stream -> StartResolver.resolvePositions(stream, workers, start)
-                        .thenCompose(positions -> stream.listGroups()
-                                .thenCompose(groups -> stream.sendCommand(
-                                        new ResetGroup(stream.createKey(groupName), groups.generation(), positions)))));
+                .thenCompose(stream -> stream.listGroups().thenCompose(groups -> {
+                    guard.checkLookup(); // The generation comes first, since the search for a time may take long.
+                    return StartResolver.resolvePositions(stream, workers, start)
+                            .thenCompose(positions -> {
+                                guard.checkCaller();
+                                return stream.sendCommand(
+                                        new ResetGroup(stream.createKey(groupName), groups.generation(), positions));
+                            });
+                }));
     }
 
     public CompletableFuture<Void> deleteGroup(String streamName, String groupName) {
@@ -59,6 +72,7 @@ public final class GroupOperations {
                     if (!StreamGroups.containsGroup(groups, groupName)) {
                         throw key.createNotFoundException();
                     }
+                    guard.checkLookup();
                     return stream.sendCommand(new DeleteGroup(key, groups.generation()));
                 }));
     }

@@ -1,0 +1,138 @@
+package io.tierstream.kafka;
+
+import static io.tierstream.kafka.SimulatedListeners.TOPIC;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.tierstream.client.partition.TableHandle;
+import io.tierstream.protocol.security.EdgeSecurity;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
+import org.apache.kafka.common.message.DeleteGroupsRequestData;
+import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.requests.RequestUtils;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A request whose client may have timed out changes nothing. */
+class AbandonedKafkaRequestTest {
+    private static final String GROUP_ID = "readers";
+
+    private final SimulatedListeners listeners = new SimulatedListeners(1, true);
+    private final KafkaLoop loop = listeners.loops.getFirst();
+    private final GroupRequests groups = new GroupRequests(loop);
+    private List<Object> initialState;
+
+    static Stream<ApiMessage> listRequests() {
+        var creation = new CreateTopicsRequestData();
+        creation.topics().add(new CreatableTopic().setName("new").setNumPartitions(1));
+        var join = new JoinGroupRequestData()
+                .setGroupId(GROUP_ID)
+                .setGroupInstanceId("instance")
+                .setSessionTimeoutMs(45_000)
+                .setProtocolType("consumer");
+        join.protocols().add(new JoinGroupRequestProtocol().setName("range"));
+        return Stream.of(
+                creation,
+                join,
+                createCommit(2),
+                new DeleteTopicsRequestData().setTopicNames(List.of(TOPIC)),
+                new DeleteGroupsRequestData().setGroupsNames(List.of(GROUP_ID)));
+    }
+
+    @BeforeEach
+    void commitOffset() {
+        assertThat(exchangeRequest(createCommit(1))).containsExactly(Errors.NONE);
+        initialState = describeState();
+    }
+
+    @ParameterizedTest
+    @MethodSource("listRequests")
+    void ignoresARequestThatIsFollowedByTheClose(ApiMessage request) {
+        sendRequest(request).finishAndReleaseAll();
+        listeners.world.runFor(Duration.ofSeconds(5));
+
+        assertThat(describeState()).isEqualTo(initialState);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listRequests")
+    void refusesARequestThatWaitedThroughAPause(ApiMessage request) {
+        listeners.processes.getFirst().pause();
+        listeners.world.runFor(Duration.ofSeconds(3));
+        listeners.processes.getFirst().resume();
+
+        assertThat(exchangeRequest(request))
+                .singleElement()
+                .extracting(Errors::exception)
+                .isInstanceOf(RetriableException.class);
+        listeners.world.runFor(Duration.ofSeconds(2));
+        assertThat(describeState()).isEqualTo(initialState);
+        assertThat(exchangeRequest(request)).containsExactly(Errors.NONE);
+    }
+
+    private List<Object> describeState() {
+        return List.of(
+                listeners.awaitResult(listeners.admin.listStreams()),
+                listeners.awaitResult(TableHandle.fetchTable(listeners.client, 0, "kafka-group/" + GROUP_ID)));
+    }
+
+    private Set<Errors> exchangeRequest(ApiMessage request) {
+        EmbeddedChannel channel = sendRequest(request);
+        listeners.world.runUntil(() -> !channel.outboundMessages().isEmpty(), SimulatedListeners.TIMEOUT);
+        var frame = (ByteBuf) channel.outboundMessages().element();
+        AbstractResponse response =
+                AbstractResponse.parseResponse(frame.skipBytes(Integer.BYTES).nioBuffer(), createHeader(request));
+        channel.finishAndReleaseAll();
+        return response.errorCounts().keySet();
+    }
+
+    private EmbeddedChannel sendRequest(ApiMessage request) {
+        var channel = new EmbeddedChannel() {
+            @Override
+            public SocketAddress remoteAddress() {
+                return new InetSocketAddress(InetAddress.getLoopbackAddress(), 1);
+            }
+        };
+        channel.pipeline().addLast(new KafkaConnection(loop, channel, EdgeSecurity.DISABLED, groups));
+        RequestHeader header = createHeader(request);
+        ByteBuffer body = RequestUtils.serialize(header.data(), header.headerVersion(), request, header.apiVersion());
+        channel.writeInbound(Unpooled.wrappedBuffer(body));
+        return channel;
+    }
+
+    private static RequestHeader createHeader(ApiMessage request) {
+        ApiKeys api = ApiKeys.forId(request.apiKey());
+        return new RequestHeader(
+                api, (short) (api == ApiKeys.DELETE_GROUPS ? 1 : api == ApiKeys.JOIN_GROUP ? 5 : 3), "", 1);
+    }
+
+    private static OffsetCommitRequestData createCommit(long offset) {
+        var partition = new OffsetCommitRequestPartition().setCommittedOffset(offset);
+        return new OffsetCommitRequestData()
+                .setGroupId(GROUP_ID)
+                .setTopics(List.of(new OffsetCommitRequestTopic().setName(TOPIC).setPartitions(List.of(partition))));
+    }
+}
