@@ -46,6 +46,10 @@ final class AppendBuffer {
     private long undrainedStartNanos;
     private boolean drainExpected;
     private long lastSequence = -1;
+
+    /** A caller's sequence that found no space. A later one would make the stores take its resend for a duplicate. */
+    private long refusedSequence = Long.MAX_VALUE;
+
     private long acceptedBytes;
     private long observedReleasedBytes;
     private @Nullable TierstreamException rejection;
@@ -75,8 +79,14 @@ final class AppendBuffer {
     void append(long callerSequence, PendingEvent event) {
         lock.lock();
         try {
+            if (callerSequence > refusedSequence) {
+                rejectAppends(new TierstreamException(
+                        ErrorCode.THROTTLED,
+                        "sequence=%d skipped sequence=%d, which had no space, so this writer accepts no more events; resend from sequence=%d with a new writer"
+                                .formatted(callerSequence, refusedSequence, refusedSequence)));
+            }
             if (!hasSpace(event.getBufferBytes())) {
-                awaitSpace(event.getBufferBytes());
+                awaitSpaceForSequence(callerSequence, event.getBufferBytes());
             }
             if (rejection != null) {
                 throw Failures.copyError(rejection);
@@ -84,6 +94,7 @@ final class AppendBuffer {
             long sequence = options.callerSequences() ? callerSequence : lastSequence + 1;
             event.assignSequence(sequence, lastSequence);
             lastSequence = sequence;
+            refusedSequence = sequence == refusedSequence ? Long.MAX_VALUE : refusedSequence;
             acceptedBytes += event.getBufferBytes();
             if (events.isEmpty()) {
                 undrainedStartNanos = writer.getNanos();
@@ -147,6 +158,17 @@ final class AppendBuffer {
         observedReleasedBytes = writer.getReleasedBytes();
         long bufferedBytes = acceptedBytes - observedReleasedBytes;
         return bufferedBytes == 0 || bufferedBytes + eventBytes <= options.bufferBytes();
+    }
+
+    private void awaitSpaceForSequence(long callerSequence, int eventBytes) {
+        try {
+            awaitSpace(eventBytes);
+        } catch (TierstreamException exception) {
+            if (options.callerSequences() && callerSequence > lastSequence) {
+                refusedSequence = Math.min(refusedSequence, callerSequence);
+            }
+            throw exception;
+        }
     }
 
     private void awaitSpace(int eventBytes) {

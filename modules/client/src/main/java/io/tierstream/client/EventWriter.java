@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An append that <b>throws</b> was not accepted and stores nothing: {@code EVENT_TOO_LARGE}, {@code INVALID_ARGUMENT},
  * or {@code THROTTLED} when the buffer stayed full for {@link WriterOptions#bufferTimeout} (at once on a client thread).
- * The writer remains usable.
+ * The writer remains usable; with caller sequences, its next append must repeat the sequence that found no space.
  *
  * <p>An accepted event is retried until it is durable. After {@link WriterOptions#deliveryTimeout} or a permanent refusal
  * the <b>writer fails</b>: all its pending events complete with the error, and every later call throws it. Futures and
@@ -81,7 +81,9 @@ public interface EventWriter extends AutoCloseable {
      * the same id stored is acknowledged without being stored again, provided that every writer resends the same events
      * in the same order, from no later than the first one that was not acknowledged.
      *
-     * @param sequence not negative, and greater than the previous one of this writer
+     * @param sequence not negative, and greater than the previous one of this writer. After {@code THROTTLED} or
+     *     {@code INTERRUPTED}, repeat that sequence: once a greater one skips it, every append throws {@code THROTTLED}, and a new
+     *     writer must resend from there. A sequence that was refused as invalid is given up when a greater one follows.
      */
     default CompletableFuture<Void> appendWithSequence(long sequence, byte @Nullable [] key, byte @Nullable [] value) {
         var future = new AppendFuture();
