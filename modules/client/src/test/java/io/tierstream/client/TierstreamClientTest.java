@@ -188,14 +188,18 @@ class TierstreamClientTest {
 
     @Test
     void acceptsNoSequenceBeyondOneThatFoundNoSpace() {
-        WriterOptions options = WriterOptions.DEFAULT.withCallerSequences("gateway").withBufferBytes(100).withBufferTimeout(Duration.ZERO);
+        WriterOptions options = WriterOptions.DEFAULT
+                .withCallerSequences("gateway")
+                .withBufferBytes(100)
+                .withBufferTimeout(Duration.ZERO);
         changeCluster(() -> cluster.silentContainerIds.add(0));
         try (EventWriter writer = client.createWriter(STREAM, options)) {
             writer.appendWithSequence(5, null, VALUE);
             assertFailure(ErrorCode.THROTTLED, "bufferBytes=100", () -> writer.appendWithSequence(6, null, VALUE));
             changeCluster(cluster.silentContainerIds::clear);
             writer.flush();
-            assertFailure(ErrorCode.THROTTLED, "resend from sequence=6", () -> writer.appendWithSequence(7, null, VALUE));
+            assertFailure(
+                    ErrorCode.THROTTLED, "resend from sequence=6", () -> writer.appendWithSequence(7, null, VALUE));
         }
 
         try (EventWriter writer = client.createWriter(STREAM, WriterOptions.DEFAULT.withCallerSequences("gateway"))) {

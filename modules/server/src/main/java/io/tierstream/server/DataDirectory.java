@@ -1,6 +1,7 @@
 package io.tierstream.server;
 
 import io.tierstream.controller.config.ControllerConfig.Voter;
+import io.tierstream.controller.ratis.SpaceReserve;
 import io.tierstream.controller.state.MetadataFormat;
 import io.tierstream.protocol.codec.RecordCodec;
 import io.tierstream.protocol.message.SecurityMessage.TokenTableCopy;
@@ -92,7 +93,8 @@ final class DataDirectory implements AutoCloseable {
         }
         long usableBytes = Files.getFileStore(Files.exists(getJournalPath()) ? getJournalPath() : path)
                 .getUsableSpace();
-        return journalBytes + Math.max(0, usableBytes - HEADROOM_BYTES);
+        long reservedBytes = new SpaceReserve(getRaftPath()).getReservedBytes();
+        return journalBytes + Math.max(0, usableBytes + reservedBytes - HEADROOM_BYTES);
     }
 
     Path getRaftPath() {

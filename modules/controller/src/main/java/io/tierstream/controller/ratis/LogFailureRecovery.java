@@ -21,10 +21,12 @@ final class LogFailureRecovery {
 
     private final Path directory;
     private final ProblemRegistry.Reporter reporter;
+    private final SpaceReserve reserve;
     private volatile @Nullable Throwable failure;
     private long probeNanos = System.nanoTime() - PROBE_INTERVAL_NANOS;
 
-    LogFailureRecovery(Path directory, ProblemRegistry.Reporter reporter) {
+    LogFailureRecovery(Path directory, ProblemRegistry.Reporter reporter, SpaceReserve reserve) {
+        this.reserve = reserve;
         this.directory = directory;
         this.reporter = reporter;
     }
@@ -76,6 +78,9 @@ final class LogFailureRecovery {
     }
 
     private void requireFreeSpace() throws IOException {
+        if (directory.toFile().getUsableSpace() < MIN_FREE_BYTES) {
+            reserve.releaseSpace();
+        }
         long freeBytes = directory.toFile().getUsableSpace();
         if (freeBytes < MIN_FREE_BYTES) {
             throw new IOException(

@@ -115,12 +115,16 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
     @Override
     public ConsensusLog openLog(EventLoop loop, ConsensusLog.Listener listener) {
         var bridge = new LoopBridge(loop, listener, config.nodeId());
+        var reserve = new SpaceReserve(config.directory());
         logFailure = new LogFailureRecovery(
-                config.directory(), loop.getProblemRegistry().createReporter(ProblemCode.CONTROLLER_LOG_FAILED));
+                config.directory(),
+                loop.getProblemRegistry().createReporter(ProblemCode.CONTROLLER_LOG_FAILED),
+                reserve);
         control.execute(() -> {
             getLogFailure().checkFreeSpace();
             startWhenWritable(bridge);
         });
+        workers.execute(() -> keepReserveFilled(reserve));
         return new Handle(bridge);
     }
 
@@ -154,6 +158,11 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
         } catch (InterruptedException exception) {
             Thread.currentThread().interrupt();
         }
+    }
+
+    private void keepReserveFilled(SpaceReserve reserve) {
+        reserve.refillSpace();
+        CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS, workers).execute(() -> keepReserveFilled(reserve));
     }
 
     private LogFailureRecovery getLogFailure() {

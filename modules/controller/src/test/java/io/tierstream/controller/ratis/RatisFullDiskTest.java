@@ -49,4 +49,27 @@ class RatisFullDiskTest {
             assertThat(cluster.fatalErrors).isEmpty();
         }
     }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void votersContinueFromTheirReserveWhileOtherFilesFillTheDisk(int voterCount) throws IOException {
+        try (var fileSystem = TemporaryFileSystem.tryMount(directory, 256 << 20)
+                        .orElseGet(() -> abort("cannot mount a tmpfs"));
+                var cluster = new RatisCluster(directory, voterCount)) {
+            cluster.startVoters(IntStream.rangeClosed(1, voterCount).toArray());
+            cluster.commitEntry("first", PADDING_BYTES);
+            cluster.waitUntil(
+                    "the reserves are full",
+                    () -> directory.toFile().getUsableSpace() < (256 - 32L * voterCount) << 20);
+
+            fileSystem.fillSpace();
+            cluster.awaitLeader()
+                    .runOnLoop(log ->
+                            log.propose(("unknown" + " ".repeat(PADDING_BYTES)).getBytes(StandardCharsets.UTF_8)));
+            cluster.commitEntry("second", PADDING_BYTES);
+
+            assertThat(cluster.awaitLeader().entries).contains("first", "second");
+            assertThat(cluster.fatalErrors).isEmpty();
+        }
+    }
 }
