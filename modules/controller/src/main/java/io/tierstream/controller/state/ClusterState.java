@@ -23,13 +23,13 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import io.tierstream.protocol.model.NodeInfo;
 
 /**
  * The replicated members, container owners and extent registers. Version 0 has no cluster id. A command that throws has
@@ -96,20 +96,29 @@ public final class ClusterState {
         return extentsByContainer.get(containerId);
     }
 
-    /** A restarted node may have an empty or old disk, so it counts only once the owner lists its new incarnation. */
+    /**
+     * A restarted node may have an empty or old disk, so it counts only once the owner lists its new incarnation. Replicas
+     * beyond the limit of their zone do not count.
+     */
     public int countUnderReplicatedExtents() {
-        Set<Extent.Replica> liveReplicas = view.members().stream()
+        Map<Extent.Replica, String> zonesByLiveReplica = view.members().stream()
                 .filter(Member::isRunning)
                 .filter(member -> member.node().roles().contains(Role.JOURNAL))
-                .map(member ->
-                        new Extent.Replica(member.node().nodeId(), member.node().getJournalIncarnation()))
-                .collect(Collectors.toSet());
+                .map(Member::node)
+                .collect(Collectors.toMap(
+                        node -> new Extent.Replica(node.nodeId(), node.getJournalIncarnation()), NodeInfo::zone));
+        Map<Integer, Integer> zoneLimitsByFactor = new TreeMap<>();
         int extentCount = 0;
         for (Extents extents : extentsByContainer) {
             for (Extent extent : extents.extents()) {
-                long liveCount = extent.replicas().stream()
-                        .filter(liveReplicas::contains)
-                        .count();
+                int zoneLimit =
+                        zoneLimitsByFactor.computeIfAbsent(extent.replicationFactor(), view::computeZoneReplicaLimit);
+                Map<String, Long> countsByZone = extent.replicas().stream()
+                        .filter(zonesByLiveReplica::containsKey)
+                        .collect(Collectors.groupingBy(zonesByLiveReplica::get, Collectors.counting()));
+                long liveCount = countsByZone.values().stream()
+                        .mapToLong(count -> Math.min(count, zoneLimit))
+                        .sum();
                 extentCount += liveCount < extent.replicationFactor() ? 1 : 0;
             }
         }

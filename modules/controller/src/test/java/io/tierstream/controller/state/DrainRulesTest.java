@@ -56,6 +56,24 @@ class DrainRulesTest {
     }
 
     @Test
+    void refusesDrainOfTheLastNodeInANeededZoneAfterItsDiskHasFailed() {
+        registerNodes(3, "a", "b", "c", "a");
+        var member = new Member(state.getView().findMember(3).node().withFailedJournal(), NodeState.UP);
+        state.applyCommand(new Command.UpdateCluster("cluster", state.getView().version(), List.of(member), List.of()));
+
+        assertThat(((Failure) drainNode(3)).message()).contains("at most 1 in a zone", "{a=2, b=1}");
+    }
+
+    @Test
+    void anExtentWithTooManyReplicasInOneZoneIsUnderReplicated() {
+        registerNodes(3, "a", "a", "b", "c");
+        assertThat(state.getCluster().countUnderReplicatedExtents()).isOne();
+
+        storeExtent(List.of(1, 3, 4));
+        assertThat(state.getCluster().countUnderReplicatedExtents()).isZero();
+    }
+
+    @Test
     void countsTwoReplicasInAZoneWhenFiveShareThreeZones() {
         registerNodes(5, "a", "a", "a", "b", "b", "c");
 

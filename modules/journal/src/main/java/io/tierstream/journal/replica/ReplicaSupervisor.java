@@ -108,7 +108,7 @@ public final class ReplicaSupervisor {
         failureNanos = loop.getNanos();
         retryTimer = backoff.scheduleRetry(this::reopenReplica);
         setStatus(new Status(
-                status.node.withoutRole(NodeInfo.Role.JOURNAL), "the journal replica is out of service: " + cause));
+                status.node.withFailedJournal(), "the journal replica is out of service: " + cause));
     }
 
     private void reopenReplica() {

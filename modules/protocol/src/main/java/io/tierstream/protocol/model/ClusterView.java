@@ -106,11 +106,14 @@ public record ClusterView(
                 + nodeIds.iterator().next();
     }
 
-    /** Returns how many replicas of one extent may share a zone: 1, unless the journal has fewer zones than replicas. */
+    /**
+     * Returns how many replicas of one extent may share a zone: 1, unless the journal has fewer zones than replicas. A zone
+     * counts also while its nodes or their disks have failed.
+     */
     public int computeZoneReplicaLimit(int replicationFactor) {
         int zoneCount = (int) members.stream()
                 .filter(member -> member.state() != NodeState.LOST
-                        && member.node().roles().contains(NodeInfo.Role.JOURNAL))
+                        && (member.node().roles().contains(NodeInfo.Role.JOURNAL) || member.node().journalFailed()))
                 .map(member -> member.node().zone())
                 .distinct()
                 .count();

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param httpUrl the base URL of the HTTP listener, or null if there is none
  * @param reopenedJournalIncarnation the incarnation of a journal replica that was reopened after an I/O error, or 0
  * @param restoreSourceSet whether the node has the setting {@code restore.cluster-id}
+ * @param journalFailed whether {@code roles} lacks the journal role only because the replica is out of service
  */
 public record NodeInfo(
         int nodeId,
@@ -25,7 +26,8 @@ public record NodeInfo(
         int kafkaPort,
         @Nullable String httpUrl,
         @Since(2) long reopenedJournalIncarnation,
-        @Since(3) boolean restoreSourceSet) {
+        @Since(3) boolean restoreSourceSet,
+        @Since(3) boolean journalFailed) {
     /** Describes a node whose journal replica has the incarnation of its process. */
     public NodeInfo(
             int nodeId,
@@ -36,7 +38,7 @@ public record NodeInfo(
             int containerCapacity,
             int kafkaPort,
             @Nullable String httpUrl) {
-        this(nodeId, incarnation, address, zone, roles, containerCapacity, kafkaPort, httpUrl, 0, false);
+        this(nodeId, incarnation, address, zone, roles, containerCapacity, kafkaPort, httpUrl, 0, false, false);
     }
 
     /** Describes a node without Kafka and HTTP listeners. */
@@ -62,7 +64,7 @@ public record NodeInfo(
                 kafkaPort,
                 httpUrl,
                 journalIncarnation,
-                restoreSourceSet);
+                restoreSourceSet, journalFailed);
     }
 
     public NodeInfo withRestoreSourceSet(boolean set) {
@@ -76,10 +78,19 @@ public record NodeInfo(
                 kafkaPort,
                 httpUrl,
                 reopenedJournalIncarnation,
-                set);
+                set, journalFailed);
+    }
+
+    /** Returns this node while its journal replica is out of service. It gets no extents, but its zone keeps its slots. */
+    public NodeInfo withFailedJournal() {
+        return withoutRole(Role.JOURNAL, true);
     }
 
     public NodeInfo withoutRole(Role removedRole) {
+        return withoutRole(removedRole, journalFailed);
+    }
+
+    private NodeInfo withoutRole(Role removedRole, boolean newJournalFailed) {
         List<Role> otherRoles =
                 roles.stream().filter(role -> role != removedRole).toList();
         return new NodeInfo(
@@ -92,7 +103,7 @@ public record NodeInfo(
                 kafkaPort,
                 httpUrl,
                 reopenedJournalIncarnation,
-                restoreSourceSet);
+                restoreSourceSet, newJournalFailed);
     }
 
     /** Encoded by ordinal: add constants only at the end. */
