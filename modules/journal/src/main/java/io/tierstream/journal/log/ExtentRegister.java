@@ -86,10 +86,15 @@ final class ExtentRegister {
         }
     }
 
-    /** Replaces the unsealed extents in the local list with {@code replacements}. */
+    /**
+     * Replaces the unsealed extents in the local list with {@code replacements}. Sealed extents get at least this owner's
+     * replication factor, because its entries cannot be recovered without the earlier ones.
+     */
     void replaceUnsealed(List<Extent> replacements) {
         extents.removeIf(extent -> !extent.isSealed());
         extents.addAll(replacements);
+        extents.replaceAll(extent ->
+                extent.isSealed() ? extent.withMinReplicationFactor(context.config.replicationFactor()) : extent);
         extents.removeIf(this::isEmptyOrTruncated);
     }
 

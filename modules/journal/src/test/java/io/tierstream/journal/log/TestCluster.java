@@ -31,7 +31,9 @@ final class TestCluster {
     final List<TestOwner> owners = new ArrayList<>();
     long maxViewDelayNanos = 1_000_000;
 
-    private final JournalConfig config;
+    /** The settings of the replicas and owners that start from now on. */
+    JournalConfig config;
+
     private final Map<Integer, Ownership> ownerships = new TreeMap<>();
     private final Map<Integer, LogHistory> histories = new TreeMap<>();
     private final Map<Integer, TestOwner> latestOwners = new TreeMap<>();

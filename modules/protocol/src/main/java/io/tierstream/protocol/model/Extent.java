@@ -32,6 +32,11 @@ public record Extent(
         return new Extent(extentId, ownerEpoch, firstIndex, endIndex, replicationFactor, List.copyOf(newReplicas));
     }
 
+    /** Returns this sealed extent with at least {@code minFactor} slots. */
+    public Extent withMinReplicationFactor(int minFactor) {
+        return new Extent(extentId, ownerEpoch, firstIndex, endIndex, Math.max(replicationFactor, minFactor), replicas);
+    }
+
     /** Returns this sealed extent without the claim that any of its replicas holds all its entries. */
     public Extent withUnverifiedReplicas() {
         return withReplicas(getNodeIds().stream().map(Replica::createUnverified).toList());
