@@ -17,6 +17,7 @@ import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Extent;
 import io.tierstream.protocol.model.Generations;
 import io.tierstream.protocol.model.Limits;
+import io.tierstream.protocol.model.NodeInfo;
 import io.tierstream.protocol.model.NodeInfo.Role;
 import io.tierstream.protocol.model.TierstreamException;
 import java.util.ArrayList;
@@ -29,7 +30,6 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import io.tierstream.protocol.model.NodeInfo;
 
 /**
  * The replicated members, container owners and extent registers. Version 0 has no cluster id. A command that throws has

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Group commit: copies the entries of all containers into aligned batches, and writes the batches in order. A full batch is
  * submitted at once, and a partial one when the disk is idle. Only batches of one file are submitted together, which the
- * disk writes one at a time, so only the last batch of the journal can be torn. Confined to the replica's event loop.
+ * disk writes one at a time, so only the last batch of the journal can be torn. A batch is complete once {@link SyncMarks}
+ * has recorded it. Confined to the replica's event loop.
  */
 final class BatchWriter {
     private static final int MAX_QUEUED_BATCH_COUNT = 16;
@@ -223,7 +224,14 @@ final class BatchWriter {
                 return;
             }
             submittedBatches.add(finishedBatches.remove());
-            disk.write(batch.file.name, batch.position, batch.buffer.retainedSlice(), () -> completeWrite(batch));
+            disk.write(batch.file.name, batch.position, batch.buffer.retainedSlice(), () -> markBatch(batch));
+        }
+    }
+
+    private void markBatch(Batch batch) {
+        if (!closed) {
+            SyncMarks.writeMark(
+                    disk, batch.file, batch.position + batch.buffer.readableBytes(), () -> completeWrite(batch));
         }
     }
 

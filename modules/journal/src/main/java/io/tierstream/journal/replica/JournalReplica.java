@@ -80,6 +80,7 @@ public final class JournalReplica {
         List<FileInfo> files = new ArrayList<>();
         if (dataFileCount > 0) {
             ManifestWriter.FILE_NAMES.forEach(name -> files.add(new FileInfo(name, PREALLOCATED_MANIFEST_BYTES)));
+            files.add(SyncMarks.describeFile(config.capacityBytes() / config.fileBytes()));
         }
         for (int fileIndex = 0; fileIndex < dataFileCount; fileIndex++) {
             files.add(new FileInfo(new DataFile(fileIndex, 0).name, config.fileBytes()));

@@ -107,8 +107,7 @@ public final class ReplicaSupervisor {
         }
         failureNanos = loop.getNanos();
         retryTimer = backoff.scheduleRetry(this::reopenReplica);
-        setStatus(new Status(
-                status.node.withFailedJournal(), "the journal replica is out of service: " + cause));
+        setStatus(new Status(status.node.withFailedJournal(), "the journal replica is out of service: " + cause));
     }
 
     private void reopenReplica() {

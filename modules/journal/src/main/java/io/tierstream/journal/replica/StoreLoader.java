@@ -134,8 +134,19 @@ final class StoreLoader {
     }
 
     private void scanFile(DataFile file, FileState state, Runnable onScanned) {
+        if (file.full) {
+            scanBatches(file, state.syncedBytes(), onScanned);
+        } else {
+            SyncMarks.readMark(
+                    disk,
+                    file,
+                    markedBytes -> scanBatches(file, Math.max(state.syncedBytes(), markedBytes), onScanned));
+        }
+    }
+
+    private void scanBatches(DataFile file, int syncedBytes, Runnable onScanned) {
         readWholeFile(file.name, content -> {
-            FileScan scan = FileScan.scanFile(format, state, content);
+            FileScan scan = FileScan.scanFile(format, file.generation, syncedBytes, content);
             if (scan.damaged()) {
                 LOGGER.warn(
                         "journal file={} is corrupt or incomplete; other replicas will supply its entries", file.name);

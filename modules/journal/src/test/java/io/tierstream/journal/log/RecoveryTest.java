@@ -116,6 +116,44 @@ class RecoveryTest {
     }
 
     @Test
+    void waitsWhenOneCopyOfTheLastEntryIsWipedAndTheOtherIsCorrupt() {
+        cluster.getNode(2).process.pause();
+        int position = cluster.getNode(1).disk.getContent("data-000000").length;
+        cluster.commitEntries(owner, 1, 100);
+        cluster.nodes.forEach(node -> node.process.losePower());
+        cluster.getNode(0).disk.wipe();
+        cluster.getNode(1).disk.flipBit("data-000000", position + 80);
+        cluster.nodes.forEach(Node::restart);
+
+        TestOwner next = cluster.openOwner(2, 0);
+        cluster.world.runFor(LONG_WAIT);
+
+        assertThat(next.recovered).isFalse();
+        assertThat(next.log.getAwaitedCondition()).contains("nodes [0, 1], which is lost or damaged");
+    }
+
+    @Test
+    void recoversUnattendedWhenAPowerLossTearsAWriteOnEveryReplica() {
+        for (long seed = 0; seed < 100; seed++) {
+            var torn = new TestCluster(seed, 3, JournalConfig.createSmall(3, 4 << 20));
+            TestOwner tornOwner = torn.recoverOwner(0);
+            torn.commitEntries(tornOwner, 1, 100);
+            torn.world.runFor(Duration.ofMillis(20));
+            torn.nodes.forEach(node -> node.disk.setHung(true));
+            tornOwner.appendEntry(1_000);
+            torn.world.runFor(Duration.ofMillis(20));
+            torn.nodes.forEach(node -> node.process.losePower());
+            torn.nodes.forEach(node -> node.disk.setHung(false));
+            if (seed % 2 == 0) {
+                torn.getNode(0).disk.wipe();
+            }
+            torn.nodes.forEach(Node::restart);
+
+            assertThat(torn.recoverOwner(1).recoveredIndex).isBetween(1L, 2L);
+        }
+    }
+
+    @Test
     void doesNotBelieveAnOldDiskThatHasNoMoreEntries() {
         SimulatedDisk.Snapshot snapshot = cluster.getNode(1).disk.createSnapshot();
         cluster.controller.setAvailable(false);

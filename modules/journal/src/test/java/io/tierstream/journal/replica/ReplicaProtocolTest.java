@@ -34,9 +34,9 @@ class ReplicaProtocolTest {
         for (int index = 0; index < 30; index++) {
             session.sendEntry(index, 20);
         }
-        fixture.world.runFor(Duration.ofMillis(9));
+        fixture.world.runFor(Duration.ofMillis(19)); // A batch and its sync mark take 20 ms.
         assertThat(session.getStatus().syncedEndIndex()).isZero();
-        fixture.world.runFor(Duration.ofMillis(20));
+        fixture.world.runFor(Duration.ofMillis(30));
         assertThat(session.getStatus().syncedEndIndex()).isEqualTo(30);
     }
 

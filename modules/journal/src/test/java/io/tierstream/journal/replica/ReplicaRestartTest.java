@@ -29,6 +29,7 @@ class ReplicaRestartTest {
     private static final int ENTRY_BYTES = 150;
 
     private static final int BATCH_BYTES = 256;
+    private static final int BATCHES_PER_FILE = 26;
 
     private final ReplicaFixture fixture = new ReplicaFixture(1);
     private final Session session = fixture.openSession(0, 1);
@@ -122,6 +123,38 @@ class ReplicaRestartTest {
         fixture.disk.flipBit(FIRST_FILE, 2 * BATCH_BYTES + 8);
         fixture.restart();
         assertThat(fixture.fenceContainer(2).knownIncarnations()).isEmpty();
+    }
+
+    /** The damaged batch is the last one of the first file, also after the second file has begun. */
+    @Test
+    void damageToAnyAcknowledgedByteIsReportedAfterAnImmediatePowerLoss() {
+        for (int entryCount = 1; entryCount <= 30; entryCount++) {
+            for (int offset = 0; offset < BATCH_BYTES - SimulatedDisk.SECTOR_BYTES / 2; offset += 13) {
+                var damaged = new ReplicaFixture(offset);
+                Session damagedSession = damaged.openSession(0, 1);
+                damagedSession.syncEntries(0, entryCount, ENTRY_BYTES);
+                damaged.process.losePower();
+                int index = Math.min(entryCount, BATCHES_PER_FILE) - 1;
+                damaged.disk.flipBit(FIRST_FILE, index * BATCH_BYTES + offset);
+                damaged.restart();
+
+                boolean readable = damaged.readEntry(2, index) instanceof Entries;
+                Inventory inventory = damaged.fenceContainer(2);
+                assertThat(readable
+                                || inventory.knownIncarnations().isEmpty()
+                                || inventory.epochs().stream().anyMatch(epoch -> epoch.damagedEndIndex() > index))
+                        .as("entryCount=%d offset=%d: %s", entryCount, offset, inventory)
+                        .isTrue();
+            }
+        }
+    }
+
+    @Test
+    void aCorruptSyncMarkLosesNothing() {
+        session.syncEntries(0, 3, ENTRY_BYTES);
+        fixture.disk.flipBit("sync-marks", 9);
+        fixture.restart();
+        assertIntact(0, 3);
     }
 
     @Test

@@ -113,7 +113,8 @@ public record ClusterView(
     public int computeZoneReplicaLimit(int replicationFactor) {
         int zoneCount = (int) members.stream()
                 .filter(member -> member.state() != NodeState.LOST
-                        && (member.node().roles().contains(NodeInfo.Role.JOURNAL) || member.node().journalFailed()))
+                        && (member.node().roles().contains(NodeInfo.Role.JOURNAL)
+                                || member.node().journalFailed()))
                 .map(member -> member.node().zone())
                 .distinct()
                 .count();

@@ -64,7 +64,8 @@ public record NodeInfo(
                 kafkaPort,
                 httpUrl,
                 journalIncarnation,
-                restoreSourceSet, journalFailed);
+                restoreSourceSet,
+                journalFailed);
     }
 
     public NodeInfo withRestoreSourceSet(boolean set) {
@@ -78,7 +79,8 @@ public record NodeInfo(
                 kafkaPort,
                 httpUrl,
                 reopenedJournalIncarnation,
-                set, journalFailed);
+                set,
+                journalFailed);
     }
 
     /** Returns this node while its journal replica is out of service. It gets no extents, but its zone keeps its slots. */
@@ -103,7 +105,8 @@ public record NodeInfo(
                 kafkaPort,
                 httpUrl,
                 reopenedJournalIncarnation,
-                restoreSourceSet, newJournalFailed);
+                restoreSourceSet,
+                newJournalFailed);
     }
 
     /** Encoded by ordinal: add constants only at the end. */
