@@ -85,9 +85,7 @@ final class Simulation {
         boolean wrongClocks = choices.chooseBoolean(0.15);
         var workload = new Workload(world, cluster.getAddresses(), wrongClocks, coverage);
         faults = new FaultScheduler(world, cluster, workload.getMachines(), coverage);
-        if (wrongClocks) {
-            faults.injectWrongClocks();
-        }
+        boolean wrongMajority = wrongClocks && faults.injectWrongClocks();
         if (choices.chooseBoolean(0.5)) {
             tailProbe.start();
         }
@@ -98,6 +96,8 @@ final class Simulation {
         cluster.getNodes().stream().filter(SimulatedNode::isLost).forEach(this::declareNodeLost);
         if (wrongClocks) {
             cluster.getNodes().forEach(node -> node.getProcess().correctWallClock());
+        }
+        if (wrongMajority) {
             verifier.confirmSuspectClocks();
         }
         workload.finishWrites();

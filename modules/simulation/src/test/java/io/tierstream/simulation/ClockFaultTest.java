@@ -6,6 +6,7 @@ import static io.tierstream.protocol.model.ProblemCode.RETENTION_DELAYED;
 import static io.tierstream.simulation.ScriptedCluster.STREAM_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.tierstream.client.Event;
 import io.tierstream.protocol.model.Bytes;
@@ -27,6 +28,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ClockFaultTest {
     private static final Duration RETENTION = Duration.ofSeconds(100);
     private static final Duration CLOCK_ERROR = Duration.ofHours(5);
+
+    /** Imitated by correct clocks that are this far ahead at their restart, while a slow clock resumes where it stopped. */
+    private static final Duration DOWNTIME = CLOCK_ERROR;
+
     private static final long TOLERANCE_MICROS = 2_000_000;
     private static final List<Bytes> KEYS =
             Stream.of("b", "d", "f", "h", "j", "l").map(Bytes::ofUtf8).toList();
@@ -102,13 +107,55 @@ class ClockFaultTest {
     }
 
     @Test
-    void ignoresMostClocksAfterARestartOfTheWholeCluster() {
+    void ignoresOneSlowClockAfterARestartOfTheWholeCluster() {
+        appendForSeconds(2);
+        restartNodes(nodes.subList(0, 2), DOWNTIME);
+        restartNodes(nodes.subList(2, 3), Duration.ZERO);
+        appendForSeconds(15);
+
+        assertThat(script.readEvents())
+                .hasSize(17 * KEYS.size())
+                .filteredOn(this::isStampedAhead)
+                .hasSize(15 * KEYS.size());
+        assertThat(script.awaitResult(script.admin.getClusterStatus()).problems())
+                .filteredOn(problem -> problem.code() != RETENTION_DELAYED)
+                .extracting(Problem::code, Problem::nodeId)
+                .containsExactly(tuple(CLOCK_WRONG, nodes.get(2).getNodeId()));
+    }
+
+    @Test
+    void ignoresOneSlowClockOnceALateNodeHasBrokenTheTie() {
+        appendForSeconds(2);
+        nodes.get(1).getProcess().losePower();
+        restartNodes(nodes.subList(0, 1), DOWNTIME);
+        restartNodes(nodes.subList(2, 3), Duration.ZERO);
+        script.world.runFor(Duration.ofSeconds(60));
+        nodes.get(1).setClockOffset(DOWNTIME);
+        nodes.get(1).start();
+        script.world.runFor(Duration.ofSeconds(10));
+        appendForSeconds(2);
+
+        assertThat(script.readEvents())
+                .hasSize(4 * KEYS.size())
+                .filteredOn(this::isStampedAhead)
+                .hasSize(2 * KEYS.size());
+        assertThat(listProblemCodes()).doesNotContain(CLUSTER_TIME_SUSPECT);
+    }
+
+    /** The nodes see the same as after a downtime with one slow clock, so append times follow the two. */
+    @Test
+    void expiresNothingEarlyWhenMostNodesRestartWithTheSameError() {
         appendForSeconds(2);
         restartNodes(nodes.subList(0, 2), CLOCK_ERROR);
         restartNodes(nodes.subList(2, 3), Duration.ZERO);
         appendForSeconds(15);
+        assertThat(script.readEvents()).hasSize(17 * KEYS.size());
 
-        assertAllEventsHaveCorrectTimes();
+        nodes.subList(0, 2).forEach(node -> node.getProcess().jumpWallClock(CLOCK_ERROR.negated()));
+        appendForSeconds(15);
+
+        assertThat(script.readEvents()).hasSize(32 * KEYS.size());
+        assertThat(listProblemCodes()).isEmpty();
     }
 
     /** This is indistinguishable from a downtime of 5 hours, which append times must follow. */

@@ -51,20 +51,38 @@ final class ClockReports {
                 .toList();
     }
 
-    /** Returns null unless a majority has reported. Silent nodes count, unless they are lost or drained. */
+    /** Returns null unless a majority has reported. */
     @Nullable
     Median findMedian() {
         List<Long> clocks = listClocks();
+        int majorityCount = getMajorityCount();
+        return clocks.size() < majorityCount
+                ? null
+                : new Median(clocks.get(clocks.size() - majorityCount), clocks.get(majorityCount - 1));
+    }
+
+    /** Returns the low median if the clocks of a majority are within {@code maxSpreadMicros} of each other, or null. */
+    @Nullable
+    Long findAgreedTime(long maxSpreadMicros) {
+        List<Long> clocks = listClocks();
+        int majorityCount = getMajorityCount();
+        for (int index = majorityCount - 1; index < clocks.size(); index++) {
+            if (clocks.get(index) - clocks.get(index - majorityCount + 1) <= maxSpreadMicros) {
+                return clocks.get(clocks.size() - majorityCount);
+            }
+        }
+        return null;
+    }
+
+    /** Silent nodes count, unless they are lost or drained. */
+    private int getMajorityCount() {
         long silentCount = state.getView().members().stream()
                 .filter(member -> member.state() != NodeState.LOST)
                 .map(member -> member.node().nodeId())
                 .filter(nodeId -> !reportsByNode.containsKey(nodeId)
                         && !state.getCluster().isDraining(nodeId))
                 .count();
-        int majorityCount = (int) (clocks.size() + silentCount) / 2 + 1;
-        return clocks.size() < majorityCount
-                ? null
-                : new Median(clocks.get(clocks.size() - majorityCount), clocks.get(majorityCount - 1));
+        return (int) (reportsByNode.size() + silentCount) / 2 + 1;
     }
 
     private long getAgeMicros(Report report) {

@@ -7,12 +7,15 @@ import io.tierstream.controller.state.Command;
 import io.tierstream.controller.state.MetadataState;
 import io.tierstream.controller.state.Proposer;
 import io.tierstream.controller.state.Validation;
+import io.tierstream.protocol.message.ClockMessage;
 import io.tierstream.protocol.message.ClockMessage.ClockSample;
 import io.tierstream.protocol.message.ClockMessage.ClusterTime;
+import io.tierstream.protocol.message.ClockMessage.ClusterTimeReading;
 import io.tierstream.protocol.message.ClockMessage.ReportClock;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Success;
 import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.Limits;
 import io.tierstream.protocol.model.ProblemCode;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.runtime.EventLoop;
@@ -23,6 +26,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,6 +45,7 @@ public final class ClusterClock {
     private static final long MAX_IGNORED_OFFSET_MICROS = TimeUnit.MILLISECONDS.toMicros(250);
     private static final long MAX_PLAUSIBLE_OFFSET_MICROS = TimeUnit.MINUTES.toMicros(5);
     private static final long MAX_PLAUSIBLE_DOWNTIME_MICROS = TimeUnit.DAYS.toMicros(30);
+    private static final long MAX_AGE_MICROS = Long.MAX_VALUE / 2;
 
     /** While it is ahead, the cluster time loses this much in each tick. */
     private static final long SLEW_MICROS = TICK_NANOS / 1000 / 10;
@@ -79,6 +84,17 @@ public final class ClusterClock {
     public boolean isTrusted() {
         Median median = reports.findMedian();
         return offsetMicros != null && median != null && isPlausible(median, getTimeMicros());
+    }
+
+    /** Like a store, it takes the wall clock while that agrees, so that {@code now} follows the stamps of earlier appends. */
+    public ClusterTimeReading readTime(long ageMicros) {
+        if (offsetMicros == null) {
+            throw new TierstreamException(ErrorCode.UNAVAILABLE, "the cluster time is not known yet");
+        }
+        Limits.checkRange("ageMicros", ageMicros, -MAX_AGE_MICROS, MAX_AGE_MICROS);
+        long nowMicros = ClockMessage.selectTime(loop.getWallTimeMicros(), getTimeMicros());
+        return new ClusterTimeReading(
+                ageMicros > 0 ? getLoggedState().computeAgeCutoff(nowMicros, ageMicros) : nowMicros - ageMicros);
     }
 
     public ClockSample handleReport(ReportClock report) {
@@ -127,17 +143,22 @@ public final class ClusterClock {
     }
 
     /**
-     * After a stop of all nodes, the downtime is known only from their wall clocks. A long one is taken from the earliest
-     * clock, so that a single correct clock outweighs any number of fast ones.
+     * After a stop of all nodes, the downtime is known only from their wall clocks. A long one is taken from the clocks
+     * of a majority that agree. Without those, the time is provisional and follows the earliest clock, since a time that is
+     * too late would stay in the segments' append times.
      */
     private void startWithoutEstimate(@Nullable ClockState logged) {
         List<Integer> firstVoterIds = state.getView().members().isEmpty() ? config.getVoterIds() : List.of();
         boolean complete = reports.isComplete(firstVoterIds)
                 || loop.getNanos() - startNanos >= config.startupTimeout().toNanos();
         List<Long> clocks = reports.listClocks();
+        Long agreedMicros = reports.findAgreedTime(MAX_PLAUSIBLE_OFFSET_MICROS);
         if (logged == null) {
             if (complete) {
-                commitTime(ClockState.createInitial(clocks.get((clocks.size() - 1) / 2)), _ -> {});
+                commitTime(
+                        ClockState.createInitial(clocks.get((clocks.size() - 1) / 2))
+                                .withProvisional(agreedMicros == null),
+                        _ -> {});
             }
             return;
         }
@@ -146,17 +167,22 @@ public final class ClusterClock {
         if (median != null && isPlausible(median, loggedMicros)) {
             commitStep(loggedMicros, Math.max(loggedMicros, median.lowMicros()), false, _ -> {});
         } else if (complete) {
-            long downtimeMicros = clocks.stream()
-                    .map(clockMicros -> clockMicros - loggedMicros)
-                    .filter(gap -> gap >= -MAX_PLAUSIBLE_OFFSET_MICROS && gap <= MAX_PLAUSIBLE_DOWNTIME_MICROS)
+            long startMicros = Stream.concat(Stream.ofNullable(agreedMicros), clocks.stream())
+                    .filter(clockMicros -> isPlausibleDowntime(clockMicros - loggedMicros))
                     .findFirst()
-                    .orElse(0L);
-            if (downtimeMicros <= 0) {
-                commitTime(logged, _ -> {});
-            } else {
-                commitStep(loggedMicros, loggedMicros + downtimeMicros, true, _ -> {});
-            }
+                    .orElse(loggedMicros);
+            assumeDowntime(loggedMicros, Math.max(loggedMicros, startMicros), agreedMicros == null);
         }
+    }
+
+    /** Continues at {@code toMicros}. The step is undone if the clocks return, and adds to no event's age. */
+    private void assumeDowntime(long fromMicros, long toMicros, boolean provisional) {
+        LOG.info("Assuming a downtime from {} to {}", toInstant(fromMicros), toInstant(toMicros));
+        commitTime(getLoggedState().applyStep(fromMicros, toMicros, true).withProvisional(provisional), _ -> {});
+    }
+
+    private static boolean isPlausibleDowntime(long downtimeMicros) {
+        return downtimeMicros >= -MAX_PLAUSIBLE_OFFSET_MICROS && downtimeMicros <= MAX_PLAUSIBLE_DOWNTIME_MICROS;
     }
 
     private void runTick() {
@@ -172,6 +198,16 @@ public final class ClusterClock {
     private void followMajority(long currentOffsetMicros) {
         long nowMicros = getTimeMicros();
         ClockState logged = getLoggedState();
+        Long agreedMicros = logged.provisional() ? reports.findAgreedTime(MAX_PLAUSIBLE_OFFSET_MICROS) : null;
+        if (agreedMicros != null) {
+            long gapMicros = agreedMicros - nowMicros;
+            if (gapMicros > MAX_PLAUSIBLE_OFFSET_MICROS && isPlausibleDowntime(gapMicros)) {
+                assumeDowntime(nowMicros, agreedMicros, false);
+            } else {
+                commitTime(logged.withTime(nowMicros).withProvisional(false), _ -> {});
+            }
+            return;
+        }
         Median median = reports.findMedian();
         if (median == null || isPlausible(median, nowMicros)) {
             problem.clearProblem();

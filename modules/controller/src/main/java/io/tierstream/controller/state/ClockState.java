@@ -1,5 +1,6 @@
 package io.tierstream.controller.state;
 
+import io.tierstream.protocol.codec.Since;
 import io.tierstream.protocol.message.ClockMessage;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,8 +15,14 @@ import java.util.stream.LongStream;
  * @param timeMicros a recent cluster time
  * @param steps the forward steps, oldest first
  * @param originMicros the time of the first start or of the last restore. Earlier events have the times of other clocks.
+ * @param provisional whether the time started without clocks of a majority that agreed, and none have confirmed it since
  */
-public record ClockState(long version, long timeMicros, List<Step> steps, long originMicros) {
+public record ClockState(
+        long version,
+        long timeMicros,
+        List<Step> steps,
+        long originMicros,
+        @Since(3) boolean provisional) {
     private static final int MAX_STEP_COUNT = 32;
 
     /** A store can stamp events with the earlier time for this long after a step. */
@@ -29,15 +36,19 @@ public record ClockState(long version, long timeMicros, List<Step> steps, long o
     public record Step(long endMicros, long sizeMicros, boolean assumedDowntime) {}
 
     public static ClockState createInitial(long timeMicros) {
-        return new ClockState(1, timeMicros, List.of(), timeMicros);
+        return new ClockState(1, timeMicros, List.of(), timeMicros, false);
     }
 
     ClockState withOrigin(long newOriginMicros) {
-        return new ClockState(version, timeMicros, steps, newOriginMicros);
+        return new ClockState(version, timeMicros, steps, newOriginMicros, provisional);
     }
 
     public ClockState withTime(long newTimeMicros) {
-        return new ClockState(version, newTimeMicros, steps, originMicros);
+        return new ClockState(version, newTimeMicros, steps, originMicros, provisional);
+    }
+
+    public ClockState withProvisional(boolean newProvisional) {
+        return new ClockState(version, timeMicros, steps, originMicros, newProvisional);
     }
 
     public ClockState confirmDowntime() {
@@ -47,7 +58,8 @@ public record ClockState(long version, long timeMicros, List<Step> steps, long o
                 steps.stream()
                         .map(step -> new Step(step.endMicros, step.sizeMicros, false))
                         .toList(),
-                originMicros);
+                originMicros,
+                false);
     }
 
     /** Returns the size of the latest step of assumed downtime, or 0. */
@@ -74,7 +86,11 @@ public record ClockState(long version, long timeMicros, List<Step> steps, long o
             mergeSmallestStep(newSteps);
         }
         return new ClockState(
-                version + 1, toMicros, List.copyOf(newSteps), originMicros - Math.max(fromMicros - toMicros, 0));
+                version + 1,
+                toMicros,
+                List.copyOf(newSteps),
+                originMicros - Math.max(fromMicros - toMicros, 0),
+                provisional);
     }
 
     /** Returns a time such that events with an earlier append time were appended at least {@code ageMicros} ago. */

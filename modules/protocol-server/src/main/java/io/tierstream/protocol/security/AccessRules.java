@@ -72,6 +72,7 @@ public final class AccessRules {
             SegmentMessage.ChunkUrls.class,
             ClockMessage.ReportClock.class,
             ClockMessage.ClockSample.class,
+            ClockMessage.ClusterTimeReading.class,
             RetentionMessage.GetRetentionReport.class,
             RetentionMessage.RetentionReport.class,
             RetentionMessage.MeasureStream.class,
@@ -128,6 +129,7 @@ public final class AccessRules {
         // Any valid token. The guard filters the result of ListStreams.
         allow(Message.ExpectCluster.class, (message, access) -> {});
         allow(ControllerMessage.GetView.class, (message, access) -> {});
+        allow(ClockMessage.GetClusterTime.class, (message, access) -> {});
         allow(ControllerMessage.ListStreams.class, (message, access) -> {});
         allow(ControllerMessage.GetLayout.class, (message, access) -> access.checkVisible(message.name()));
         allow(ControllerMessage.GetCurrentLayout.class, (message, access) -> access.checkVisible(message.name()));

@@ -8,6 +8,11 @@ public sealed interface ClockMessage extends Message {
     /** A node's wall clock agrees with the cluster time if they differ by at most this much. */
     long TOLERANCE_MICROS = 1_000_000;
 
+    /** Returns the wall time if it agrees with the cluster time, and otherwise the cluster time. */
+    static long selectTime(long wallMicros, long clusterMicros) {
+        return Math.abs(wallMicros - clusterMicros) <= TOLERANCE_MICROS ? wallMicros : clusterMicros;
+    }
+
     /** A reading. {@code version} increases whenever the time is set, instead of advancing with a monotonic clock. */
     record ClusterTime(long version, long timeMicros) {}
 
@@ -38,4 +43,14 @@ public sealed interface ClockMessage extends Message {
      */
     @TypeId(282)
     record ConfirmClocks(long timeMicros) implements ClockMessage {}
+
+    /**
+     * Asks for the cluster time of {@code ageMicros} ago. As in retention, forward steps and downtimes of all nodes do not
+     * count, so every event with an earlier append time has at least that age. The result is {@link ClusterTimeReading}.
+     */
+    @TypeId(585)
+    record GetClusterTime(long ageMicros) implements ClockMessage {}
+
+    @TypeId(586)
+    record ClusterTimeReading(long timeMicros) implements ClockMessage {}
 }

@@ -73,14 +73,15 @@ public final class FaultScheduler {
         }
     }
 
-    /** Makes append times days apart, so the workload must not wait for them in real time. */
-    public void injectWrongClocks() {
+    /** Makes append times days apart, so the workload must not wait for them. Returns whether a majority is affected. */
+    public boolean injectWrongClocks() {
         coverage.incrementCounter("fault.wrongClocksAtStart");
         int nodeCount = cluster.getNodes().size();
         int minorityCount = (nodeCount - 1) / 2;
         boolean majority = choices.chooseBoolean(0.5);
         coverage.addToCounter("fault.wrongClocksOfAMajority", majority ? 1 : 0);
         injector.restartWithWrongClocks(majority ? choices.chooseInt(nodeCount / 2 + 1, nodeCount) : minorityCount);
+        return majority;
     }
 
     /** Injects a fault if {@code body} is of the awaited type. */

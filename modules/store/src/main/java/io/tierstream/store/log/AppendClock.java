@@ -24,8 +24,6 @@ public final class AppendClock {
     }
 
     public long getTimeMicros() {
-        long clusterMicros = clusterOffsetMicros + loop.getNanos() / 1000;
-        long wallMicros = loop.getWallTimeMicros();
-        return Math.abs(wallMicros - clusterMicros) <= ClockMessage.TOLERANCE_MICROS ? wallMicros : clusterMicros;
+        return ClockMessage.selectTime(loop.getWallTimeMicros(), clusterOffsetMicros + loop.getNanos() / 1000);
     }
 }
