@@ -30,6 +30,7 @@ import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroup;
@@ -450,6 +451,9 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
         private long nextCallId;
         private String boundClusterId = network.getClusterId();
 
+        /** Confined to the control thread. */
+        private CompletableFuture<Void> lastChange = CompletableFuture.completedFuture(null);
+
         Handle(LoopBridge bridge) {
             this.bridge = bridge;
         }
@@ -516,9 +520,12 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
                     .setServersInNewConf(RaftPeers.toPeers(newVoters))
                     .build();
             control.execute(() -> {
+                if (!mayStartChange()) {
+                    return;
+                }
                 try {
                     RaftServer started = getDivision().getRaftServer();
-                    started.setConfigurationAsync(
+                    lastChange = started.setConfigurationAsync(
                                     new SetConfigurationRequest(clientId, started.getId(), GROUP_ID, callId, arguments))
                             .thenAccept(reply -> LOG.info(
                                     "The change to voters={} has ended: success={}", newVoters, reply.isSuccess()));
@@ -533,6 +540,16 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
             bridge.close();
         }
 
+        /** A change always runs on an executor, so it must not meet the end of one that removes this voter. */
+        private boolean mayStartChange() {
+            if (!lastChange.isDone()) {
+                return false;
+            }
+            RaftConfiguration configuration = getDivision().getRaftConf();
+            return configuration.getPreviousPeers().isEmpty()
+                    && configuration.getPeer(getDivision().getId()) != null;
+        }
+
         private void submitEntry(long callId, byte[] entry) {
             RaftServer started = server;
             if (started == null) {
@@ -540,7 +557,11 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
             }
             RaftClientRequest request = createWriteRequest(started, clientId, callId, entry);
             try {
-                started.submitClientRequestAsync(request).whenComplete((reply, error) -> {
+                // The server would pass it to an executor, where it can wait for the lock of a removed leader. That
+                // leader
+                // holds the lock while it waits for the executor to end.
+                var division = (RaftClientAsynchronousProtocol) started.getDivision(GROUP_ID);
+                division.submitClientRequestAsync(request).whenComplete((reply, error) -> {
                     if (error != null || !reply.isSuccess()) {
                         bridge.reportFailedProposal();
                     }

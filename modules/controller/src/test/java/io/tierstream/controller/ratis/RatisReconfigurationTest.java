@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.protocol.runtime.ConsensusLog;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.apache.ratis.util.FileUtils;
@@ -94,6 +97,26 @@ class RatisReconfigurationTest {
         cluster.commitEntries("c");
         cluster.stopVoters(4);
         cluster.awaitEntries(List.of("a", "b", "c"));
+    }
+
+    @Test
+    void leaderThatIsRemovedAmidProposalsEndsItsLeadership() throws IOException {
+        RatisCluster.Voter leader = cluster.awaitLeader();
+        List<Integer> nodeIds = new ArrayList<>(cluster.getOtherIds(leader.nodeId));
+        nodeIds.add(4);
+        cluster.startStandby(4);
+        try (var proposer = Executors.newSingleThreadScheduledExecutor()) {
+            var _ = proposer.scheduleWithFixedDelay(
+                    () -> leader.runOnLoop(log -> log.propose("load".getBytes(StandardCharsets.UTF_8))),
+                    0,
+                    10,
+                    TimeUnit.MILLISECONDS);
+            cluster.changeVoters(nodeIds);
+        }
+
+        cluster.changeVoters(List.of(1, 2, 3));
+        cluster.commitEntries("b");
+        cluster.waitUntil("the former leader applies the entry", () -> leader.entries.contains("b"));
     }
 
     @Test
