@@ -6,6 +6,7 @@ import io.tierstream.client.partition.PartitionClient;
 import io.tierstream.client.partition.PartitionWriter;
 import io.tierstream.client.writer.WriterFactory;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
+import io.tierstream.protocol.model.Right;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.security.EdgeSession;
 import java.time.Duration;
@@ -62,6 +63,10 @@ final class Backend {
 
     KafkaConfig getConfig() {
         return loop.getConfig();
+    }
+
+    boolean mayRead(String topic) {
+        return session.getTokenInfo().allows(Right.READ, topic);
     }
 
     ClusterClient getCluster() {

@@ -50,7 +50,7 @@ record CommittedOffsets(Backend backend, GroupCoordinator coordinator) {
                 .thenCompose(_ -> coordinator.useGroup(request.groupId(), group -> {
                     guard.checkLookup();
                     group.membership.checkCommit(request);
-                    group.removeObsoleteOffsets(this::findKeysOfDeletedTopics);
+                    group.removeObsoleteOffsets(backend, this::findKeysOfDeletedTopics);
                     var response = new OffsetCommitResponseData();
                     List<TableEntry> entries = new ArrayList<>();
                     for (OffsetCommitRequestTopic topic : request.topics()) {
@@ -74,7 +74,7 @@ record CommittedOffsets(Backend backend, GroupCoordinator coordinator) {
                     }
                     return entries.isEmpty()
                             ? completedFuture(response)
-                            : group.storeOffsets(entries).thenApply(_ -> response);
+                            : group.storeOffsets(backend, entries).thenApply(_ -> response);
                 }));
     }
 
@@ -159,7 +159,7 @@ record CommittedOffsets(Backend backend, GroupCoordinator coordinator) {
                 : layout.join().stream().streamId() <= offset.streamId();
     }
 
-    private static OffsetFetchResponseTopic describeTopic(
+    private OffsetFetchResponseTopic describeTopic(
             String name, Collection<Integer> partitions, Map<Integer, CommittedOffset> committed) {
         var topic = new OffsetFetchResponseTopic().setName(name);
         for (int partition : partitions) {
@@ -167,6 +167,8 @@ record CommittedOffsets(Backend backend, GroupCoordinator coordinator) {
             topic.partitions()
                     .add(new OffsetFetchResponsePartition()
                             .setPartitionIndex(partition)
+                            .setErrorCode(
+                                    (backend.mayRead(name) ? Errors.NONE : Errors.TOPIC_AUTHORIZATION_FAILED).code())
                             .setCommittedOffset(offset == null ? OffsetFetchResponse.INVALID_OFFSET : offset.offset())
                             .setMetadata(offset == null ? "" : offset.metadata()));
         }
@@ -175,6 +177,9 @@ record CommittedOffsets(Backend backend, GroupCoordinator coordinator) {
 
     private TableEntry encodeOffset(Layout layout, OffsetCommitRequestPartition partition) {
         StreamInfo stream = layout.stream();
+        if (!backend.mayRead(stream.name())) {
+            throw Errors.TOPIC_AUTHORIZATION_FAILED.exception();
+        }
         backend.getConfig().checkPartition(stream, partition.partitionIndex());
         String metadata = Objects.requireNonNullElse(partition.committedMetadata(), "");
         if (metadata.length() > MAX_METADATA_LENGTH) {

@@ -8,6 +8,7 @@ import io.tierstream.client.kafka.GroupSnapshot;
 import io.tierstream.client.kafka.GroupSnapshot.MemberSettings;
 import io.tierstream.client.kafka.TableCodec;
 import io.tierstream.client.partition.TableHandle;
+import io.tierstream.protocol.message.TableMessage;
 import io.tierstream.protocol.message.TableMessage.ScanTables;
 import io.tierstream.protocol.message.TableMessage.Table;
 import io.tierstream.protocol.message.TableMessage.TableEntry;
@@ -20,6 +21,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -106,25 +108,27 @@ final class GroupCoordinator {
             return membership.getState() != GroupState.EMPTY || !offsetKeys.isEmpty();
         }
 
-        CompletableFuture<Void> storeOffsets(List<TableEntry> offsets) {
+        /** Here and below, {@code requester} has the token that may read the topics of the changed offsets. */
+        CompletableFuture<Void> storeOffsets(Backend requester, List<TableEntry> offsets) {
             for (TableEntry entry : offsets) {
                 offsetKeys.add(entry.key());
                 keysStoredDuringCleanup.add(entry.key());
             }
-            return updateTable(offsets);
+            return updateTable(requester, offsets);
         }
 
         /** At most once an hour, removes the keys that {@code search} finds, unless they are stored again meanwhile. */
-        void removeObsoleteOffsets(Function<Table, CompletableFuture<List<String>>> search) {
+        void removeObsoleteOffsets(Backend requester, Function<Table, CompletableFuture<List<String>>> search) {
             if (getNanos() - cleanupNanos < RENEWAL_INTERVAL_NANOS) {
                 return;
             }
             cleanupNanos = getNanos();
             keysStoredDuringCleanup.clear();
+            table.setCluster(requester.getCluster());
             table.fetchLatest().thenCompose(search).thenAccept(keys -> {
                 for (String key : keys) {
                     if (!closed && !keysStoredDuringCleanup.contains(key) && offsetKeys.remove(key)) {
-                        updateTable(List.of(new TableEntry(key, null)));
+                        updateTable(requester, List.of(new TableEntry(key, null)));
                     }
                 }
             });
@@ -144,23 +148,30 @@ final class GroupCoordinator {
             });
         }
 
-        CompletableFuture<Void> deleteGroup() {
+        CompletableFuture<Void> deleteGroup(Backend requester) {
+            if (!offsetKeys.stream()
+                    .map(TableMessage::findTopic)
+                    .filter(Objects::nonNull)
+                    .allMatch(requester::mayRead)) {
+                throw Errors.GROUP_AUTHORIZATION_FAILED.exception();
+            }
             List<TableEntry> removals = Stream.concat(Stream.of(GroupSnapshot.TABLE_KEY), offsetKeys.stream())
                     .map(key -> new TableEntry(key, null))
                     .toList();
             offsetKeys.clear();
-            return updateTable(removals);
+            return updateTable(requester, removals);
         }
 
         private CompletableFuture<Void> storeSnapshot(GroupSnapshot snapshot) {
             return exists()
-                    ? updateTable(List.of(TableCodec.encode(GroupSnapshot.TABLE_KEY, GroupSnapshot.class, snapshot)))
-                    : deleteGroup();
+                    ? updateTable(
+                            backend, List.of(TableCodec.encode(GroupSnapshot.TABLE_KEY, GroupSnapshot.class, snapshot)))
+                    : deleteGroup(backend);
         }
 
-        private CompletableFuture<Void> updateTable(List<TableEntry> entries) {
+        private CompletableFuture<Void> updateTable(Backend requester, List<TableEntry> entries) {
             updateNanos = getNanos();
-            table.setCluster(backend.getCluster());
+            table.setCluster(requester.getCluster());
             return table.updateEntries(entries).whenComplete((_, error) -> {
                 if (error != null) {
                     if (!closed && Completions.hasCode(error, ErrorCode.EVENT_TOO_LARGE)) {

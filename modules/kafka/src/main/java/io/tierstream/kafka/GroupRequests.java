@@ -8,6 +8,7 @@ import io.tierstream.client.kafka.GroupSnapshot.MemberSettings;
 import io.tierstream.client.kafka.GroupSnapshot.MemberSnapshot;
 import io.tierstream.client.kafka.GroupSnapshot.Protocol;
 import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.Right;
 import io.tierstream.protocol.rpc.ChangeGuard;
 import io.tierstream.protocol.security.EdgeSession;
 import java.util.HashMap;
@@ -54,6 +55,14 @@ final class GroupRequests {
     /** May be called from any thread. */
     CompletableFuture<ApiMessage> submitRequest(
             EdgeSession session, RequestHeader header, String clientHost, AbstractRequest request, ChangeGuard guard) {
+        // A loaded group is served from memory, so no container would check this.
+        if (!session.getTokenInfo().allowsAnyStream(Right.READ)) {
+            return completedFuture(
+                    request.data() instanceof ListGroupsRequestData
+                            ? new ListGroupsResponseData()
+                            : request.getErrorResponse(Errors.GROUP_AUTHORIZATION_FAILED.exception())
+                                    .data());
+        }
         return completedFuture(session)
                 .thenComposeAsync(
                         _ -> {
@@ -116,7 +125,7 @@ final class GroupRequests {
             case DeleteGroupsRequestData data ->
                 Futures.collectResults(data.groupsNames().stream()
                                 .distinct()
-                                .map(groupId -> deleteGroup(coordinator, groupId, guard))
+                                .map(groupId -> deleteGroup(backend, coordinator, groupId, guard))
                                 .toList())
                         .thenApply(results ->
                                 new DeleteGroupsResponseData().setResults(new DeletableGroupResultCollection(results)));
@@ -186,7 +195,7 @@ final class GroupRequests {
     }
 
     private static CompletableFuture<DeletableGroupResult> deleteGroup(
-            GroupCoordinator coordinator, String groupId, ChangeGuard guard) {
+            Backend backend, GroupCoordinator coordinator, String groupId, ChangeGuard guard) {
         return coordinator
                 .useGroup(groupId, group -> {
                     guard.checkLookup();
@@ -195,7 +204,7 @@ final class GroupRequests {
                     } else if (group.membership.getState() != GroupState.EMPTY) {
                         throw Errors.NON_EMPTY_GROUP.exception();
                     }
-                    return group.deleteGroup();
+                    return group.deleteGroup(backend);
                 })
                 .handle((_, error) -> new DeletableGroupResult()
                         .setGroupId(groupId)

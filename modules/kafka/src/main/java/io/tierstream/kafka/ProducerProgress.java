@@ -5,6 +5,7 @@ import io.tierstream.client.kafka.TableCodec;
 import io.tierstream.client.partition.TableHandle;
 import io.tierstream.protocol.message.PartitionMessage;
 import io.tierstream.protocol.message.PartitionMessage.PartitionBatch;
+import io.tierstream.protocol.message.TableMessage;
 import io.tierstream.protocol.message.TableMessage.Table;
 import io.tierstream.protocol.message.TableMessage.TableEntry;
 import io.tierstream.protocol.model.Limits;
@@ -82,7 +83,8 @@ final class ProducerProgress {
 
     static CompletableFuture<ProducerProgress> fetchProgress(ClusterClient cluster, ProducerKey key) {
         int containerId = ProduceRequests.getProgressContainerId(key.producerId());
-        String name = "kafka-producer/%d/%d/%d".formatted(key.streamId(), key.producerId(), key.partition());
+        String name = TableMessage.PRODUCER_TABLE_PREFIX
+                + "%d/%d/%d".formatted(key.streamId(), key.producerId(), key.partition());
         return TableHandle.fetchTable(cluster, containerId, name)
                 .thenApply(content -> new ProducerProgress(
                         new TableHandle(cluster, containerId, name, content.version(), Limits.DEDUPLICATION_WINDOW),

@@ -71,16 +71,8 @@ import org.junit.jupiter.api.io.TempDir;
 class AccessMatrixTest {
     private static final String STREAM = "private.events";
 
-    /** What any valid token may send, since it names no stream or stays within the principal's namespace. */
-    private static final Set<String> ANY_TOKEN = Set.of(
-            "ExpectCluster",
-            "GetView",
-            "ListStreams",
-            "Unsubscribe",
-            "GetTable",
-            "UpdateTable",
-            "ScanTables",
-            "FindTables");
+    /** What any valid token may send, since it names no stream. */
+    private static final Set<String> ANY_TOKEN = Set.of("ExpectCluster", "GetView", "ListStreams", "Unsubscribe");
 
     private static final Set<String> ANY_READER =
             Set.of("GrantCredit", "LimitOverdraft", "ReportProgress", "MemberHeartbeat");

@@ -21,9 +21,12 @@ import org.apache.kafka.clients.admin.GroupListing;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.GroupAuthorizationException;
 import org.apache.kafka.common.errors.SaslAuthenticationException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -125,16 +128,57 @@ class KafkaAccessTest {
                 assertThat(admin.listGroups().all().get())
                         .extracting(GroupListing::groupId)
                         .isEqualTo(token.equals(reader) ? List.of("group") : List.of());
-                assertThat(admin.listConsumerGroupOffsets("group")
-                                .partitionsToOffsetAndMetadata()
-                                .get())
-                        .hasSize(token.equals(reader) ? 1 : 0);
+                var offsets = admin.listConsumerGroupOffsets("group").partitionsToOffsetAndMetadata();
+                if (token.equals(writer)) {
+                    assertThatThrownBy(offsets::get).hasCauseInstanceOf(GroupAuthorizationException.class);
+                } else {
+                    assertThat(offsets.get()).hasSize(token.equals(reader) ? 1 : 0);
+                }
                 if (!token.equals(reader)) {
                     assertThatThrownBy(admin.listOffsets(Map.of(PARTITION, OffsetSpec.latest()))
                                     .all()::get)
                             .hasCauseInstanceOf(TopicAuthorizationException.class);
                 }
             }
+        }
+    }
+
+    @Test
+    void keepsAGroupFromTheTokensOfItsPrincipalThatCannotReadItsTopic() throws Exception {
+        var partition = new TopicPartition("shop.orders", 0);
+        var cluster = secured.connectAdmin().getAdmin();
+        cluster.createStream(partition.topic(), StreamConfig.DEFAULT.withPartitions(1), List.of());
+        var committed = Map.of(partition, new OffsetAndMetadata(1));
+        Token mixed = secured.createToken(
+                "shop", new Permission(Right.APPEND, "shop."), new Permission(Right.READ, "other."));
+        try (Admin reader = Admin.create(getSettings(createToken("shop", Right.READ, "shop.")))) {
+            reader.alterConsumerGroupOffsets("billing", committed).all().get();
+            for (Token token : List.of(createToken("shop", Right.APPEND, "shop."), mixed)) {
+                try (Admin admin = Admin.create(getSettings(token))) {
+                    assertThatThrownBy(admin.alterConsumerGroupOffsets(
+                                            "billing", Map.of(partition, new OffsetAndMetadata(999)))
+                                    .all()::get)
+                            .hasCauseInstanceOf(AuthorizationException.class);
+                    assertThatThrownBy(admin.deleteConsumerGroups(List.of("billing"))
+                                    .all()::get)
+                            .hasCauseInstanceOf(GroupAuthorizationException.class);
+                    if (token.equals(mixed)) {
+                        assertThat(admin.listConsumerGroupOffsets("billing")
+                                        .partitionsToOffsetAndMetadata()
+                                        .get())
+                                .isEmpty();
+                    } else {
+                        assertThatThrownBy(admin.describeConsumerGroups(List.of("billing"))
+                                        .all()::get)
+                                .hasCauseInstanceOf(GroupAuthorizationException.class);
+                    }
+                }
+            }
+            assertThat(reader.listConsumerGroupOffsets("billing")
+                            .partitionsToOffsetAndMetadata()
+                            .get())
+                    .isEqualTo(committed);
+            reader.deleteConsumerGroups(List.of("billing")).all().get();
         }
     }
 

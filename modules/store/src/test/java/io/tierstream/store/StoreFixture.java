@@ -30,6 +30,7 @@ import io.tierstream.protocol.model.WriterSession;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.ObjectStore;
 import io.tierstream.protocol.runtime.Service;
+import io.tierstream.protocol.runtime.ServiceRegistry;
 import io.tierstream.store.catalog.BucketAccess;
 import io.tierstream.store.config.CatalogConfig;
 import io.tierstream.store.config.StoreConfig;
@@ -96,6 +97,11 @@ abstract class StoreFixture {
         return CONFIG;
     }
 
+    /** Called during construction. */
+    ServiceRegistry getServiceRegistry() {
+        return node.getServiceRegistry();
+    }
+
     /** Replaces the store by one that starts from the present wall clock. */
     void restartStore() {
         store.close();
@@ -109,7 +115,7 @@ abstract class StoreFixture {
                 self,
                 getConfig(),
                 List.of(node.createEventLoop()),
-                node.getServiceRegistry(),
+                getServiceRegistry(),
                 journal,
                 new OwnedBucket(),
                 node.getWorkers());

@@ -7,26 +7,33 @@ import io.tierstream.protocol.message.TableMessage.Table;
 import io.tierstream.protocol.message.TableMessage.TableEntry;
 import io.tierstream.protocol.message.TableMessage.TableUpdated;
 import io.tierstream.protocol.message.TableMessage.UpdateTable;
+import io.tierstream.protocol.model.TierstreamException;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Updates one table in order, on the condition that nobody else has since it was opened. Updates that wait for a running
- * one are combined. After any failure every later update fails too, and the user opens the table again. Confined to its
+ * Updates one table in order, on the condition that nobody else has since it was opened. Consecutive updates of one client
+ * that wait for a running one are combined. After any failure every later update fails too, and the user opens the table again. Confined to its
  * event loop.
  */
 public final class TableHandle {
     private final int containerId;
     private final String name;
-    private final Map<String, TableEntry> waitingEntries = new LinkedHashMap<>();
+    private final Deque<Update> waitingUpdates = new ArrayDeque<>(1);
     private ClusterClient cluster;
     private Duration timeToLive;
-    private CompletableFuture<Void> waitingResult = new CompletableFuture<>();
+    private @Nullable TierstreamException failure;
     private long version;
     private boolean updating;
+
+    /** Changes that are sent through {@code cluster}, whose token has the rights for them. */
+    private record Update(ClusterClient cluster, Map<String, TableEntry> entries, CompletableFuture<Void> result) {}
 
     /** Creates the handle of a table that {@link #fetchTable} has returned with {@code version}. */
     public TableHandle(ClusterClient cluster, int containerId, String name, long version, Duration timeToLive) {
@@ -64,35 +71,38 @@ public final class TableHandle {
 
     /** Returns a future that completes when {@code entries}, which are not empty, and all earlier ones are durable. */
     public CompletableFuture<Void> updateEntries(List<TableEntry> entries) {
-        CompletableFuture<Void> result = waitingResult;
-        if (!result.isDone()) {
-            entries.forEach(entry -> waitingEntries.put(entry.key(), entry));
-            sendWaitingEntries();
+        if (failure != null) {
+            return CompletableFuture.failedFuture(failure);
         }
-        return result;
+        if (waitingUpdates.isEmpty() || !waitingUpdates.getLast().cluster.equals(cluster)) {
+            waitingUpdates.add(new Update(cluster, new LinkedHashMap<>(), new CompletableFuture<>()));
+        }
+        Update update = waitingUpdates.getLast();
+        entries.forEach(entry -> update.entries.put(entry.key(), entry));
+        sendWaitingEntries();
+        return update.result;
     }
 
     private void sendWaitingEntries() {
-        if (updating || waitingEntries.isEmpty()) {
+        if (updating || waitingUpdates.isEmpty()) {
             return;
         }
         updating = true;
-        var update = new UpdateTable(name, version, timeToLive.toMillis(), List.copyOf(waitingEntries.values()));
-        CompletableFuture<Void> result = waitingResult;
-        waitingEntries.clear();
-        waitingResult = new CompletableFuture<>();
+        Update update = waitingUpdates.remove();
+        var request = new UpdateTable(name, version, timeToLive.toMillis(), List.copyOf(update.entries.values()));
         Futures.handleOutcome(
                 cluster.getLoop(),
-                cluster.callContainer(containerId, update, TableUpdated.class),
+                update.cluster.callContainer(containerId, request, TableUpdated.class),
                 updated -> {
                     version = updated.version();
                     updating = false;
                     sendWaitingEntries();
-                    result.complete(null);
+                    update.result.complete(null);
                 },
                 error -> {
-                    waitingResult.completeExceptionally(error);
-                    result.completeExceptionally(error);
+                    failure = error;
+                    waitingUpdates.forEach(waiting -> waiting.result.completeExceptionally(error));
+                    update.result.completeExceptionally(error);
                 });
     }
 }

@@ -13,6 +13,7 @@ import io.tierstream.protocol.message.ReadMessage.SegmentEnd;
 import io.tierstream.protocol.message.ReadMessage.TieredSlices;
 import io.tierstream.protocol.message.SecurityMessage.RevokeToken;
 import io.tierstream.protocol.message.SegmentMessage.SegmentTails;
+import io.tierstream.protocol.message.TableMessage;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Right;
 import io.tierstream.protocol.model.StreamInfo;
@@ -163,6 +164,11 @@ final class AccessGuard implements Connection, ConnectionHandler {
     }
 
     @Override
+    public boolean hasRight(Right right, String streamName) {
+        return token.allows(right, streamName);
+    }
+
+    @Override
     public boolean isInProcess() {
         return connection.isInProcess();
     }
@@ -256,6 +262,8 @@ final class AccessGuard implements Connection, ConnectionHandler {
             result = new Streams(visible);
         } else if (result instanceof Groups groups && request instanceof ListGroups list) {
             result = new Groups(groups.generation(), selectVisibleGroups(list.streamId(), groups.groups()));
+        } else if (result instanceof TableMessage) {
+            result = TableRules.filterResult(result, token);
         } else if (result instanceof SegmentTails tails) { // A segment in the index was unknown to the request's check.
             tails.tails().forEach(tail -> authorizer.checkSegment(Right.READ, tail.segmentId()));
         }

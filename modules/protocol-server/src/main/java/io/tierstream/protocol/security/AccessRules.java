@@ -148,31 +148,11 @@ public final class AccessRules {
         rewrite(AppendMessage.CompressedAppend.class, AccessRules::authorizeCompressedAppend);
         rewrite(PartitionMessage.AppendToPartitions.class, AccessRules::authorizePartitionAppend);
 
-        // Tables. Each principal has its own, and a cluster administrator may search all.
-        rewrite(
-                TableMessage.GetTable.class,
-                (message, access) -> new TableMessage.GetTable(access.qualifyTable(message.name())));
-        rewrite(
-                TableMessage.ScanTables.class,
-                (message, access) ->
-                        new TableMessage.ScanTables(access.qualifyTable(message.namePrefix()), message.key()));
-        rewrite(
-                TableMessage.FindTables.class,
-                (message, access) -> message.allPrincipals() && access.isClusterAdmin()
-                        ? message
-                        : new TableMessage.FindTables(
-                                access.qualifyTable(message.namePrefix()),
-                                false,
-                                message.keyPrefix(),
-                                message.extraKey(),
-                                message.maxCount()));
-        rewrite(
-                TableMessage.UpdateTable.class,
-                (message, access) -> new TableMessage.UpdateTable(
-                        access.qualifyTable(message.name()),
-                        message.expectedVersion(),
-                        message.timeToLiveMillis(),
-                        message.entries()));
+        // Tables.
+        rewrite(TableMessage.GetTable.class, TableRules::authorizeGet);
+        rewrite(TableMessage.ScanTables.class, TableRules::authorizeScan);
+        rewrite(TableMessage.FindTables.class, TableRules::authorizeFind);
+        rewrite(TableMessage.UpdateTable.class, TableRules::authorizeUpdate);
 
         // Reads.
         allow(ReadMessage.Subscribe.class, (message, access) -> access.checkSubscription(message.segmentId()));

@@ -22,8 +22,9 @@ import org.jspecify.annotations.Nullable;
  * The checks that {@link AccessRules} applies for one connection. Each throws {@code PERMISSION_DENIED}. Confined to the
  * connection's loop.
  *
- * <p>An id that the service does not hold in memory passes, since nothing of it can be changed. It is checked again when
- * the service is about to reveal the segment, which may have been created or loaded since.
+ * <p>An id that the service does not hold in memory passes, since a request that it handles at once finds nothing. The id is
+ * checked again when the service appends a queued batch, or is about to reveal the segment, which may have been created or
+ * loaded since.
  */
 final class Authorizer {
     private static final int MAX_UNKNOWN_SUBSCRIPTIONS = 8192;
@@ -51,7 +52,7 @@ final class Authorizer {
 
     /** Checks that the token has {@code right} on at least one prefix. */
     void checkAnyStream(Right right) {
-        if (token.permissions().stream().noneMatch(permission -> permission.includes(right))) {
+        if (!token.allowsAnyStream(right)) {
             throw createDenial(right, "any stream");
         }
     }

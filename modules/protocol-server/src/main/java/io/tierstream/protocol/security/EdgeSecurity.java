@@ -5,8 +5,8 @@ import io.tierstream.protocol.model.Token;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a listener for another protocol needs from its node: TLS, and a way to act as a client's token. The listener checks
- * no rights itself; the services that it calls through {@link EdgeSession#wrapLoop} do. Thread-safe.
+ * What a listener for another protocol needs from its node: TLS, and a way to act as a client's token. The services that the
+ * listener calls through {@link EdgeSession#wrapLoop} check the rights, and it checks only those on its own state. Thread-safe.
  */
 public final class EdgeSecurity {
     public static final EdgeSecurity DISABLED = new EdgeSecurity(null, null);

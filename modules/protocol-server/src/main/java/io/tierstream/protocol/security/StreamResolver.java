@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Implemented by the {@code ConnectionHandler} of a service whose messages name streams by id. The handler must act on a
- * message before {@code onMessage} returns, so that it sees the state from which the message was authorized.
+ * message before {@code onMessage} returns, so that it sees the state from which the message was authorized, or else
+ * check {@code Connection.hasRight} when it resolves the ids.
  */
 public interface StreamResolver {
     /** Runs {@code task} on the loop once the lookups are valid, which may be before this method returns. */

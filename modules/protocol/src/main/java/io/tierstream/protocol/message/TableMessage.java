@@ -13,6 +13,18 @@ public sealed interface TableMessage extends Message {
     /** The version of a table that does not exist. */
     long ABSENT_VERSION = 0;
 
+    /** Precedes the group id in the name of a group's table, whose offsets have the keys {@code TOPIC/PARTITION}. */
+    String GROUP_TABLE_PREFIX = "kafka-group/";
+
+    /** Precedes {@code STREAM_ID/} in the name of a table of producer progress. */
+    String PRODUCER_TABLE_PREFIX = "kafka-producer/";
+
+    /** Returns the topic of a key in a group's table, or null if the key is not that of an offset. */
+    static @Nullable String findTopic(String key) {
+        int separatorIndex = key.indexOf('/');
+        return separatorIndex < 0 ? null : key.substring(0, separatorIndex);
+    }
+
     /** The result is {@link Table}, without entries if the table does not exist. */
     @TypeId(192)
     record GetTable(String name) implements TableMessage {}
@@ -57,6 +69,6 @@ public sealed interface TableMessage extends Message {
     /** {@code name} lacks the prefix. With {@code allPrincipals} on a secured cluster, it starts with the principal and a slash. */
     record NamedTable(String name, List<TableEntry> entries) {}
 
-    /** A null {@code value} is an absent one; in an update, it removes the entry. */
+    /** A null {@code value} is absent, or an offset that the client may not read; in an update, it removes the entry. */
     record TableEntry(String key, @Nullable Bytes value) {}
 }

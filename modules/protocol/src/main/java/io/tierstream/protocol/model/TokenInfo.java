@@ -22,6 +22,10 @@ public record TokenInfo(long tokenId, String principal, List<Permission> permiss
         return false;
     }
 
+    public boolean allowsAnyStream(Right right) {
+        return permissions.stream().anyMatch(permission -> permission.includes(right));
+    }
+
     public boolean isClusterAdmin() {
         return allows(Right.ADMIN, "");
     }

@@ -1,6 +1,7 @@
 package io.tierstream.protocol.runtime;
 
 import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.model.Right;
 
 /**
  * An ordered, bidirectional message channel. Each end is confined to one {@link EventLoop}.
@@ -17,6 +18,11 @@ public interface Connection {
 
     /** Returns the bytes that were sent but not yet accepted by the network, or by an in-process peer. */
     long getQueuedBytes();
+
+    /** Returns whether the peer has {@code right} on a stream. A service that defers a message asks when it resolves its ids. */
+    default boolean hasRight(Right right, String streamName) {
+        return true;
+    }
 
     /** Returns the principal of the peer's token, or an empty string if the peer needs none. */
     default String getPrincipal() {

@@ -9,6 +9,7 @@ import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.Limits;
+import io.tierstream.protocol.model.Right;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.model.WriterSession;
 import io.tierstream.protocol.runtime.Connection;
@@ -249,6 +250,16 @@ public final class AppendService {
         LoggedSession session = handle.logged;
         long segmentId = AppendBatch.getSegmentId(batches, index);
         Segment segment = context.state().findSegment(segmentId);
+        // The request may have been authorized before its segment existed, and have waited in the unpack queue since.
+        if (segment != null
+                && !connection
+                        .getConnection()
+                        .hasRight(Right.APPEND, segment.getStream().name())) {
+            String message = "principal='%s' lacks the append right on the stream of segmentId=%d"
+                    .formatted(connection.getConnection().getPrincipal(), segmentId);
+            connection.refuseBatch(new Failure(ErrorCode.PERMISSION_DENIED, message), List.of());
+            return;
+        }
         if (segment == null && context.state().mayBeArchived(segmentId)) {
             // The writer asks the controller for the successors, so that an append never waits for the object store.
             connection.refuseBatch(
