@@ -116,6 +116,11 @@ public final class SimulatedDisk {
         Objects.requireNonNull(files.get(fileName)).bytes[position] ^= (byte) (1 << random.nextInt(Byte.SIZE));
     }
 
+    /** Appends zeros up to {@code length}, as preallocation does. */
+    public void extendFile(String fileName, int length) {
+        storeBytes(fileName, length, EMPTY, 0, 0);
+    }
+
     public void deleteFile(String fileName) {
         files.remove(fileName);
     }
@@ -270,6 +275,19 @@ public final class SimulatedDisk {
                 }
                 readBytes += result.readableBytes();
                 consumer.accept(result);
+            });
+        }
+
+        @Override
+        public void truncate(String fileName, long length, Runnable onTruncated) {
+            scheduleOperation(() -> {
+                StoredFile file = files.get(fileName);
+                if (file != null && file.length > length) {
+                    file.length = (int) length;
+                    file.bytes = Arrays.copyOf(file.bytes, file.length);
+                    file.unwrittenSectors.keySet().removeIf(sector -> sector >= length);
+                }
+                onTruncated.run();
             });
         }
 

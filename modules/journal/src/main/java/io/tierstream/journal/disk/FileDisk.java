@@ -165,6 +165,14 @@ public final class FileDisk implements Disk, AutoCloseable {
     }
 
     @Override
+    public void truncate(String fileName, long length, Runnable onTruncated) {
+        submit(readThreads, operationLock.readLock(), fileName, null, stopped -> {
+            directory.openOrCreateChannel(fileName).truncate(length);
+            complete(stopped, onTruncated);
+        });
+    }
+
+    @Override
     public void delete(String fileName, Runnable onDeleted) {
         submit(readThreads, operationLock.readLock(), fileName, null, stopped -> {
             directory.deleteFile(fileName);

@@ -2,6 +2,7 @@ package io.tierstream.journal.log;
 
 import io.tierstream.protocol.message.JournalMessage.IndexRange;
 import io.tierstream.protocol.message.JournalMessage.WriteEntries;
+import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Success;
 import io.tierstream.protocol.model.Extent;
 import java.util.ArrayDeque;
@@ -9,6 +10,8 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Copies entries of an extent to one node, a batch at a time, and skips what is truncated meanwhile. It stops at the first
@@ -22,10 +25,14 @@ final class RangeCopier {
         TARGET_FAILED
     }
 
+    private static final Logger LOGGER = LoggerFactory.getLogger(RangeCopier.class);
+    private static final long LOG_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
+
     private final LogContext context;
     private final ExtentRegister register;
     private final EntryFetcher fetcher;
     private final boolean recovery;
+    private long lastLogNanos;
 
     /** Copies for {@code recovery} are not paced, and may use the target's reserve. */
     RangeCopier(LogContext context, ExtentRegister register, EntryFetcher fetcher, boolean recovery) {
@@ -33,11 +40,20 @@ final class RangeCopier {
         this.register = register;
         this.fetcher = fetcher;
         this.recovery = recovery;
+        this.lastLogNanos = context.loop.getNanos() - LOG_INTERVAL_NANOS;
     }
 
     /** Unless the log closes first, {@code callback} runs once; inside this call if there is nothing to copy. */
     void copyRanges(Extent extent, List<IndexRange> ranges, int targetNodeId, Consumer<Outcome> callback) {
         new Copy(extent, ranges, targetNodeId, callback).fetchBatch();
+    }
+
+    private void logFailure(int targetNodeId, Message result) {
+        if (context.loop.getNanos() - lastLogNanos >= LOG_INTERVAL_NANOS) {
+            lastLogNanos = context.loop.getNanos();
+            LOGGER.warn(
+                    "containerId={} cannot copy entries to nodeId={}: {}", context.containerId, targetNodeId, result);
+        }
     }
 
     private final class Copy {
@@ -86,6 +102,7 @@ final class RangeCopier {
                 if (result instanceof Success) {
                     context.schedule(delayNanos, this::fetchBatch);
                 } else {
+                    logFailure(targetNodeId, result);
                     callback.accept(Outcome.TARGET_FAILED);
                 }
             });

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 
@@ -29,6 +30,10 @@ final class DataFile {
 
     int syncedBytes;
     int footerBytes;
+
+    /** The part of the capacity that the file takes. */
+    int chargedBytes;
+
     boolean registered;
     boolean full;
     boolean closed;
@@ -53,6 +58,11 @@ final class DataFile {
                 : -1;
     }
 
+    /** Returns the length of the synced batches and the footer. */
+    int getLength() {
+        return syncedBytes + footerBytes;
+    }
+
     FileState getState() {
         return new FileState(fileIndex, generation, syncedBytes, footerBytes);
     }
@@ -73,6 +83,10 @@ final class DataFile {
 
     boolean isPinned() {
         return !pins.isEmpty();
+    }
+
+    boolean isPinnedByAny(Set<Integer> containerIds) {
+        return containerIds.stream().anyMatch(pins::containsKey);
     }
 
     /** Passes each pinning container's id, with a truncation index that releases one of its pins. */

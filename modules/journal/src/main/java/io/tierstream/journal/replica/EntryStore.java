@@ -3,6 +3,7 @@ package io.tierstream.journal.replica;
 import io.netty.buffer.ByteBuf;
 import io.tierstream.journal.EntryChecks;
 import io.tierstream.journal.JournalConfig;
+import io.tierstream.protocol.log.ContainerLog.Space;
 import io.tierstream.protocol.message.JournalMessage.Entries;
 import io.tierstream.protocol.message.JournalMessage.EntryInfo;
 import io.tierstream.protocol.message.JournalMessage.LogStart;
@@ -16,6 +17,7 @@ import io.tierstream.protocol.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,6 +52,9 @@ final class EntryStore {
     private boolean manifestOutdated;
     private long reservedBytes;
 
+    /** The greatest free space, with the reserve, since the start. */
+    private long maxFreeBytes;
+
     /** {@code onProgress} runs after each sync, and whenever space may have become free. */
     EntryStore(EventLoop loop, JournalConfig config, Disk disk, Runnable onProgress) {
         this.config = config;
@@ -57,7 +62,7 @@ final class EntryStore {
         this.onProgress = onProgress;
         this.manifestWriter = new ManifestWriter(disk, this::createManifest);
         this.loop = loop;
-        this.pool = new FilePool(loop, config, manifestWriter, this::resumeWrites);
+        this.pool = new FilePool(loop, config, disk, manifestWriter, this::resumeWrites);
         this.batchWriter = new BatchWriter(loop, config, disk, pool, entryIndex, this::handleProgress);
     }
 
@@ -75,11 +80,12 @@ final class EntryStore {
         }
         incarnations.add(incarnation);
         loaded.files().forEach(pool::addLoadedFile);
-        loaded.fileNames().forEach(fileName -> pool.addExistingFile(disk, fileName));
+        loaded.lengthsByName().forEach(pool::addExistingFile);
         manifestWriter.resumeFrom(loaded.manifestCopyIndex(), loaded.manifest().version());
         // The loss must be on record before a footer hides it.
         manifestWriter.writeManifest(() -> {
             loaded.files().forEach(this::resumeFile);
+            maxFreeBytes = getFreeBytesWithReserve();
             pool.prepareStandby();
             onReady.run();
         });
@@ -116,18 +122,28 @@ final class EntryStore {
         reservedBytes += deltaBytes;
     }
 
+    /** A repair adds nothing to the backlog, so it may fill the journal further than the appends that it copies. */
     boolean hasSpace(Purpose purpose, int byteCount) {
+        long writableBytes = getFreeBytesWithReserve() + computeOverdraftBytes();
         return switch (purpose) {
-            case APPEND -> !batchWriter.isQueueFull() && getFreeBytes() > byteCount;
-            case RECOVERY -> getFreeBytesWithReserve() > byteCount;
+            case APPEND -> !batchWriter.isQueueFull() && writableBytes - config.reserveBytes() > byteCount;
+            case RECOVERY -> writableBytes > byteCount;
             case REPAIR ->
-                !batchWriter.isQueueFull() && getFreeBytes() - reservedBytes - byteCount > getCapacityBytes() / 4;
+                !batchWriter.isQueueFull()
+                        && getFreeBytes() - reservedBytes > byteCount
+                        && new Space(getCapacityBytes(), getFreeBytes(), reservedBytes)
+                                        .computeBytesAboveLevel(Space.FINAL_RESERVE_PERCENT)
+                                > byteCount;
         };
     }
 
-    /** Returns, by container id, the truncation indexes that would leave half of the capacity free and no old file. */
-    Map<Integer, Long> findTruncationIndexes() {
-        return pool.findTruncationIndexes(getCapacityBytes() / 2 - getFreeBytes());
+    /**
+     * Returns, by container id, the truncation indexes that would leave half of the capacity free and no old file, even if
+     * {@code silentContainerIds} truncate nothing.
+     */
+    Map<Integer, Long> findTruncationIndexes(Set<Integer> silentContainerIds) {
+        return pool.findTruncationIndexes(
+                getCapacityBytes() / 2 + config.reserveBytes() - getFreeBytesWithReserve(), silentContainerIds);
     }
 
     List<DataFile> getFiles() {
@@ -248,6 +264,18 @@ final class EntryStore {
         return pool.getFreeBytes() + batchWriter.getFreeBytes();
     }
 
+    /**
+     * Returns how far writes may exceed the capacity. Freeing space takes space, so a journal that starts too full, as after its
+     * capacity was lowered, gets its reserves beyond the least that it has held since. They are not reported as free, so
+     * owners use them only for the records that let them truncate.
+     */
+    private long computeOverdraftBytes() {
+        long minUsedBytes = config.capacityBytes() - maxFreeBytes;
+        long finalReserveBytes = Math.max(getCapacityBytes(), minUsedBytes) / 100 * Space.FINAL_RESERVE_PERCENT;
+        return Math.max(
+                0, config.reserveBytes() + finalReserveBytes + Math.min(reservedBytes, minUsedBytes) - maxFreeBytes);
+    }
+
     private void resumeFile(DataFile file) {
         if (file.footerBytes > 0) {
             pool.closeFile(file);
@@ -264,6 +292,7 @@ final class EntryStore {
 
     private void handleProgress() {
         manifestOutdated = true;
+        maxFreeBytes = Math.max(maxFreeBytes, getFreeBytesWithReserve());
         pool.prepareStandby();
         onProgress.run();
     }

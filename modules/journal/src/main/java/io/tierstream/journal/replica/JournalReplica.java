@@ -1,6 +1,8 @@
 package io.tierstream.journal.replica;
 
 import io.tierstream.journal.JournalConfig;
+import io.tierstream.protocol.message.JournalMessage.RelayTruncation;
+import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.NodeInfo;
 import io.tierstream.protocol.runtime.Disk;
@@ -69,8 +71,8 @@ public final class JournalReplica {
         this.registry = registry;
         this.onOutOfService = onOutOfService;
         this.store = new EntryStore(loop, config, disk, this::handleStoreProgress);
-        this.server = new ReplicaServer(self, store);
-        this.truncationRequester = new TruncationRequester(loop, config, store);
+        this.server = new ReplicaServer(self, store, this::relayTruncation);
+        this.truncationRequester = new TruncationRequester(loop, self.nodeId(), config, store);
         new StoreLoader(disk, store.getEntryIndex(), this::handleLoaded, this::leaveService).start(loop);
     }
 
@@ -151,6 +153,10 @@ public final class JournalReplica {
         if (heartbeat) {
             store.refreshManifest();
         }
+    }
+
+    private void relayTruncation(RelayTruncation request, Consumer<Message> respond) {
+        truncationRequester.relayRequest(Objects.requireNonNull(view), request, respond);
     }
 
     private void handleStoreProgress() {

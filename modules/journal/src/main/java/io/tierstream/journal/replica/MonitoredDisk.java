@@ -55,6 +55,11 @@ final class MonitoredDisk implements Disk {
     }
 
     @Override
+    public void truncate(String fileName, long length, Runnable onTruncated) {
+        disk.truncate(fileName, length, onTruncated);
+    }
+
+    @Override
     public void delete(String fileName, Runnable onDeleted) {
         disk.delete(fileName, onDeleted);
     }

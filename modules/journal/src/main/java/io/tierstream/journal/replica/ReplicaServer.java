@@ -13,6 +13,7 @@ import io.tierstream.protocol.message.JournalMessage.LogStart;
 import io.tierstream.protocol.message.JournalMessage.OpenSession;
 import io.tierstream.protocol.message.JournalMessage.Origin;
 import io.tierstream.protocol.message.JournalMessage.ReadEntries;
+import io.tierstream.protocol.message.JournalMessage.RelayTruncation;
 import io.tierstream.protocol.message.JournalMessage.ReserveSpace;
 import io.tierstream.protocol.message.JournalMessage.WriteEntries;
 import io.tierstream.protocol.message.Message;
@@ -30,6 +31,7 @@ import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -37,13 +39,15 @@ import org.jspecify.annotations.Nullable;
 final class ReplicaServer {
     private final NodeInfo self;
     private final EntryStore store;
+    private final BiConsumer<RelayTruncation, Consumer<Message>> truncationRelay;
     private final Set<Peer> peers = new LinkedHashSet<>();
     private final List<AppendSession> sessions = new ArrayList<>();
     private boolean closed;
 
-    ReplicaServer(NodeInfo self, EntryStore store) {
+    ReplicaServer(NodeInfo self, EntryStore store, BiConsumer<RelayTruncation, Consumer<Message>> truncationRelay) {
         this.self = self;
         this.store = store;
+        this.truncationRelay = truncationRelay;
     }
 
     ConnectionHandler acceptConnection(Connection connection) {
@@ -122,6 +126,7 @@ final class ReplicaServer {
                 }
                 case ReadEntries read -> store.readEntries(admitOwner(read.origin()), read, respond);
                 case WriteEntries write -> writeCopies(admitOwner(write.origin()), write, respond);
+                case RelayTruncation relay -> truncationRelay.accept(relay, respond);
                 default -> throw createUnexpectedMessageError(body);
             }
         } catch (TierstreamException exception) {

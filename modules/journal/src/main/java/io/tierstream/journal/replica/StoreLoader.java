@@ -35,7 +35,11 @@ final class StoreLoader {
      * @param damaged whether entries of unknown identity were lost
      */
     record Result(
-            Manifest manifest, int manifestCopyIndex, List<DataFile> files, List<String> fileNames, boolean damaged) {}
+            Manifest manifest,
+            int manifestCopyIndex,
+            List<DataFile> files,
+            Map<String, Long> lengthsByName,
+            boolean damaged) {}
 
     private final Disk disk;
     private final BatchFormat format;
@@ -107,8 +111,7 @@ final class StoreLoader {
 
     private void loadFile(int listIndex) {
         if (listIndex == manifest.files().size()) {
-            onLoaded.accept(
-                    new Result(manifest, manifestCopyIndex, files, List.copyOf(lengthsByName.keySet()), damaged));
+            onLoaded.accept(new Result(manifest, manifestCopyIndex, files, lengthsByName, damaged));
             return;
         }
         FileState state = manifest.files().get(listIndex);
@@ -128,9 +131,18 @@ final class StoreLoader {
             } else {
                 file.footerBytes = state.footerBytes();
                 addFile(file, footer.fragments(), state.syncedBytes());
-                loadNextFile.run();
+                releaseUnusedSpace(file, loadNextFile);
             }
         });
+    }
+
+    /** After the capacity was raised, preallocation has extended a full file to a size that it will never use. */
+    private void releaseUnusedSpace(DataFile file, Runnable onReleased) {
+        if (lengthsByName.getOrDefault(file.name, 0L) >= 2L * file.getLength()) {
+            disk.truncate(file.name, file.getLength(), onReleased);
+        } else {
+            onReleased.run();
+        }
     }
 
     private void scanFile(DataFile file, FileState state, Runnable onScanned) {

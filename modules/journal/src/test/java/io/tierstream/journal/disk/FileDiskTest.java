@@ -96,6 +96,16 @@ class FileDiskTest {
     }
 
     @Test
+    void truncatesAFile() throws IOException {
+        try (FileDisk disk = FileDisk.create(directory, true)) {
+            openDisk(disk);
+            writeBytes(disk, "data", 0, new byte[8192]);
+            awaitCallback(done -> disk.truncate("data", 4096, () -> done.accept(true)));
+            assertThat(directory.resolve("data")).hasSize(4096);
+        }
+    }
+
+    @Test
     void deletesAFile() throws IOException {
         try (FileDisk disk = FileDisk.create(directory, true)) {
             openDisk(disk);

@@ -239,6 +239,71 @@ class ReplicationTest {
         assertThat(owner.requestedIndexes).isNotEmpty().allMatch(index -> index < 10);
     }
 
+    @Test
+    void aReplicaThatCannotReachAnOwnerStillLearnsItsStart() {
+        TestOwner distantOwner = cluster.recoverOwner(1, 1);
+        cluster.fillJournal(distantOwner, 20);
+        cluster.world.getNetwork().partition(List.of(cluster.getNode(1).address), List.of(cluster.getNode(2).address));
+
+        distantOwner.truncate(distantOwner.commitIndex - 1);
+
+        cluster.waitUntil(() -> owner.getFreePercent() > 90);
+        cluster.awaitActiveReplicas(0, 1, 2);
+    }
+
+    @Test
+    void aReplicaThatCannotReachAnOwnerStillAsksItToTruncate() {
+        TestOwner distantOwner = cluster.recoverOwner(1, 1);
+        cluster.config = JournalConfig.createSmall(3, 256 << 10);
+        cluster.getNode(2).restart();
+        cluster.world.runFor(Duration.ofSeconds(1));
+        cluster.fillJournal(distantOwner, 20);
+        cluster.world.getNetwork().partition(List.of(cluster.getNode(1).address), List.of(cluster.getNode(2).address));
+        cluster.world.runFor(Duration.ofMillis(100));
+
+        distantOwner.obeysTruncationRequests = true;
+        cluster.world.runFor(Duration.ofNanos(CONFIG.maxFileAgeNanos() / 2)); // The other replicas do not ask yet.
+
+        assertThat(owner.getFreePercent()).isGreaterThanOrEqualTo(45);
+    }
+
+    @Test
+    void asksOtherLogsToTruncateWhenAnUnavailableOnePinsTheOldestFiles() {
+        TestOwner unavailableOwner = cluster.recoverOwner(1, 1);
+        cluster.fillJournal(unavailableOwner, 60);
+        unavailableOwner.close();
+        cluster.fillJournal(owner, 20);
+
+        owner.obeysTruncationRequests = true;
+
+        cluster.waitUntil(() -> owner.getFreePercent() >= 48);
+    }
+
+    @Test
+    void repairsAnEmptyReplicaOfAJournalThatRefusesEvenHighPriorityAppends() {
+        cluster.fillJournal(owner, 9);
+        cluster.getNode(2).process.kill();
+        cluster.getNode(2).disk.wipe();
+        cluster.getNode(2).restart();
+
+        var replica = new Extent.Replica(2, cluster.getNode(2).info.incarnation());
+        cluster.waitUntil(() -> cluster.getExtents().stream()
+                .allMatch(extent -> extent.replicas().contains(replica)));
+    }
+
+    @Test
+    void repairLeavesTheSpaceThatCheckpointsNeed() {
+        cluster.fillJournal(owner, 9);
+        owner.log.reserveSpace(CONFIG.capacityBytes() / 4);
+        cluster.getNode(2).process.kill();
+        cluster.getNode(2).disk.wipe();
+        cluster.getNode(2).restart();
+        cluster.world.runFor(Duration.ofSeconds(10));
+
+        assertThat(cluster.getNode(2).disk.getUsedBytes())
+                .isBetween(CONFIG.capacityBytes() / 4, CONFIG.capacityBytes() * 5 / 8);
+    }
+
     private Duration measureSlowestCommit(int entryCount, int length) {
         long slowestNanos = 0;
         for (int count = 0; count < entryCount; count++) {

@@ -167,6 +167,14 @@ final class TestCluster {
         }
     }
 
+    /** Commits entries, which the owner does not truncate, until at most {@code freePercent} of the journal is free. */
+    void fillJournal(TestOwner owner, int freePercent) {
+        owner.obeysTruncationRequests = false;
+        while (owner.getFreePercent() > freePercent) {
+            commitEntries(owner, 1, 3_000);
+        }
+    }
+
     List<Extent> getExtents() {
         return controller.getExtents(0).extents();
     }

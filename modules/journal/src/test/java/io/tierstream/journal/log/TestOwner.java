@@ -62,6 +62,10 @@ final class TestOwner implements ContainerLog.Listener {
         return pendingEntries.size();
     }
 
+    long getFreePercent() {
+        return 100 * log.getSpace().freeBytes() / log.getSpace().capacityBytes();
+    }
+
     void appendEntry(int length) {
         byte[] content = new byte[length];
         loop.getRandom().nextBytes(content);

@@ -268,6 +268,21 @@ class ReplicaRestartTest {
     }
 
     @Test
+    void releasesTheSpaceThatWasPreallocatedBehindTheFooterOfAFullFile() {
+        session.syncEntries(0, 40, ENTRY_BYTES);
+        fixture.world.runFor(Duration.ofSeconds(1));
+        int length = fixture.disk.getContent(FIRST_FILE).length;
+        fixture.disk.extendFile(FIRST_FILE, 4 * fixture.config.fileBytes());
+        fixture.config = JournalConfig.createSmall(3, 1 << 20);
+
+        fixture.restart();
+
+        assertThat(fixture.disk.getContent(FIRST_FILE)).hasSize(length);
+        fixture.restart();
+        assertIntact(0, 40);
+    }
+
+    @Test
     void refusesTheDirectoryOfAnotherClusterAndLeavesItUnchanged() {
         session.syncEntries(0, 3, ENTRY_BYTES);
         fixture.clusterId = "other";

@@ -75,7 +75,25 @@ public interface ContainerLog {
      * @param freeBytes what appends can still use, without the space that the replica reserves for recovery
      * @param reservedBytes the sum of {@link #reserveSpace} over the logs that write to the replica. Owners keep it free.
      */
-    record Space(long capacityBytes, long freeBytes, long reservedBytes) {}
+    record Space(long capacityBytes, long freeBytes, long reservedBytes) {
+        /** The level of the final reserve, which holds the records without which nothing can be freed. */
+        public static final int FINAL_RESERVE_PERCENT = 7;
+
+        /** The space kept for checkpoints is limited to this part of the journal, so that some always remains for appends. */
+        private static final int CHECKPOINT_RESERVE_DIVISOR = 3;
+
+        /**
+         * Returns the free bytes above a level, which may be negative. Levels are scaled into the space between the checkpoint
+         * reserve and half of the capacity. Replicas ask for truncation only until half is free, so a higher level could refuse
+         * appends forever.
+         */
+        public long computeBytesAboveLevel(int levelPercent) {
+            long checkpointReserveBytes = Math.min(reservedBytes, capacityBytes / CHECKPOINT_RESERVE_DIVISOR);
+            return freeBytes
+                    - checkpointReserveBytes
+                    - (capacityBytes - 2 * checkpointReserveBytes) / 100 * levelPercent;
+        }
+    }
 
     /** The replica that completed a majority, and how long its disk took. */
     record Sync(int nodeId, int durationMicros) {}

@@ -42,6 +42,9 @@ public interface Disk {
     /** Reads the concatenation of {@code spans} into a buffer that the consumer owns. Absent bytes read as zeros. */
     void read(List<Span> spans, Consumer<ByteBuf> consumer);
 
+    /** Shortens a file that has no write in progress to at most {@code length}. A power loss can undo this. */
+    void truncate(String fileName, long length, Runnable onTruncated);
+
     /** Deletes a file that has no operation in progress. The file can reappear after a power loss. */
     void delete(String fileName, Runnable onDeleted);
 }

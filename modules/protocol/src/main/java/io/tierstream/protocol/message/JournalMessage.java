@@ -153,4 +153,11 @@ public sealed interface JournalMessage extends Message {
      */
     @TypeId(49)
     record RequestTruncation(String clusterId, long index) implements JournalMessage {}
+
+    /**
+     * Sent by a replica that gets no answer to {@link RequestTruncation} to another replica, which sends that request for it.
+     * The result is the {@link LogStart} that the other replica then knows. It fences nothing.
+     */
+    @TypeId(53)
+    record RelayTruncation(String clusterId, int containerId, long index) implements JournalMessage {}
 }

@@ -71,6 +71,13 @@ final class MemoryDisk implements Disk {
     }
 
     @Override
+    public void truncate(String fileName, long length, Runnable onTruncated) {
+        files.computeIfPresent(
+                fileName, (_, content) -> Arrays.copyOf(content, (int) Math.min(length, content.length)));
+        getLoop().execute(onTruncated);
+    }
+
+    @Override
     public void delete(String fileName, Runnable onDeleted) {
         files.remove(fileName);
         getLoop().execute(onDeleted);

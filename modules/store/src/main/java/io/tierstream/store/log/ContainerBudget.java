@@ -7,12 +7,6 @@ import java.util.function.LongSupplier;
 
 /** One container's share of the node's memory and of the journal space, which changes as containers move. */
 public final class ContainerBudget {
-
-    private static final int FINAL_RESERVE_PERCENT = 7;
-
-    /** The space kept for checkpoints is limited to this part of the journal, so that some always remains for appends. */
-    private static final int CHECKPOINT_RESERVE_DIVISOR = 3;
-
     /** Automatic splits stop when the space kept for checkpoints reaches this part of the journal. */
     private static final int SPLIT_RESERVE_DIVISOR = 8;
 
@@ -100,13 +94,14 @@ public final class ContainerBudget {
      * final reserve: it holds the chunk commits and one checkpoint of every container, without which nothing can be freed.
      */
     public long getAdmissibleRequestBytes() {
-        return getShareOfFreeBytes(FINAL_RESERVE_PERCENT);
+        return getShareOfFreeBytes(ContainerLog.Space.FINAL_RESERVE_PERCENT);
     }
 
     /** Returns whether the final reserve remains after every log has written all that it has reserved. */
     public boolean areReservationsCovered() {
         ContainerLog.Space space = log.getSpace();
-        return space.freeBytes() - space.reservedBytes() >= space.capacityBytes() / 100 * FINAL_RESERVE_PERCENT;
+        return space.freeBytes() - space.reservedBytes()
+                >= space.capacityBytes() / 100 * ContainerLog.Space.FINAL_RESERVE_PERCENT;
     }
 
     /** Reserves the space of the records without which this log cannot be truncated. */
@@ -128,16 +123,7 @@ public final class ContainerBudget {
                 && getAdmissibleBytes(Priority.NORMAL) > 0;
     }
 
-    /**
-     * Scales the levels into the space between the checkpoint reserve and half of the capacity. Replicas ask for truncation
-     * only until half is free, so a higher level could refuse appends forever.
-     */
     private long getShareOfFreeBytes(int reservedPercent) {
-        ContainerLog.Space space = log.getSpace();
-        long checkpointReserveBytes =
-                Math.min(space.reservedBytes(), space.capacityBytes() / CHECKPOINT_RESERVE_DIVISOR);
-        long reservedBytes =
-                checkpointReserveBytes + (space.capacityBytes() - 2 * checkpointReserveBytes) / 100 * reservedPercent;
-        return (space.freeBytes() - reservedBytes) / log.getSharingLogCount();
+        return log.getSpace().computeBytesAboveLevel(reservedPercent) / log.getSharingLogCount();
     }
 }
