@@ -27,6 +27,10 @@ public interface Admin {
     /** Creates a stream with a segment boundary at each of {@code splitKeys}, and returns when it accepts appends. */
     Layout createStream(String name, StreamConfig config, List<Bytes> splitKeys);
 
+    /**
+     * Changes the settings that are not null. With a retention, it returns once the bucket records the change, so that a
+     * restore keeps it.
+     */
     Layout updateStream(String name, StreamUpdate update);
 
     /**

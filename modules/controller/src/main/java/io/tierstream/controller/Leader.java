@@ -31,6 +31,7 @@ import io.tierstream.protocol.message.ControllerMessage.GetCurrentLayout;
 import io.tierstream.protocol.message.ControllerMessage.GetExtents;
 import io.tierstream.protocol.message.ControllerMessage.GetLayout;
 import io.tierstream.protocol.message.ControllerMessage.GetStopCondition;
+import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.message.ControllerMessage.ListStreams;
 import io.tierstream.protocol.message.ControllerMessage.RemoveNode;
 import io.tierstream.protocol.message.ControllerMessage.ScaleStream;
@@ -44,6 +45,7 @@ import io.tierstream.protocol.message.Message.Success;
 import io.tierstream.protocol.message.RestoreMessage.AddRestoredStream;
 import io.tierstream.protocol.message.RestoreMessage.BeginRestore;
 import io.tierstream.protocol.message.RestoreMessage.FinishRestore;
+import io.tierstream.protocol.message.RestoreMessage.StageLayoutPart;
 import io.tierstream.protocol.message.RetentionMessage.DeleteStream;
 import io.tierstream.protocol.message.RetentionMessage.TruncateStream;
 import io.tierstream.protocol.message.SecurityMessage.CreateToken;
@@ -158,7 +160,14 @@ final class Leader {
                                 requestToken,
                                 new Command.ChangeStreamConfig(
                                         name, target, retentionMillis, priority, retentionBytes, quota)),
-                        reply);
+                        result -> {
+                            if (result instanceof Layout layout
+                                    && (retentionMillis != null || retentionBytes != null)) {
+                                streamRequests.awaitDelivery(layout, requestToken, reply);
+                            } else {
+                                reply.accept(result);
+                            }
+                        });
             }
             case TruncateStream truncate -> {
                 Validation.checkStreamName(truncate.name());
@@ -185,7 +194,13 @@ final class Leader {
             case ListTokens _ ->
                 answerAfterBarrier(reply, () -> new Tokens(state.getTokens().listTokens()));
             case BeginRestore begin -> proposer.submitCommand(new Command.EnterGeneration(begin), reply);
-            case AddRestoredStream add -> proposer.submitCommand(new Command.RestoreStream(add), reply);
+            case AddRestoredStream add ->
+                proposer.submitCommand(
+                        new Command.RestoreStream(add),
+                        Replies.continueOnSuccess(
+                                reply,
+                                () -> streamRequests.awaitRestore(add.stream().streamId(), reply)));
+            case StageLayoutPart part -> proposer.submitCommand(new Command.StageLayout(part), reply);
             case FinishRestore(long generation) ->
                 proposer.submitCommand(new Command.RecordRestoreFinished(generation), reply);
             case AllocateSessionEpoch _ -> proposer.submitCommand(new Command.IncrementSessionEpoch(), reply);

@@ -13,16 +13,19 @@ import io.tierstream.controller.state.StreamState;
 import io.tierstream.controller.state.StreamState.ScaleRecord;
 import io.tierstream.controller.state.Validation;
 import io.tierstream.protocol.message.ControllerMessage.CreateStream;
+import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.message.ControllerMessage.ScaleStream;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Success;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.Partitions;
+import io.tierstream.protocol.model.StreamInfo;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -105,11 +108,23 @@ final class StreamRequests {
 
     /** Replies once the containers have confirmed the stream's deletion, and its truncations up to {@code timeMicros}. */
     void awaitExpiry(long streamId, long timeMicros, Consumer<Message> reply) {
-        if (catalog.isExpiring(streamId, timeMicros)) {
-            addWaiter(streamId, timeMicros, new Waiter(() -> awaitExpiry(streamId, timeMicros, reply), reply, false));
-        } else {
-            reply.accept(new Success());
-        }
+        replyAfterPhases(streamId, timeMicros, () -> catalog.isExpiring(streamId, timeMicros), new Success(), reply);
+    }
+
+    /** Replies with {@code layout} once the stream's containers have its settings, so that their next manifests do. */
+    void awaitDelivery(Layout layout, long requestToken, Consumer<Message> reply) {
+        StreamInfo stream = layout.stream();
+        replyAfterPhases(
+                stream.streamId(),
+                requestToken,
+                () -> catalog.isConfiguring(stream.streamId(), stream.configVersion()),
+                layout,
+                reply);
+    }
+
+    /** Replies once the frontier of a restored stream leads to its new segments. */
+    void awaitRestore(long streamId, Consumer<Message> reply) {
+        replyAfterPhases(streamId, streamId, () -> catalog.isRestoring(streamId), new Success(), reply);
     }
 
     void onPhaseFinished(long streamId) {
@@ -135,6 +150,16 @@ final class StreamRequests {
                     stream.getInfo().streamId(),
                     request.requestToken(),
                     new Waiter(() -> awaitCreation(request, reply), reply, false));
+        }
+    }
+
+    private void replyAfterPhases(
+            long streamId, long requestToken, BooleanSupplier isPending, Message result, Consumer<Message> reply) {
+        if (isPending.getAsBoolean()) {
+            Runnable continuation = () -> replyAfterPhases(streamId, requestToken, isPending, result, reply);
+            addWaiter(streamId, requestToken, new Waiter(continuation, reply, false));
+        } else {
+            reply.accept(result);
         }
     }
 

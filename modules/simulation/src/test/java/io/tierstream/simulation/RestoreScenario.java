@@ -66,6 +66,7 @@ final class RestoreScenario {
     final SimulatedWorld world;
     final Choices choices;
     private final Duration manifestInterval;
+    private final Duration windowAge;
 
     /** The unexpired events of each live stream, as of the last loss of a cluster. */
     private final Map<String, List<Event>> eventsByStream = new TreeMap<>();
@@ -81,10 +82,15 @@ final class RestoreScenario {
     private record Client(SimulatedProcess process, ClusterClient cluster, AdminOperations admin) {}
 
     RestoreScenario(long seed, Duration manifestInterval, int nodeCount) {
+        this(seed, manifestInterval, Duration.ofMillis(300), nodeCount);
+    }
+
+    RestoreScenario(long seed, Duration manifestInterval, Duration windowAge, int nodeCount) {
+        this.windowAge = windowAge;
         this.world = new SimulatedWorld(seed);
         this.choices = new Choices(world.createRandom());
         this.manifestInterval = manifestInterval;
-        this.cluster = new SimulatedCluster(world, createConfig(nodeCount, manifestInterval));
+        this.cluster = new SimulatedCluster(world, createConfig(nodeCount, manifestInterval, windowAge));
         this.client = startClient(world, cluster);
         waitUntilReady();
     }
@@ -208,7 +214,10 @@ final class RestoreScenario {
     void startNewCluster(int nodeCount, String restoredClusterId) {
         stopCluster();
         startCluster(new SimulatedCluster(
-                world, createConfig(nodeCount, manifestInterval), cluster.getObjectStore(), restoredClusterId));
+                world,
+                createConfig(nodeCount, manifestInterval, windowAge),
+                cluster.getObjectStore(),
+                restoredClusterId));
     }
 
     /** Makes {@code next} the present cluster, and starts its nodes and a client. No other cluster may be running. */
@@ -367,9 +376,9 @@ final class RestoreScenario {
         return new Client(process, clusterClient, new AdminOperations(clusterClient));
     }
 
-    private static ClusterConfig createConfig(int nodeCount, Duration manifestInterval) {
+    private static ClusterConfig createConfig(int nodeCount, Duration manifestInterval, Duration windowAge) {
         StoreConfig store = StoreConfig.createDefault(64 << 20)
-                .withWindow(1 << 20, Duration.ofMillis(300).toNanos())
+                .withWindow(1 << 20, windowAge.toNanos())
                 .withCatalog(CatalogConfig.create(
                                 manifestInterval.toNanos(),
                                 0,

@@ -85,7 +85,11 @@ public final class AdminOperations {
     }
 
     public CompletableFuture<Layout> updateStream(String name, StreamUpdate update) {
-        return getLayoutForChange(name).thenCompose(layout -> configureStream(layout.stream(), update));
+        return getLayoutForChange(name)
+                .thenCompose(layout -> configureStream(layout.stream(), update))
+                .thenCompose(layout -> update.retentionMillis() == null && update.retentionBytes() == null
+                        ? CompletableFuture.completedFuture(layout)
+                        : awaitManifests(layout).thenApply(ignored -> layout));
     }
 
     /** Repeats the update, with a new lookup, if a concurrent one has replaced the settings of {@code stream}. */
@@ -302,18 +306,21 @@ public final class AdminOperations {
                 .toList());
     }
 
-    /** Sends a truncation or deletion, and waits for the manifests, without which a restore would undo it. */
     private CompletableFuture<Void> removeEvents(Layout layout, Message request) {
-        return cluster.callController(request, Success.class)
-                .thenCompose(ignored -> callContainers(layout, new AwaitTiered(0), Success.class)
-                        .exceptionally(error -> {
-                            TierstreamException cause = Failures.unwrapError(error);
-                            throw new TierstreamException(
-                                    cause.getCode(),
-                                    "the change to stream='%s' has taken effect, but the bucket does not record it yet: %s"
-                                            .formatted(layout.stream().name(), cause.getMessage()),
-                                    cause);
-                        }))
+        return cluster.callController(request, Success.class).thenCompose(ignored -> awaitManifests(layout));
+    }
+
+    /** Waits until the bucket records a change that the stream's containers have, which a restore would otherwise undo. */
+    private CompletableFuture<Void> awaitManifests(Layout layout) {
+        return callContainers(layout, new AwaitTiered(0), Success.class)
+                .exceptionally(error -> {
+                    TierstreamException cause = Failures.unwrapError(error);
+                    throw new TierstreamException(
+                            cause.getCode(),
+                            "the change to stream='%s' has taken effect, but the bucket does not record it yet: %s"
+                                    .formatted(layout.stream().name(), cause.getMessage()),
+                            cause);
+                })
                 .thenRun(() -> {});
     }
 

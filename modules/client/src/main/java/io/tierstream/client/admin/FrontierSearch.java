@@ -3,10 +3,13 @@ package io.tierstream.client.admin;
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.cluster.Futures;
 import io.tierstream.protocol.message.RestoreMessage.FindSegmentTails;
+import io.tierstream.protocol.message.RestoreMessage.GetDiscardedSegments;
+import io.tierstream.protocol.message.RestoreMessage.SegmentIds;
 import io.tierstream.protocol.message.SegmentMessage.SegmentTail;
 import io.tierstream.protocol.message.SegmentMessage.SegmentTails;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.Generations;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.LineageMark;
 import io.tierstream.protocol.model.SegmentInfo;
@@ -26,8 +29,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Finds the latest layout of a stream whose whole ancestry is in the manifests, which were written at different times. It
- * passes a scaling operation only if every parent is sealed and tiered, and every successor was activated. A segment of
- * the start that is newer than its container's manifest counts as empty. Confined to its cluster client's loop.
+ * passes a scaling operation only if every parent is sealed and tiered, and some successor was activated. A segment of
+ * the start or of such an operation that no manifest has as activated counts as empty. Confined to its cluster client's loop.
  */
 final class FrontierSearch {
     private final ClusterClient cluster;
@@ -39,6 +42,12 @@ final class FrontierSearch {
     private final Set<Long> requestedIds = new HashSet<>();
     private final Set<Long> keptIds = new HashSet<>();
     private final Set<Integer> containerIds = new TreeSet<>();
+    private final Set<Long> discardedIds = new HashSet<>();
+
+    /** For each successor that has no tail, a time that follows its parents' events and precedes its own. */
+    private final Map<Long, Long> startTimesByMissingId = new HashMap<>();
+
+    private final NavigableMap<Long, List<SegmentPosition>> earlierEndsByGeneration = new TreeMap<>();
     private long operationCount;
 
     /** {@code timesByContainer} has the time before which each manifest is complete, and omits containers without one. */
@@ -64,17 +73,22 @@ final class FrontierSearch {
                 .toList();
     }
 
+    /** Returns an upper bound on the append times in the ancestors of {@link #getMissingSegments}. */
+    long getMissingStartMicros() {
+        return startTimesByMissingId.values().stream().reduce(start.timeMicros(), Math::max);
+    }
+
     List<SegmentInfo> getFrontier() {
         return List.copyOf(frontier.values());
     }
 
     List<SegmentPosition> getEndPositions() {
-        return frontier.values().stream()
-                .map(segment -> {
-                    SegmentTail tail = tails.get(segment.segmentId());
-                    return new SegmentPosition(segment, tail == null ? 0 : tail.endOffset());
-                })
-                .toList();
+        return frontier.values().stream().map(this::getEndPosition).toList();
+    }
+
+    /** Returns the ends of the passed segments that earlier restores have continued, by the generation of each restore. */
+    NavigableMap<Long, List<SegmentPosition>> getEarlierEndPositions() {
+        return earlierEndsByGeneration;
     }
 
     /** Returns whether a segment is in the frontier or precedes it. */
@@ -97,7 +111,8 @@ final class FrontierSearch {
                 .orElseThrow();
         for (SegmentInfo segment : frontier.values()) {
             if (!timesByContainer.containsKey(segment.containerId())) {
-                timeMicros = Math.min(timeMicros, Math.max(start.timeMicros(), 0));
+                long startMicros = startTimesByMissingId.getOrDefault(segment.segmentId(), start.timeMicros());
+                timeMicros = Math.min(timeMicros, Math.max(startMicros, 0));
             }
             for (SegmentInfo successor : getSuccessors(segment)) {
                 SegmentTail tail = Objects.requireNonNull(tails.get(segment.segmentId()));
@@ -126,22 +141,26 @@ final class FrontierSearch {
             }
         }
         containerIds.addAll(idsByContainer.keySet());
-        List<CompletableFuture<SegmentTails>> calls = new ArrayList<>();
-        idsByContainer.forEach((containerId, ids) ->
-                calls.add(cluster.callContainer(containerId, new FindSegmentTails(streamId, ids), SegmentTails.class)));
+        List<CompletableFuture<Void>> calls = new ArrayList<>();
+        idsByContainer.forEach((containerId, ids) -> calls.add(fetchContainerTails(containerId, ids)));
         Futures.handleOutcome(
-                cluster.getLoop(),
-                Futures.collectResults(calls),
-                answers -> {
-                    answers.forEach(answer -> answer.tails().forEach(tail -> tails.put(tail.segmentId(), tail)));
-                    advanceFrontier(result);
-                },
-                error -> {
+                cluster.getLoop(), Futures.collectResults(calls), ignored -> advanceFrontier(result), error -> {
                     if (error.getCode() == ErrorCode.DATA_EXPIRED) {
                         result.complete(false);
                     } else {
                         result.completeExceptionally(error);
                     }
+                });
+    }
+
+    private CompletableFuture<Void> fetchContainerTails(int containerId, List<Long> segmentIds) {
+        return cluster.callContainer(containerId, new FindSegmentTails(streamId, segmentIds), SegmentTails.class)
+                .thenCompose(answer -> {
+                    answer.tails().forEach(tail -> tails.put(tail.segmentId(), tail));
+                    return answer.tails().size() == segmentIds.size()
+                            ? CompletableFuture.completedFuture(null)
+                            : cluster.callContainer(containerId, new GetDiscardedSegments(streamId), SegmentIds.class)
+                                    .thenAccept(discarded -> discardedIds.addAll(discarded.segmentIds()));
                 });
     }
 
@@ -173,11 +192,48 @@ final class FrontierSearch {
         Collection<SegmentInfo> parents = selectFrontier(range);
         if (coversRange(range)
                 && parents.stream().allMatch(parent -> getSuccessors(parent).equals(successors))
-                && successors.stream().allMatch(successor -> tails.containsKey(successor.segmentId()))) {
+                && isContinued(successors)) {
+            recordHandoff(parents, successors);
             parents.clear();
             addSegments(successors);
             operationCount++;
         }
+    }
+
+    /** Writers continue on an active successor while others are pending. What a restore has discarded is never recreated. */
+    private boolean isContinued(List<SegmentInfo> successors) {
+        List<Long> ids = successors.stream().map(SegmentInfo::segmentId).toList();
+        return requestedIds.containsAll(ids)
+                && ids.stream().anyMatch(tails::containsKey)
+                && ids.stream().noneMatch(discardedIds::contains);
+    }
+
+    private void recordHandoff(Collection<SegmentInfo> parents, List<SegmentInfo> successors) {
+        long generation = Generations.getGeneration(successors.get(0).segmentId());
+        for (SegmentInfo parent : parents) {
+            if (Generations.getGeneration(parent.segmentId()) < generation) {
+                earlierEndsByGeneration
+                        .computeIfAbsent(generation, ignored -> new ArrayList<>())
+                        .add(getEndPosition(parent));
+            }
+        }
+        for (SegmentInfo successor : successors) {
+            if (!tails.containsKey(successor.segmentId())) {
+                startTimesByMissingId.put(
+                        successor.segmentId(),
+                        parents.stream()
+                                .filter(parent -> parent.range().overlaps(successor.range()))
+                                .mapToLong(parent -> Objects.requireNonNull(tails.get(parent.segmentId()))
+                                        .lastAppendTimeMicros())
+                                .max()
+                                .orElseThrow());
+            }
+        }
+    }
+
+    private SegmentPosition getEndPosition(SegmentInfo segment) {
+        SegmentTail tail = tails.get(segment.segmentId());
+        return new SegmentPosition(segment, tail == null ? 0 : tail.endOffset());
     }
 
     private boolean coversRange(KeyRange range) {

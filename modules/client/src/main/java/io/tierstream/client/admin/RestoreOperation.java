@@ -22,10 +22,13 @@ import io.tierstream.protocol.message.RestoreMessage.ManifestStreams;
 import io.tierstream.protocol.message.RestoreMessage.RecreateSegments;
 import io.tierstream.protocol.message.RestoreMessage.RewindGroups;
 import io.tierstream.protocol.message.RestoreMessage.SegmentIds;
+import io.tierstream.protocol.message.RestoreMessage.StageLayoutPart;
+import io.tierstream.protocol.message.RestoreMessage.StagedLayout;
 import io.tierstream.protocol.model.Generations;
 import io.tierstream.protocol.model.LineageMark;
 import io.tierstream.protocol.model.PartialLayouts;
 import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.model.SegmentPosition;
 import io.tierstream.protocol.model.StreamInfo;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -183,25 +186,59 @@ final class RestoreOperation {
                 homeContainerId,
                 start,
                 search.getFrontier(),
-                List.copyOf(containerIds));
-        return recreateSegments(stream, search.getMissingSegments(), start.timeMicros())
-                .thenCompose(ignored -> cluster.callContainer(
-                        homeContainerId, new RewindGroups(stream.streamId(), search.getEndPositions()), Success.class))
+                List.copyOf(containerIds),
+                null);
+        return recreateSegments(stream, search.getMissingSegments(), search.getMissingStartMicros())
+                .thenCompose(ignored -> rewindGroups(stream.streamId(), homeContainerId, search))
                 .thenCompose(ignored -> saveCompleteTime(completeBeforeMicros))
                 .thenCompose(ignored -> discardSegments(stream.streamId(), containerIds, search))
-                .thenCompose(ignored -> discardMarks(stream, search.getFrontier()))
-                .thenCompose(ignored -> cluster.callController(request, Success.class))
+                .thenCompose(ignored -> LayoutParts.split(search.getFrontier())
+                        .sendInOrder((index, part) -> discardMarks(stream, part)))
+                .thenCompose(ignored -> stageLayouts(request))
+                .thenCompose(staged -> cluster.callController(staged, Success.class))
                 .thenRun(() -> {});
+    }
+
+    /** Returns the request to send, once the controller has the layouts that do not fit into it. */
+    private CompletableFuture<AddRestoredStream> stageLayouts(AddRestoredStream request) {
+        List<SegmentInfo> startSegments = request.start().segments();
+        LayoutParts<SegmentInfo> layouts =
+                LayoutParts.split(Stream.concat(startSegments.stream(), request.frontier().stream())
+                        .toList());
+        if (layouts.parts().size() == 1) {
+            return CompletableFuture.completedFuture(request);
+        }
+        var staged = new StagedLayout(
+                cluster.getLoop().getRandom().nextLong(), layouts.parts().size(), startSegments.size());
+        return layouts.sendInOrder((index, part) -> cluster.callController(
+                        new StageLayoutPart(request.stream().streamId(), staged.stagingId(), index, part),
+                        Success.class))
+                .thenApply(ignored -> request.withLayouts(List.of(), List.of(), staged));
+    }
+
+    /** The groups' manifest can be older than an earlier restore, whose rewind is then repeated first. */
+    private CompletableFuture<?> rewindGroups(long streamId, int containerId, FrontierSearch search) {
+        Map<Long, List<SegmentPosition>> endsByGeneration = new TreeMap<>(search.getEarlierEndPositions());
+        endsByGeneration.put(generation, search.getEndPositions());
+        CompletableFuture<?> result = CompletableFuture.completedFuture(null);
+        for (Map.Entry<Long, List<SegmentPosition>> ends : endsByGeneration.entrySet()) {
+            result = result.thenCompose(ignored -> LayoutParts.split(ends.getValue(), SegmentPosition::segment)
+                    .sendInOrder((index, part) -> cluster.callContainer(
+                            containerId, new RewindGroups(streamId, ends.getKey(), part), Success.class)));
+        }
+        return result;
     }
 
     /** The container of a segment can be one that never wrote a manifest, and that this cluster does not have yet. */
     private CompletableFuture<?> recreateSegments(StreamInfo stream, List<SegmentInfo> segments, long startMicros) {
-        List<CompletableFuture<Success>> calls = new ArrayList<>();
+        List<CompletableFuture<Void>> calls = new ArrayList<>();
         segments.stream()
                 .collect(Collectors.groupingBy(SegmentInfo::containerId, TreeMap::new, Collectors.toList()))
-                .forEach((id, part) -> calls.add(beginRestore(id + 1)
-                        .thenCompose(ignored -> cluster.callContainer(
-                                id, new RecreateSegments(stream, part, startMicros), Success.class))));
+                .forEach((id, missing) -> calls.add(beginRestore(id + 1)
+                        .thenCompose(ignored -> LayoutParts.split(missing)
+                                .sendInOrder((index, part) -> cluster.callContainer(
+                                        id, new RecreateSegments(stream, part, startMicros), Success.class)))
+                        .thenRun(() -> {})));
         return Futures.collectResults(calls);
     }
 

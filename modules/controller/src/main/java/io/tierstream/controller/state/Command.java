@@ -5,6 +5,7 @@ import io.tierstream.protocol.codec.TypeId;
 import io.tierstream.protocol.message.ControllerMessage.Extents;
 import io.tierstream.protocol.message.RestoreMessage.AddRestoredStream;
 import io.tierstream.protocol.message.RestoreMessage.BeginRestore;
+import io.tierstream.protocol.message.RestoreMessage.StageLayoutPart;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ClusterView.Member;
 import io.tierstream.protocol.model.LineageMark;
@@ -137,4 +138,7 @@ public sealed interface Command {
     /** Ends the view's pending restore. */
     @TypeId(34)
     record RecordRestoreFinished(long generation) implements Command {}
+
+    @TypeId(35)
+    record StageLayout(StageLayoutPart part) implements Command {}
 }

@@ -7,6 +7,7 @@ import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.Message.Success;
 import io.tierstream.protocol.message.RestoreMessage.AddRestoredStream;
 import io.tierstream.protocol.message.RestoreMessage.BeginRestore;
+import io.tierstream.protocol.message.RestoreMessage.StageLayoutPart;
 import io.tierstream.protocol.message.SecurityMessage.Tokens;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.ClusterView;
@@ -34,6 +35,7 @@ public final class MetadataState {
     private TokenTable tokens = TokenTable.INITIAL;
     private @Nullable ClockState clock;
     private RequestHistory requests = new RequestHistory(List.of());
+    private StagedLayouts stagedLayouts = new StagedLayouts(List.of());
 
     /** Receives changes while a command is applied, once the state is consistent. Not called for a snapshot. */
     public interface Observer {
@@ -52,7 +54,8 @@ public final class MetadataState {
             long sessionEpoch,
             TokenTable tokens,
             @Since(2) @Nullable ClockState clock,
-            @Since(2) List<RequestHistory.Outcome> requests) {}
+            @Since(2) List<RequestHistory.Outcome> requests,
+            @Since(3) List<StageLayoutPart> stagedParts) {}
 
     public MetadataState(List<Address> voters, Observer observer) {
         this.voters = voters;
@@ -106,8 +109,12 @@ public final class MetadataState {
                 case Command.FinishPhase finish -> streams.finishPhase(finish.operationId(), finish.phase());
                 case Command.AdvanceStart advance -> streams.advanceStart(advance);
                 case Command.EnterGeneration(BeginRestore request) -> enterGeneration(request);
-                case Command.RestoreStream(AddRestoredStream request) ->
-                    streams.addRestoredStream(request, containerCount);
+                case Command.RestoreStream(AddRestoredStream request) -> addRestoredStream(request, containerCount);
+                case Command.StageLayout(StageLayoutPart part) -> {
+                    if (streams.findStream(part.streamId()) == null) {
+                        stagedLayouts.addPart(part);
+                    }
+                }
                 case Command.RecordRestoreFinished(long generation) -> cluster.finishRestore(generation);
                 case Command.RemoveStream remove -> streams.removeStream(remove);
                 case Command.ChangeStreamConfig change -> {
@@ -140,7 +147,8 @@ public final class MetadataState {
                 sessionEpoch,
                 tokens,
                 clock,
-                requests.captureSnapshot());
+                requests.captureSnapshot(),
+                stagedLayouts.captureSnapshot());
         return () -> MetadataFormat.encode(Snapshot.class, snapshot);
     }
 
@@ -152,6 +160,7 @@ public final class MetadataState {
         tokens = snapshot.tokens;
         clock = snapshot.clock;
         requests = new RequestHistory(snapshot.requests);
+        stagedLayouts = new StagedLayouts(snapshot.stagedParts);
     }
 
     /** A repeat of a successful command answers from the present state. */
@@ -186,6 +195,14 @@ public final class MetadataState {
             throw PendingRestore.createRefusal();
         }
         streams.addStream(command, containerCount);
+    }
+
+    private void addRestoredStream(AddRestoredStream request, int containerCount) {
+        long streamId = request.stream().streamId();
+        if (streams.findStream(streamId) == null) {
+            streams.addRestoredStream(stagedLayouts.resolveRequest(request), containerCount);
+            stagedLayouts.removeParts(streamId);
+        }
     }
 
     private void enterGeneration(BeginRestore request) {

@@ -109,6 +109,28 @@ public final class StreamCatalog {
                         });
     }
 
+    /** Returns whether a container of {@code stream} may have settings that are older than {@code configVersion}. */
+    public boolean isConfiguring(long streamId, long configVersion) {
+        StreamState stream = findStream(streamId);
+        return stream != null
+                && (!isCreated(stream)
+                        || operations.values().stream()
+                                .anyMatch(operation -> operation.streamId() == streamId
+                                        && operation.phase() == Phase.CONFIGURE
+                                        && operation.configVersion() <= configVersion));
+    }
+
+    /** Returns whether a segment of a restored stream may still name the successors that were lost with the old cluster. */
+    public boolean isRestoring(long streamId) {
+        return operations.values().stream()
+                .anyMatch(operation -> operation.streamId() == streamId
+                        && operation.phase() == Phase.ACTIVATE
+                        && !operation.parents().isEmpty()
+                        && Generations.getGeneration(
+                                        operation.parents().getFirst().segmentId())
+                                < Generations.getGeneration(nextSegmentId));
+    }
+
     /** Returns whether no stream has ever been created, and no restore has begun. */
     boolean isUnused() {
         return nextStreamId == Snapshot.EMPTY.nextStreamId;

@@ -239,6 +239,7 @@ public final class AccessRules {
                 RestoreMessage.LowerRestoreTime.class,
                 RestoreMessage.RewindGroups.class,
                 RestoreMessage.DiscardSegments.class,
+                RestoreMessage.StageLayoutPart.class,
                 RestoreMessage.AddRestoredStream.class,
                 RestoreMessage.FinishRestore.class,
                 RestoreMessage.DiscardLineageMarks.class,

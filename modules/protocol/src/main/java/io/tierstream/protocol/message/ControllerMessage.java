@@ -136,7 +136,7 @@ public sealed interface ControllerMessage extends Message {
     record CreateStream(long requestToken, String name, StreamConfig config, List<Bytes> boundaries)
             implements ControllerMessage {}
 
-    /** Changes the settings that are not null. The result is {@link Layout}. */
+    /** Changes the settings that are not null. The result is {@link Layout}; for a retention, once the containers have it. */
     @TypeId(111)
     record ConfigureStream(
             long requestToken,

@@ -66,8 +66,10 @@ public sealed interface RestoreMessage extends Message {
     record FindSegmentTails(long streamId, List<Long> segmentIds) implements RestoreMessage {}
 
     /**
-     * Makes a container create the segments of a stream's start that are newer than its manifest, as active and empty. The
-     * result is {@code Success}.
+     * Makes a container create the segments of a stream's frontier that its manifest does not have as activated, as active
+     * and empty. The result is {@code Success}.
+     *
+     * @param startMicros an upper bound on the append times in their ancestors
      */
     @TypeId(226)
     record RecreateSegments(StreamInfo stream, List<SegmentInfo> segments, long startMicros)
@@ -81,11 +83,14 @@ public sealed interface RestoreMessage extends Message {
     record LowerRestoreTime(long completeBeforeMicros) implements RestoreMessage {}
 
     /**
-     * Moves the reader groups of a stream back to {@code ends}, the ends of its restored frontier, wherever they had read
-     * further. The result is {@code Success}.
+     * Moves the reader groups of a stream back to {@code ends} wherever they had read further. The result is {@code Success}.
+     *
+     * @param generation that of this restore, or of an earlier one whose rewind may have been lost. A group with a position
+     *     of this or a later generation has been rewound before, and stays.
+     * @param ends the ends of some segments of that restore's frontier
      */
     @TypeId(228)
-    record RewindGroups(long streamId, List<SegmentPosition> ends) implements RestoreMessage {}
+    record RewindGroups(long streamId, long generation, List<SegmentPosition> ends) implements RestoreMessage {}
 
     /**
      * Makes a container drop the segments of a stream that follow the restored cut. The
@@ -99,8 +104,23 @@ public sealed interface RestoreMessage extends Message {
             implements RestoreMessage {}
 
     /**
+     * Makes the controller keep a part of the layouts of an {@link AddRestoredStream} that would exceed one command. The result is
+     * {@code Success}.
+     *
+     * @param stagingId a random number that the parts of one request share
+     */
+    @TypeId(229)
+    record StageLayoutPart(long streamId, long stagingId, int partIndex, List<SegmentInfo> segments)
+            implements RestoreMessage {}
+
+    /** Refers to {@code partCount} parts that hold the {@code startSegmentCount} segments of a start, and then those of a frontier. */
+    record StagedLayout(long stagingId, int partCount, int startSegmentCount) {}
+
+    /**
      * Makes the controller add a stream, and continue each segment of {@code frontier} in a new one. The result is
-     * {@code Success}, also if the stream has been added before.
+     * {@code Success} once those are active, also if the stream has been added before.
+     *
+     * @param staged if not null, it has the segments of {@code start} and {@code frontier}, which are empty here
      */
     @TypeId(219)
     record AddRestoredStream(
@@ -109,8 +129,21 @@ public sealed interface RestoreMessage extends Message {
             int homeContainerId,
             LineageMark start,
             List<SegmentInfo> frontier,
-            List<Integer> containerIds)
-            implements RestoreMessage {}
+            List<Integer> containerIds,
+            @Since(3) @Nullable StagedLayout staged)
+            implements RestoreMessage {
+        public AddRestoredStream withLayouts(
+                List<SegmentInfo> startSegments, List<SegmentInfo> newFrontier, @Nullable StagedLayout newStaged) {
+            return new AddRestoredStream(
+                    stream,
+                    epoch,
+                    homeContainerId,
+                    new LineageMark(start.timeMicros(), startSegments),
+                    newFrontier,
+                    containerIds,
+                    newStaged);
+        }
+    }
 
     /**
      * Makes the controller end the view's pending restore, and then any container let the cluster change the bucket. In this
@@ -124,8 +157,8 @@ public sealed interface RestoreMessage extends Message {
     record GetDiscardedSegments(long streamId) implements RestoreMessage {}
 
     /**
-     * Asks any container to delete the lineage marks that name a descendant of {@code frontier}, or all if that is empty. The
-     * result is {@code Success}.
+     * Asks any container to delete the lineage marks that name a descendant of {@code frontier}, or all if that is empty. A
+     * large frontier is sent in parts, in key order. The result is {@code Success}.
      */
     @TypeId(222)
     record DiscardLineageMarks(long streamId, List<SegmentInfo> frontier) implements RestoreMessage {}

@@ -71,7 +71,7 @@ final class SegmentLifecycle {
         }
     }
 
-    /** Creates and activates, without events, those segments of a restored stream's start that the manifest lacks. */
+    /** Creates and activates, without events, those segments of a restored stream's frontier that are not active yet. */
     void recreateSegments(RecreateSegments request) {
         addSegments(request.stream(), List.of(), request.segments());
         var handoff = new Handoff(0, request.startMicros(), List.of(), null, 0);

@@ -19,6 +19,7 @@ import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.Message.Success;
 import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.Generations;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.Limits;
 import io.tierstream.protocol.model.SegmentFrontier;
@@ -113,9 +114,14 @@ public final class GroupService {
         }
     }
 
-    /** Moves the groups of a restored stream back to {@code ends} wherever they had read events that are lost. */
-    public void rewindGroups(long streamId, List<SegmentPosition> ends) {
+    /** Moves the groups that precede {@code generation} back to {@code ends} wherever they had read events that are lost. */
+    public void rewindGroups(long streamId, long generation, List<SegmentPosition> ends) {
         for (GroupState group : List.copyOf(catalog.getGroups(streamId))) {
+            if (group.getSegments().stream()
+                    .anyMatch(segment ->
+                            Generations.getGeneration(segment.position().getSegmentId()) >= generation)) {
+                continue;
+            }
             // The restore may have given a lost segment another range or container, so that of ends applies.
             Map<Long, SegmentPosition> positionsById = Stream.concat(
                             ends.stream(), group.getSegments().stream().map(SegmentState::position))

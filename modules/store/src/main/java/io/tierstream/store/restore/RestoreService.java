@@ -20,6 +20,7 @@ import io.tierstream.protocol.message.RestoreMessage.SegmentIds;
 import io.tierstream.protocol.message.SegmentMessage.SegmentTails;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Generations;
+import io.tierstream.protocol.model.LineageMark;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.SegmentPosition;
 import io.tierstream.protocol.model.TierstreamException;
@@ -35,9 +36,12 @@ import io.tierstream.store.state.RetentionRecord;
 import io.tierstream.store.state.RetentionState;
 import io.tierstream.store.state.Segment;
 import io.tierstream.store.state.StoreRecord;
+import io.tierstream.store.state.StoredStream;
 import io.tierstream.store.tiering.TieringTarget;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -46,6 +50,9 @@ import java.util.function.Consumer;
 /** Serves a container's steps of a restore. Confined to its loop, on which its futures complete. */
 public final class RestoreService {
     private static final int STREAMS_PER_PAGE = 1000;
+
+    /** A page ends with the stream whose start makes the layouts exceed this size. */
+    private static final int LAYOUT_BYTES_PER_PAGE = 256 << 10;
 
     private final ContainerContext context;
     private final ContainerState state;
@@ -87,8 +94,8 @@ public final class RestoreService {
                 segmentCreator.accept(recreate);
                 yield CompletableFuture.completedFuture(new Success());
             }
-            case RewindGroups(long streamId, List<SegmentPosition> ends) -> {
-                groups.rewindGroups(streamId, ends);
+            case RewindGroups(long streamId, long generation, List<SegmentPosition> ends) -> {
+                groups.rewindGroups(streamId, generation, ends);
                 yield CompletableFuture.completedFuture(new Success());
             }
             case LowerRestoreTime(long timeMicros) -> CompletableFuture.completedFuture(lowerRestoreTime(timeMicros));
@@ -116,20 +123,23 @@ public final class RestoreService {
         if (point.generation() < request.generation()) {
             throw new TierstreamException(ErrorCode.UNAVAILABLE, "the manifest has not been loaded yet");
         }
-        return new ManifestStreams(
-                point.completeBeforeMicros(),
-                state.getStreams().stream()
-                        .filter(stream -> stream.getInfo().streamId() > request.afterStreamId()
-                                && Generations.getGeneration(stream.getInfo().streamId()) < request.generation())
-                        .sorted(Comparator.comparingLong(
-                                stream -> stream.getInfo().streamId()))
-                        .limit(STREAMS_PER_PAGE)
-                        .map(stream -> new ManifestStream(
-                                stream.getInfo(),
-                                state.getRetention().getStart(stream.getInfo().streamId()),
-                                state.getGroups().hasGroups(stream.getInfo().streamId()),
-                                stream.isDropped()))
-                        .toList());
+        Iterator<StoredStream> streams = state.getStreams().stream()
+                .filter(stream -> stream.getInfo().streamId() > request.afterStreamId()
+                        && Generations.getGeneration(stream.getInfo().streamId()) < request.generation())
+                .sorted(Comparator.comparingLong(stream -> stream.getInfo().streamId()))
+                .limit(STREAMS_PER_PAGE)
+                .iterator();
+        List<ManifestStream> page = new ArrayList<>();
+        long layoutBytes = 0;
+        while (streams.hasNext() && layoutBytes < LAYOUT_BYTES_PER_PAGE) {
+            StoredStream stream = streams.next();
+            long streamId = stream.getInfo().streamId();
+            LineageMark start = state.getRetention().getStart(streamId);
+            page.add(new ManifestStream(
+                    stream.getInfo(), start, state.getGroups().hasGroups(streamId), stream.isDropped()));
+            layoutBytes += SegmentInfo.estimateBytes(start.segments());
+        }
+        return new ManifestStreams(point.completeBeforeMicros(), page);
     }
 
     private CompletableFuture<Message> findTails(long streamId, List<Long> segmentIds) {

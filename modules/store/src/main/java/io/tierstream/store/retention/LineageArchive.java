@@ -7,6 +7,7 @@ import io.tierstream.protocol.message.RetentionMessage.FoundLineageMark;
 import io.tierstream.protocol.message.RetentionMessage.MarkedStreams;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.LineageMark;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.TierstreamException;
@@ -76,8 +77,12 @@ public record LineageArchive(ObjectStore objectStore) {
         }
         NavigableMap<Bytes, Long> idsByStart = new TreeMap<>();
         frontier.forEach(segment -> idsByStart.put(segment.range().start(), segment.segmentId()));
-        Predicate<SegmentInfo> isDescendant = segment -> segment.segmentId()
-                > idsByStart.floorEntry(segment.range().start()).getValue();
+        var range = new KeyRange(
+                frontier.getFirst().range().start(), frontier.getLast().range().end());
+        Predicate<SegmentInfo> isDescendant =
+                segment -> range.contains(segment.range().start())
+                        && segment.segmentId()
+                                > idsByStart.floorEntry(segment.range().start()).getValue();
         return objectStore
                 .listKeys(getStreamPrefix(streamId), "")
                 .thenCompose(page -> Tasks.mapInParallel(

@@ -344,6 +344,11 @@ public final class ContainerState {
             changeLog.markSelectionChanged(stream.getInfo());
             for (Segment segment : List.copyOf(stream.getUnfinishedSegments())) {
                 segment.discardUntieredState();
+                if (segment.getStatus() == Segment.Status.ACTIVE
+                        && stream.getPendingRemovals().stream()
+                                .anyMatch(removal -> removal.containsSegment(segment.getId()))) {
+                    segment.seal(List.of(), -1); // Its seal was undone, but no restore continues a removed segment.
+                }
                 indexIfFinished(segment);
             }
         }

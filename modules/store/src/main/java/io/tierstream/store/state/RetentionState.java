@@ -2,6 +2,7 @@ package io.tierstream.store.state;
 
 import io.tierstream.protocol.message.RetentionMessage.StoredInterval;
 import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.Generations;
 import io.tierstream.protocol.model.LineageMark;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.Slice;
@@ -39,16 +40,19 @@ public final class RetentionState {
             List<SuccessorsReplaced> replacements,
             List<Long> discardedSegmentIds) {}
 
-    /** Returns whether a segment that the container cannot find has been removed, and will never be created. */
+    /**
+     * Returns whether a segment that the container cannot find has been removed, and will never be created. A restore
+     * recreates a segment of an earlier generation only before it adds its stream.
+     */
     public boolean isRemoved(long segmentId) {
-        return segmentId < createdBelowSegmentId;
+        return segmentId < Math.max(createdBelowSegmentId, Generations.getFirstId(restorePoint.generation));
     }
 
     /** Returns the failure of a read of a segment that {@link #isRemoved}. */
     public static TierstreamException createRemovedException(long segmentId) {
         return new TierstreamException(
                 ErrorCode.DATA_EXPIRED,
-                "segmentId=%d has expired, or its stream has been deleted; a reader or group must start again"
+                "segmentId=%d has expired or was lost in a restore, or its stream has been deleted; a reader or group must start again"
                         .formatted(segmentId));
     }
 
