@@ -96,7 +96,7 @@ public final class ManualScalePlanner {
         return new StartEpoch(
                 stream.getInfo().streamId(),
                 replacements,
-                new UserRequest(request.requestToken(), List.copyOf(splits)));
+                new UserRequest(request.requestToken(), List.copyOf(splits), true));
     }
 
     private static @Nullable StartEpoch planMoves(
@@ -122,6 +122,6 @@ public final class ManualScalePlanner {
                         List.of(parent.getId()), List.of(placement.placeSuccessor(parent.info(), assumedLoad))))
                 .toList();
         return new StartEpoch(
-                stream.getInfo().streamId(), replacements, new UserRequest(request.requestToken(), List.of()));
+                stream.getInfo().streamId(), replacements, new UserRequest(request.requestToken(), List.of(), true));
     }
 }

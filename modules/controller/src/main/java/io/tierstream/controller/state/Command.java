@@ -91,8 +91,12 @@ public sealed interface Command {
     /** Replaces consecutive, active segments with {@code successors}, which start where the first parent starts. */
     record Replacement(List<Long> parentIds, List<NewSegment> successors) {}
 
-    /** A manual scale, with the boundaries that automatic merges must keep from now on. */
-    record UserRequest(long requestToken, List<Bytes> boundaries) {}
+    /**
+     * A manual scale, with the boundaries that automatic merges must keep from now on.
+     *
+     * @param boundariesRequired whether the command is refused unless they all exist after it; false in earlier formats
+     */
+    record UserRequest(long requestToken, List<Bytes> boundaries, @Since(3) boolean boundariesRequired) {}
 
     /** Records that the containers have confirmed every step of {@code phase}. */
     @TypeId(9)

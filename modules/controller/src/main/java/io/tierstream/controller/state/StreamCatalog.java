@@ -274,6 +274,9 @@ public final class StreamCatalog {
             return;
         }
         checkEpoch(stream, command, containerCount);
+        if (request != null && request.boundariesRequired()) {
+            checkBoundariesExist(stream, command, request.boundaries());
+        }
 
         long firstOperationId = nextOperationId;
         List<Operation> started = new ArrayList<>();
@@ -482,6 +485,17 @@ public final class StreamCatalog {
                     replacement.successors().size() - replacement.parentIds().size();
         }
         Limits.checkRange("the stream's segment count", segmentCount, 1, Validation.MAX_SEGMENTS_PER_STREAM);
+    }
+
+    /** A merge can remove a boundary between the planning of a request that relies on it, and its commit. */
+    private static void checkBoundariesExist(StreamState stream, StartEpoch command, List<Bytes> boundaries) {
+        Set<Bytes> newStarts = new HashSet<>();
+        command.replacements().forEach(replacement -> replacement.successors().forEach(successor -> newStarts.add(successor.start())));
+        for (Bytes boundary : boundaries) {
+            if (!newStarts.contains(boundary) && !stream.getSegmentAt(boundary).getStart().equals(boundary)) {
+                throw Validation.createConflict("boundary='%s' has been merged away".formatted(boundary));
+            }
+        }
     }
 
     private static void checkSuccessors(List<NewSegment> successors, KeyRange range, int containerCount) {

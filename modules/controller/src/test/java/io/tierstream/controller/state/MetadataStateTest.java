@@ -69,7 +69,7 @@ class MetadataStateTest {
                 List.of(new NewSegment(Bytes.EMPTY, 0), new NewSegment(Bytes.ofUtf8("m"), 0)),
                 0));
         List<Replacement> merge = List.of(new Replacement(List.of(1L, 2L), List.of(new NewSegment(Bytes.EMPTY, 0))));
-        var manualMerge = new Command.StartEpoch(1, merge, new Command.UserRequest(2, List.of()));
+        var manualMerge = new Command.StartEpoch(1, merge, new Command.UserRequest(2, List.of(), true));
         assertThat(state.applyCommand(manualMerge))
                 .as("the parents are pending")
                 .isInstanceOf(Failure.class);
@@ -77,6 +77,18 @@ class MetadataStateTest {
 
         assertThat(state.applyCommand(new Command.StartEpoch(1, merge, null))).isInstanceOf(Failure.class);
         assertThat(state.applyCommand(manualMerge)).isEqualTo(new Success());
+    }
+
+    @Test
+    void requestForABoundaryThatAMergeHasRemovedIsPlannedAgainUnlessItIsReplayed() {
+        MetadataState state = createStateWithContainer();
+        state.applyCommand(new Command.AddStream(1, "fleet", StreamConfig.DEFAULT, List.of(new NewSegment(Bytes.EMPTY, 0)), 0));
+        List<Bytes> boundaries = List.of(Bytes.ofUtf8("m"));
+
+        assertThat(state.applyCommand(new Command.StartEpoch(1, List.of(), new Command.UserRequest(2, boundaries, true))))
+                .isInstanceOfSatisfying(Failure.class, failure -> assertThat(failure.code().isRetryable()).isTrue());
+        assertThat(state.applyCommand(new Command.StartEpoch(1, List.of(), new Command.UserRequest(3, boundaries, false))))
+                .isEqualTo(new Success());
     }
 
     @Test
@@ -158,7 +170,7 @@ class MetadataStateTest {
             List<Replacement> replacements = Stream.generate(() -> drawReplacement(stream, random))
                     .limit(random.nextInt(3))
                     .toList();
-            var request = new Command.UserRequest(random.nextInt(50), List.of(drawKey(random)));
+            var request = new Command.UserRequest(random.nextInt(50), List.of(drawKey(random)), false);
             return new Command.StartEpoch(
                     stream.getInfo().streamId(), replacements, random.nextBoolean() ? request : null);
         } else if (choice < 8 && !operations.isEmpty()) {
