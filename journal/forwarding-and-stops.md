@@ -9,7 +9,7 @@ node forwards instead.
 - A forwarder connects as a node. It therefore requires a token as the first message, and passes it on for the destination to check.
 
 **SIGTERM** stopped a node while the previous one of a rolling restart had not caught up. The node now asks the leader first, and only then
-announces its drain. It also waits for a node that is down, because one that is starting looks the same. Draining nodes count as running, so a
-whole cluster that gets SIGTERM at once does not wait, and neither do two nodes that get it within the same drain.
+announces its drain. It also waits for a node that is down, because one that is starting looks the same. Stopping nodes at first counted as
+running, which [let two leave together](bugs/two-sigterms-drop-quorum.md).
 
 On a machine with eight runnable threads for each core, the previous node needed 13 s to start its JVM, and the 20 s passed before it had caught up.

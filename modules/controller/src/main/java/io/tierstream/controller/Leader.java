@@ -6,6 +6,7 @@ import io.tierstream.controller.membership.FailureDetector;
 import io.tierstream.controller.membership.MembershipManager;
 import io.tierstream.controller.membership.MovePreparer;
 import io.tierstream.controller.membership.ProbationTracker;
+import io.tierstream.controller.membership.StopPermits;
 import io.tierstream.controller.membership.VoterManager;
 import io.tierstream.controller.retention.LineageMarker;
 import io.tierstream.controller.retention.MarkCollector;
@@ -88,6 +89,7 @@ final class Leader {
     private final Proposer proposer;
     private final MembershipManager membership;
     private final VoterManager voters;
+    private final StopPermits stops;
     private final StreamRequests streamRequests;
     private final AutoScaler autoScaler;
     private final ClusterClock clock;
@@ -119,6 +121,7 @@ final class Leader {
                 new MovePreparer(containers),
                 loop.getRandom());
         this.voters = new VoterManager(state.getCluster(), detector, proposer, log);
+        this.stops = new StopPermits(state.getCluster(), detector);
         var placement = new Placement(state);
         this.streamRequests = new StreamRequests(state.getStreams(), state.getRequests(), placement, proposer);
         this.clock = new ClusterClock(loop, config, state, proposer);
@@ -139,8 +142,7 @@ final class Leader {
             case GetExtents get ->
                 answerAfterBarrier(reply, () -> state.getCluster().getExtents(get.containerId(), get.ownerEpoch()));
             case GetStopCondition get ->
-                answerAfterBarrier(
-                        reply, () -> new StopCondition(state.getCluster().describeStopCondition(get.nodeId())));
+                answerAfterBarrier(reply, () -> new StopCondition(stops.requestStop(get.nodeId())));
             case CreateStream create -> streamRequests.createStream(create, reply);
             case ScaleStream scale -> {
                 Validation.checkStreamName(scale.name());

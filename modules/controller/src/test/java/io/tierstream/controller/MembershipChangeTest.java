@@ -7,9 +7,11 @@ import io.tierstream.protocol.message.ControllerMessage.ClusterStatus;
 import io.tierstream.protocol.message.ControllerMessage.DeclareNodeLost;
 import io.tierstream.protocol.message.ControllerMessage.Drain;
 import io.tierstream.protocol.message.ControllerMessage.GetClusterStatus;
+import io.tierstream.protocol.message.ControllerMessage.GetStopCondition;
 import io.tierstream.protocol.message.ControllerMessage.Redirect;
 import io.tierstream.protocol.message.ControllerMessage.RemoveNode;
 import io.tierstream.protocol.message.ControllerMessage.SetNodeDraining;
+import io.tierstream.protocol.message.ControllerMessage.StopCondition;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.Message.Success;
@@ -45,6 +47,28 @@ class MembershipChangeTest {
         assertSuccess(new SetNodeDraining(cluster.createToken(), 4, false));
         cluster.awaitBalancedOwnership();
         assertThat(getStatus().drains()).isEmpty();
+    }
+
+    @Test
+    void secondOfTwoSimultaneousStopsWaitsUnlessTheWholeClusterStops() {
+        cluster.awaitBalancedOwnership();
+        var permission = new StopCondition("");
+
+        assertThat(cluster.callController(new GetStopCondition(1))).isEqualTo(permission);
+        assertThat(cluster.callController(new GetStopCondition(2)).toString()).contains("quorum needs this node");
+        assertThat(cluster.callController(new GetStopCondition(1))).isEqualTo(permission);
+
+        assertThat(cluster.callController(new GetStopCondition(3))).isEqualTo(permission);
+        assertThat(cluster.callController(new GetStopCondition(2))).isEqualTo(permission);
+    }
+
+    @Test
+    void nodeThatHasAnnouncedItsStopWithoutAPermitCountsAsAbsent() {
+        cluster.awaitBalancedOwnership();
+        cluster.nodes.get(1).agent.startDrain(() -> {});
+        cluster.waitForState(cluster.nodes.get(1), NodeState.DRAINING);
+
+        assertThat(cluster.callController(new GetStopCondition(2)).toString()).contains("quorum needs this node");
     }
 
     @Test

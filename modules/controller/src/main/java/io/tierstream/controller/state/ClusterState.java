@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -144,9 +145,9 @@ public final class ClusterState {
         return List.of();
     }
 
-    /** Returns which quorum would be lost if a node stopped now, or an empty string. */
-    public String describeStopCondition(int nodeId) {
-        return new StopRules(view, extentsByContainer).describeCondition(nodeId);
+    /** Returns which quorum would be lost if a node stopped beside {@code stoppingIds}, or an empty string. */
+    public String describeStopCondition(int nodeId, Set<Integer> stoppingIds) {
+        return new StopRules(view, extentsByContainer, stoppingIds).describeCondition(nodeId);
     }
 
     /** Returns whether an operator has requested the drain of a node. */

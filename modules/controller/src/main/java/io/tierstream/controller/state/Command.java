@@ -96,7 +96,10 @@ public sealed interface Command {
      *
      * @param boundariesRequired whether the command is refused unless they all exist after it; false in earlier formats
      */
-    record UserRequest(long requestToken, List<Bytes> boundaries, @Since(3) boolean boundariesRequired) {}
+    record UserRequest(
+            long requestToken,
+            List<Bytes> boundaries,
+            @Since(3) boolean boundariesRequired) {}
 
     /** Records that the containers have confirmed every step of {@code phase}. */
     @TypeId(9)

@@ -6,6 +6,7 @@ import io.tierstream.protocol.model.ClusterView.Member;
 import io.tierstream.protocol.model.Extent;
 import io.tierstream.protocol.model.NodeInfo.Role;
 import java.util.List;
+import java.util.Set;
 
 /** Decides, for one state of the cluster, whether a quorum needs a node. One that could never do without it does not count. */
 final class StopRules {
@@ -13,8 +14,11 @@ final class StopRules {
 
     private final ClusterView view;
     private final List<Extents> extentsByContainer;
+    private final Set<Integer> stoppingIds;
 
-    StopRules(ClusterView view, List<Extents> extentsByContainer) {
+    /** {@code stoppingIds} are nodes that still run, but count as absent. */
+    StopRules(ClusterView view, List<Extents> extentsByContainer, Set<Integer> stoppingIds) {
+        this.stoppingIds = stoppingIds;
         this.view = view;
         this.extentsByContainer = extentsByContainer;
     }
@@ -54,13 +58,13 @@ final class StopRules {
     private boolean isLive(Extent.Replica replica) {
         Member member = view.findMember(replica.nodeId());
         return member != null
-                && member.isRunning()
+                && isRunning(replica.nodeId())
                 && member.node().roles().contains(Role.JOURNAL)
                 && member.node().getJournalIncarnation() == replica.incarnation();
     }
 
     private boolean isRunning(int nodeId) {
         Member member = view.findMember(nodeId);
-        return member != null && member.isRunning();
+        return member != null && member.isRunning() && !stoppingIds.contains(nodeId);
     }
 }

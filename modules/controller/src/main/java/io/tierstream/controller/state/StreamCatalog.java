@@ -490,9 +490,12 @@ public final class StreamCatalog {
     /** A merge can remove a boundary between the planning of a request that relies on it, and its commit. */
     private static void checkBoundariesExist(StreamState stream, StartEpoch command, List<Bytes> boundaries) {
         Set<Bytes> newStarts = new HashSet<>();
-        command.replacements().forEach(replacement -> replacement.successors().forEach(successor -> newStarts.add(successor.start())));
+        command.replacements()
+                .forEach(
+                        replacement -> replacement.successors().forEach(successor -> newStarts.add(successor.start())));
         for (Bytes boundary : boundaries) {
-            if (!newStarts.contains(boundary) && !stream.getSegmentAt(boundary).getStart().equals(boundary)) {
+            if (!newStarts.contains(boundary)
+                    && !stream.getSegmentAt(boundary).getStart().equals(boundary)) {
                 throw Validation.createConflict("boundary='%s' has been merged away".formatted(boundary));
             }
         }

@@ -82,12 +82,17 @@ class MetadataStateTest {
     @Test
     void requestForABoundaryThatAMergeHasRemovedIsPlannedAgainUnlessItIsReplayed() {
         MetadataState state = createStateWithContainer();
-        state.applyCommand(new Command.AddStream(1, "fleet", StreamConfig.DEFAULT, List.of(new NewSegment(Bytes.EMPTY, 0)), 0));
+        state.applyCommand(
+                new Command.AddStream(1, "fleet", StreamConfig.DEFAULT, List.of(new NewSegment(Bytes.EMPTY, 0)), 0));
         List<Bytes> boundaries = List.of(Bytes.ofUtf8("m"));
 
-        assertThat(state.applyCommand(new Command.StartEpoch(1, List.of(), new Command.UserRequest(2, boundaries, true))))
-                .isInstanceOfSatisfying(Failure.class, failure -> assertThat(failure.code().isRetryable()).isTrue());
-        assertThat(state.applyCommand(new Command.StartEpoch(1, List.of(), new Command.UserRequest(3, boundaries, false))))
+        assertThat(state.applyCommand(
+                        new Command.StartEpoch(1, List.of(), new Command.UserRequest(2, boundaries, true))))
+                .isInstanceOfSatisfying(
+                        Failure.class,
+                        failure -> assertThat(failure.code().isRetryable()).isTrue());
+        assertThat(state.applyCommand(
+                        new Command.StartEpoch(1, List.of(), new Command.UserRequest(3, boundaries, false))))
                 .isEqualTo(new Success());
     }
 
