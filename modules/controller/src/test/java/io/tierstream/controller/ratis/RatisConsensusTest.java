@@ -1,5 +1,6 @@
 package io.tierstream.controller.ratis;
 
+import io.tierstream.testkit.ExpectedFailure;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -175,6 +176,20 @@ class RatisConsensusTest {
     }
 
     @Test
+    @ExpectedFailure(bug = "minority-loss-after-restart", message = "no leader without the third voter.*declare-lost")
+    void restartedMajorityProceedsUnattendedAfterTheLossOfAMinority() throws IOException {
+        startCluster("a");
+        cluster.stopAllVoters();
+        cluster.startVoters(1, 2);
+        cluster.waitUntil("voter 1 has heard voter 2", () -> cluster.findLeader() != null || readCondition(1).contains("voters [3]"));
+
+        assertThat(cluster.tryWaitUntil(() -> cluster.findLeader() != null, ELECTION_WINDOW))
+                .as(() -> "no leader without the third voter: " + readCondition(1))
+                .isTrue();
+        cluster.awaitEntries(List.of("a"));
+    }
+
+    @Test
     void twoWipedVotersNeverStartSecondCluster() throws IOException {
         startCluster("a");
         cluster.stopVoters(1, 2);
@@ -321,7 +336,11 @@ class RatisConsensusTest {
     private void awaitCondition(int nodeId, String text) {
         cluster.waitUntil(
                 "voter %d awaits '%s'".formatted(nodeId, text),
-                () -> cluster.getVoter(nodeId).log.getAwaitedCondition().contains(text));
+                () -> readCondition(nodeId).contains(text));
+    }
+
+    private String readCondition(int nodeId) {
+        return cluster.getVoter(nodeId).log.getAwaitedCondition();
     }
 
     private void assertNoLeaderIsElected() {
