@@ -16,6 +16,7 @@ import io.tierstream.protocol.message.ControllerMessage.GetExtents;
 import io.tierstream.protocol.message.ControllerMessage.GetLayout;
 import io.tierstream.protocol.message.ControllerMessage.GetView;
 import io.tierstream.protocol.message.ControllerMessage.Heartbeat;
+import io.tierstream.protocol.message.ControllerMessage.LeaderlessLayout;
 import io.tierstream.protocol.message.ControllerMessage.Redirect;
 import io.tierstream.protocol.message.ControllerMessage.View;
 import io.tierstream.protocol.message.Message;
@@ -250,7 +251,10 @@ public final class Controller {
                         || (leaderNodeId == ConsensusLog.NO_LEADER
                                 && log.getAwaitedCondition().isEmpty()))) {
             StreamState stream = state.getStreams().findStream(name);
-            return stream == null ? null : stream.getLayout(initial);
+            if (stream == null) {
+                return null;
+            }
+            return leader != null ? stream.getLayout(initial) : new LeaderlessLayout(stream.getLayout(initial));
         }
         if (request instanceof DeclareNodeLost(long requestToken, int nodeId)
                 && leader != null

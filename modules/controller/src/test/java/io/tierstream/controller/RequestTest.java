@@ -14,6 +14,7 @@ import io.tierstream.protocol.message.ControllerMessage.GetClusterStatus;
 import io.tierstream.protocol.message.ControllerMessage.GetExtents;
 import io.tierstream.protocol.message.ControllerMessage.GetLayout;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
+import io.tierstream.protocol.message.ControllerMessage.LeaderlessLayout;
 import io.tierstream.protocol.message.ControllerMessage.ListStreams;
 import io.tierstream.protocol.message.ControllerMessage.Redirect;
 import io.tierstream.protocol.message.ControllerMessage.ScaleStream;
@@ -244,6 +245,17 @@ class RequestTest {
         Message answer = cluster.callNode(staleLeader, new GetLayout("fleet", false));
         assertThat(answer instanceof Redirect || ((Failure) answer).code().isRetryable())
                 .isTrue();
+    }
+
+    @Test
+    void voterThatHasLostTheOthersMarksItsLayout() {
+        cluster.createStream("fleet");
+        TestNode formerLeader = cluster.getLeader();
+        cluster.isolateNode(formerLeader);
+        cluster.world.runFor(Duration.ofSeconds(10));
+
+        assertThat(cluster.callNode(formerLeader, new GetLayout("fleet", false)))
+                .isInstanceOf(LeaderlessLayout.class);
     }
 
     @Test

@@ -1,10 +1,10 @@
 package io.tierstream.controller.ratis;
 
-import io.tierstream.testkit.ExpectedFailure;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.protocol.runtime.ConsensusLog;
+import io.tierstream.testkit.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -181,7 +181,9 @@ class RatisConsensusTest {
         startCluster("a");
         cluster.stopAllVoters();
         cluster.startVoters(1, 2);
-        cluster.waitUntil("voter 1 has heard voter 2", () -> cluster.findLeader() != null || readCondition(1).contains("voters [3]"));
+        cluster.waitUntil(
+                "voter 1 has heard voter 2",
+                () -> cluster.findLeader() != null || readCondition(1).contains("voters [3]"));
 
         assertThat(cluster.tryWaitUntil(() -> cluster.findLeader() != null, ELECTION_WINDOW))
                 .as(() -> "no leader without the third voter: " + readCondition(1))

@@ -96,6 +96,7 @@ public final class AccessRules {
             ControllerMessage.ClusterStatus.class,
             ControllerMessage.Streams.class,
             ControllerMessage.Layout.class,
+            ControllerMessage.LeaderlessLayout.class,
             ControllerMessage.SessionEpoch.class,
             ControllerMessage.GetStopCondition.class,
             ControllerMessage.StopCondition.class,

@@ -190,6 +190,10 @@ public sealed interface ControllerMessage extends Message {
             long startTimeMicros)
             implements ControllerMessage {}
 
+    /** The answer to {@link GetLayout} of a voter that knows no leader. Its state is old if the others have one. */
+    @TypeId(189)
+    record LeaderlessLayout(Layout layout) implements ControllerMessage {}
+
     /**
      * Adds and removes segment boundaries, given as routing bytes, and waits until the epoch is complete. The result is
      * {@link Layout}. Adding a boundary that exists has no effect. Removing one that does not exist is an error, unless

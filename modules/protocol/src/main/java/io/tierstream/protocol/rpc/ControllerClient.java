@@ -1,6 +1,8 @@
 package io.tierstream.protocol.rpc;
 
 import io.tierstream.protocol.message.ControllerMessage.ClusterStatus;
+import io.tierstream.protocol.message.ControllerMessage.Layout;
+import io.tierstream.protocol.message.ControllerMessage.LeaderlessLayout;
 import io.tierstream.protocol.message.ControllerMessage.Redirect;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Failure;
@@ -11,6 +13,7 @@ import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.Service;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -34,6 +37,11 @@ public final class ControllerClient {
 
     /** How long an attempt waits for its answer after the next attempt has become due. */
     private static final long LATE_ANSWER_NANOS = TimeUnit.SECONDS.toNanos(4);
+
+    private static final Comparator<Layout> LAYOUT_ORDER = Comparator.<Layout>comparingLong(
+                    layout -> layout.stream().streamId())
+            .thenComparingLong(Layout::epoch)
+            .thenComparingLong(Layout::startTimeMicros);
 
     private final EventLoop loop;
     private final List<Address> candidates = new ArrayList<>();
@@ -97,7 +105,7 @@ public final class ControllerClient {
 
     private final class Call extends RetryingCall {
         private final Set<Address> leaderlessVoters = new HashSet<>();
-        private @Nullable ClusterStatus leaderlessStatus;
+        private @Nullable Message leaderlessAnswer;
 
         private final Supplier<Message> requestFactory;
 
@@ -141,7 +149,7 @@ public final class ControllerClient {
         private void handleLateResponse(Address address, Message response) {
             if (response instanceof Redirect redirect) {
                 followRedirect(redirect);
-            } else if (!isRetryable(response)) {
+            } else if (!isRetryable(response) && !(response instanceof LeaderlessLayout)) {
                 target = address;
                 handleResult(response);
             }
@@ -152,6 +160,10 @@ public final class ControllerClient {
             addEndpoints(redirect.voters());
             if (redirect.leaderIndex() >= 0) {
                 target = redirect.voters().get(redirect.leaderIndex());
+                if (leaderlessAnswer instanceof Layout) { // It may be old, however slowly that leader answers.
+                    leaderlessAnswer = null;
+                    leaderlessVoters.clear();
+                }
             }
         }
 
@@ -167,14 +179,23 @@ public final class ControllerClient {
                     && status.leaderNodeId() == ClusterView.NO_NODE
                     && leaderlessVoters.add(address)) {
                 // This voter may be the only one that is cut off, so the others are asked once first.
-                leaderlessStatus = status;
+                leaderlessAnswer = status;
                 result = new Failure(ErrorCode.UNAVAILABLE, status.awaited());
+            } else if (response instanceof LeaderlessLayout leaderless) {
+                Layout newest = leaderlessAnswer instanceof Layout earlier
+                                && LAYOUT_ORDER.compare(earlier, leaderless.layout()) > 0
+                        ? earlier
+                        : leaderless.layout();
+                leaderlessAnswer = newest;
+                result = leaderlessVoters.add(address)
+                        ? new Failure(ErrorCode.UNAVAILABLE, "the controller has no leader")
+                        : newest;
             }
             if (isRetryable(result) && target.equals(address)) {
                 target = candidates.get((candidates.indexOf(target) + 1) % candidates.size());
             }
             boolean timedOut = isRetryable(result) && getElapsedNanos() >= timeoutNanos;
-            handleResult(timedOut && leaderlessStatus != null ? leaderlessStatus : result);
+            handleResult(timedOut && leaderlessAnswer != null ? leaderlessAnswer : result);
         }
     }
 }

@@ -3,10 +3,14 @@ package io.tierstream.protocol.rpc;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import io.tierstream.protocol.message.ControllerMessage.Layout;
+import io.tierstream.protocol.message.ControllerMessage.LeaderlessLayout;
 import io.tierstream.protocol.message.ControllerMessage.Redirect;
 import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.StreamConfig;
+import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.runtime.Service;
 import java.time.Duration;
 import java.util.List;
@@ -75,6 +79,30 @@ class ControllerClientTest extends RpcFixture {
         assertNoResultFor(TIMEOUT.minusMillis(1));
         awaitOnlyFailure(Duration.ofMillis(200), ErrorCode.TIMEOUT, "no leader");
         assertThat(first.getRequestCount() + second.getRequestCount()).isBetween(190, 410);
+    }
+
+    @Test
+    void prefersTheLeadersLayoutToThatOfAVoterWithoutOne() {
+        client.addEndpoints(voters);
+        first.setResponder(request -> new LeaderlessLayout(createLayout(1)));
+        second.setResponder(request -> createLayout(2));
+        sendRequest();
+
+        assertThat(awaitOnlyResult(TIMEOUT)).isEqualTo(createLayout(2));
+    }
+
+    @Test
+    void acceptsTheNewestLayoutOnceNoVoterKnowsALeader() {
+        client.addEndpoints(voters);
+        first.setResponder(request -> new LeaderlessLayout(createLayout(1)));
+        second.setResponder(request -> new LeaderlessLayout(createLayout(2)));
+        sendRequest();
+
+        assertThat(awaitOnlyResult(Duration.ofMillis(200))).isEqualTo(createLayout(2));
+    }
+
+    private static Layout createLayout(long streamId) {
+        return new Layout(new StreamInfo(streamId, "fleet", StreamConfig.DEFAULT, 1), 0, List.of(), List.of(), 0, 0);
     }
 
     @Test
