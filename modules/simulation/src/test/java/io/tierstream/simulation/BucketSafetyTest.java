@@ -195,6 +195,64 @@ class BucketSafetyTest {
         assertThat(describeProblems(scenario)).isEmpty();
     }
 
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void restartedClusterDoesNotClaimAnEmptyBucket(long seed) {
+        RestoreScenario scenario = createHistory(seed);
+        SimulatedObjectStore bucket = scenario.getCluster().getObjectStore();
+        scenario.stopCluster();
+        Runnable putBack = bucket.removeObjects(_ -> true);
+        scenario.startCluster(scenario.getCluster());
+        scenario.waitUntilReady();
+        scenario.appendEvents(STREAM_NAME);
+        scenario.world.runFor(Duration.ofSeconds(20));
+
+        assertThat(bucket.getKeys()).isEmpty();
+        assertThat(describeProblems(scenario)).contains("BUCKET_REFUSED", "has no owner record");
+
+        putBack.run();
+        scenario.world.runFor(Duration.ofSeconds(10));
+        scenario.checkOperation();
+        assertThat(describeProblems(scenario)).isEmpty();
+    }
+
+    @Test
+    void clusterClaimsItsBucketAfterRestartsWithoutIt() {
+        var scenario = new RestoreScenario(1, INTERVAL, 3);
+        scenario.stopCluster();
+        scenario.getCluster().getObjectStore().removeObjects(_ -> true);
+        scenario.setObjectStoreOutage(true);
+        scenario.startNewCluster(3, "");
+        scenario.waitUntilReady();
+        scenario.createStream(STREAM_NAME, 2);
+        scenario.appendEvents(STREAM_NAME);
+        restartCluster(scenario);
+
+        scenario.setObjectStoreOutage(false);
+
+        scenario.awaitResult(scenario.getAdmin().flushStream(STREAM_NAME));
+        assertThat(scenario.getCluster().getObjectStore().getKeys()).contains("owner/0");
+    }
+
+    @Test
+    void uploadToABucketThatHasJustBeenEmptiedDoesNotCount() {
+        var scenario = new RestoreScenario(1, Duration.ofMinutes(10), 3);
+        scenario.createStream(STREAM_NAME, 2);
+        extendHistory(scenario);
+        SimulatedObjectStore bucket = scenario.getCluster().getObjectStore();
+        scenario.appendEvents(STREAM_NAME);
+        Map<String, List<Long>> expected = readHistory(scenario);
+
+        Runnable putBack = bucket.removeObjects(_ -> true);
+        var _ = scenario.getAdmin().flushStream(STREAM_NAME); // It starts the uploads, and is refused.
+        scenario.world.runFor(Duration.ofSeconds(10));
+        bucket.removeObjects(_ -> true);
+        putBack.run();
+        scenario.awaitResult(scenario.getAdmin().flushStream(STREAM_NAME));
+
+        restoreHistory(scenario, scenario.fetchClusterId(), expected);
+    }
+
     @Test
     void clusterKeepsTheManifestsOfAnOldCopyOfItsBucket() {
         RestoreScenario scenario = createHistory(1);

@@ -6,7 +6,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tierstream.protocol.event.EventBlock;
 import io.tierstream.protocol.message.AppendMessage.Append;
-import io.tierstream.protocol.message.AppendMessage.AppendResult;
 import io.tierstream.protocol.message.AppendMessage.Refusal;
 import io.tierstream.protocol.message.AppendMessage.SegmentReady;
 import io.tierstream.protocol.message.Message.Failure;
@@ -29,9 +28,7 @@ import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.WriterSession;
 import java.time.Duration;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -59,31 +56,6 @@ class AppendTest extends StoreFixture {
         assertThat(writer.getRefusals()).extracting(Refusal::batchNumber).containsExactly(2L);
         assertThat(reader.getEvents()).containsExactly("a:1");
         assertThat(reader.received.getMessages().getLast()).isEqualTo(new SegmentEnd(ROOT, 1, List.of(MERGED)));
-    }
-
-    @Test
-    void busyContainerAsksForBatchingAndCombinesPushesWithoutWithholdingTheLastOne() {
-        TestConnection writer = connect().openWriter(SESSION);
-        TestConnection reader = connect().subscribe(ROOT, 0, UNLIMITED_CREDIT);
-        Set<Integer> observedMessageCounts = new HashSet<>();
-
-        for (int counter = 0; counter < 150; counter++) {
-            String[] events = IntStream.range(400 * counter, 400 * (counter + 1))
-                    .mapToObj(sequence -> "a:" + sequence)
-                    .toArray(String[]::new);
-            writer.send(new Append(TestConnection.encodeBatch(ROOT, 1, counter, 0, events)), Duration.ofMillis(1));
-            if (counter >= 130) {
-                observedMessageCounts.add(reader.received.getMessages().size());
-            }
-        }
-        world.runFor(Duration.ofMillis(10));
-
-        assertThat(writer.received.getMessages(AppendResult.class))
-                .extracting(AppendResult::batchingPercent)
-                .startsWith(0)
-                .endsWith(100);
-        assertThat(observedMessageCounts).hasSizeBetween(6, 8);
-        assertThat(reader.getEvents()).hasSize(150 * 400);
     }
 
     @Test

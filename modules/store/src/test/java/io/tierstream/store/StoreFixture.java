@@ -134,6 +134,11 @@ abstract class StoreFixture {
         }
 
         @Override
+        public CompletableFuture<Void> claimBucket() {
+            return CompletableFuture.completedFuture(null);
+        }
+
+        @Override
         public boolean isStartingUp() {
             return false;
         }

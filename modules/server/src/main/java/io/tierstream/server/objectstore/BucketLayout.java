@@ -44,6 +44,18 @@ final class BucketLayout {
         });
     }
 
+    /** Fails if an upload that has just ended may have reached an empty substitute for the extra bucket {@code index}. */
+    CompletableFuture<Void> confirmUpload(int index) {
+        return readMarker(index).thenAccept(marker -> {
+            if (marker.equals(NO_MARKER)) {
+                throw new TierstreamException(
+                        ErrorCode.UNAVAILABLE,
+                        "%s is missing. If the bucket has been recreated, put all its objects back"
+                                .formatted(buckets.get(index).getUrl(MARKER_KEY)));
+            }
+        });
+    }
+
     private CompletableFuture<String> readOrCreateMarker(int index, String id) {
         return readMarker(index)
                 .thenCompose(marker -> !marker.equals(NO_MARKER)

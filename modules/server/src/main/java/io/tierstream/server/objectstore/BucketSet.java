@@ -31,6 +31,7 @@ public final class BucketSet implements ObjectStore {
     private static final long ATTEMPT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final List<? extends ObjectStore> buckets;
+    private final BucketLayout layout;
     private final SlowBucketDetector detector;
     private final ProblemRegistry.Reporter reporter;
     private final LongSupplier clock;
@@ -43,13 +44,14 @@ public final class BucketSet implements ObjectStore {
         this.detector = new SlowBucketDetector(buckets.size(), clock);
         this.reporter = problems.createReporter(ProblemCode.BUCKET_SLOW);
         this.buckets = List.copyOf(buckets);
+        this.layout = new BucketLayout(this.buckets);
     }
 
     @Override
     public CompletableFuture<Void> putObject(String key, ByteBuf content) {
         return sendVerified(
                 content,
-                () -> detector.observeUpload(getBucketIndex(key), getBucket(key).putObject(key, content)));
+                () -> detector.observeUpload(getBucketIndex(key), confirmUpload(key, getBucket(key).putObject(key, content))));
     }
 
     @Override
@@ -60,7 +62,7 @@ public final class BucketSet implements ObjectStore {
     @Override
     public CompletableFuture<Void> composeObject(String key, List<ObjectRange> ranges, byte[] suffix) {
         return ranges.stream().allMatch(range -> getBucketIndex(range.key()) == getBucketIndex(key))
-                ? sendVerified(null, () -> getBucket(key).composeObject(key, ranges, suffix))
+                ? sendVerified(null, () -> confirmUpload(key, getBucket(key).composeObject(key, ranges, suffix)))
                 : ObjectStore.super.composeObject(key, ranges, suffix);
     }
 
@@ -138,6 +140,12 @@ public final class BucketSet implements ObjectStore {
         return candidate;
     }
 
+    /** The owner record confirms an upload to the first bucket. */
+    private CompletableFuture<Void> confirmUpload(String key, CompletableFuture<Void> upload) {
+        int index = getBucketIndex(key);
+        return index == 0 ? upload : upload.thenCompose(_ -> layout.confirmUpload(index));
+    }
+
     private List<Integer> reportSlowBuckets() {
         List<Integer> slowIndexes = detector.listSlowIndexes();
         if (slowIndexes.isEmpty()) {
@@ -213,7 +221,7 @@ public final class BucketSet implements ObjectStore {
         }
         attemptStartNanos = clock.getAsLong();
         CompletableFuture<Void> result = verification;
-        var _ = new BucketLayout(buckets).verifyLayout().whenComplete((_, failure) -> {
+        var _ = layout.verifyLayout().whenComplete((_, failure) -> {
             if (failure == null) {
                 result.complete(null);
             } else {

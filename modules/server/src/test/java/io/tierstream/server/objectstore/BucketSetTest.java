@@ -94,6 +94,22 @@ class BucketSetTest {
     }
 
     @Test
+    void failsAnUploadToAnExtraBucketThatHasLostItsObjects() {
+        ObjectStore store = openBuckets(0, 1);
+        putObject(store, "index/1");
+        String key = CHUNK_KEYS.stream()
+                .filter(candidate -> store.getBucketIndex(candidate) == 1)
+                .findFirst()
+                .orElseThrow();
+
+        Runnable putBack = buckets.get(1).removeObjects(_ -> true);
+        assertThatThrownBy(() -> putObject(store, key)).hasMessageContaining("bucket-layout is missing");
+
+        putBack.run();
+        putObject(store, key);
+    }
+
+    @Test
     void verifiesAgainAfterAnOutage() {
         ObjectStore store = openBuckets(0, 1);
         buckets.get(1).setOutage(true);

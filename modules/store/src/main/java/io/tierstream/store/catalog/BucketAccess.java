@@ -11,6 +11,12 @@ public interface BucketAccess {
     /** Reads the owner record, and fails unless the container owner with {@code ownerEpoch} may change the bucket. */
     CompletableFuture<Void> checkOwner(long ownerEpoch);
 
+    /**
+     * Makes this cluster the owner of the bucket, if that has neither an owner nor a history. Fails unless it has had an owner,
+     * of any cluster, afterwards. Only a cluster that has never used a bucket may call it.
+     */
+    CompletableFuture<Void> claimBucket();
+
     /** Returns whether the node has just started, so that a container is not reported ready before its bucket check. */
     boolean isStartingUp();
 

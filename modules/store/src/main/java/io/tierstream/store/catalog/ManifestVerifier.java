@@ -28,15 +28,18 @@ import java.util.function.Function;
 final class ManifestVerifier {
     private final CatalogContext context;
     private final BucketAccess access;
+    private final BucketClaimer claimer;
     private final ProblemRegistry.Reporter missingIndexReporter;
     private long newestCompleteBeforeMicros = Long.MAX_VALUE;
     private boolean verified;
     private boolean diverged;
     private boolean indexMissing;
 
+    /** Must precede this owner's first record. */
     ManifestVerifier(CatalogContext context, BucketAccess access) {
         this.context = context;
         this.access = access;
+        this.claimer = new BucketClaimer(context, access);
         this.missingIndexReporter =
                 context.getLoop().getProblemRegistry().createReporter(ProblemCode.BUCKET_INCOMPLETE);
     }
@@ -61,20 +64,14 @@ final class ManifestVerifier {
 
     /** Fails unless this owner may write a manifest. */
     CompletableFuture<Void> checkBeforeWrite() {
-        return verified ? checkIndexRoot() : verifyManifests().thenCompose(_ -> checkIndexRoot());
+        return verified ? checkIndexRoot() : claimer.claimIfPending().thenCompose(_ -> verifyManifests()).thenCompose(_ -> checkIndexRoot());
     }
 
     /** Fails unless all manifests are of this history. Returns their keys, in order. */
     CompletableFuture<List<String>> verifyManifests() {
-        ObjectKeys keys = context.keys();
-        return CatalogManifest.listKeys(context.bucket(), ManifestKey.getPrefix(keys.getContainerId()))
-                // Only now, so that the manifests of a cluster that has taken the bucket over do not count as a
-                // divergence.
-                .thenCompose(listed -> context.bucket()
-                        .sendRequest(() -> access.checkOwner(keys.getOwnerEpoch()))
-                        .thenApply(_ -> listed.stream()
-                                .flatMap(key -> ManifestKey.parseKey(key).stream())
-                                .toList()))
+        return listManifests()
+                // The bucket may have been without its objects during the listing, and complete at the owner check.
+                .thenCompose(listed -> listed.isEmpty() ? listManifests() : CompletableFuture.completedFuture(listed))
                 .thenCompose(manifests -> Tasks.mapInParallel(manifests, this::verifyManifest))
                 .thenApply(manifests -> {
                     verified = true;
@@ -95,6 +92,17 @@ final class ManifestVerifier {
 
     void close() {
         missingIndexReporter.clearProblem();
+    }
+
+    /** Checks the owner afterwards, so that the manifests of a cluster that has taken the bucket over are no divergence. */
+    private CompletableFuture<List<ManifestKey>> listManifests() {
+        ObjectKeys keys = context.keys();
+        return CatalogManifest.listKeys(context.bucket(), ManifestKey.getPrefix(keys.getContainerId()))
+                .thenCompose(listed -> context.bucket()
+                        .sendRequest(() -> access.checkOwner(keys.getOwnerEpoch()))
+                        .thenApply(_ -> listed.stream()
+                                .flatMap(key -> ManifestKey.parseKey(key).stream())
+                                .toList()));
     }
 
     /** A replaced owner finds its successor's manifests too, but cannot confirm its ownership afterwards. */

@@ -31,9 +31,10 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets a node change its bucket only while its cluster is the {@link BucketOwner}. The first cluster to use a bucket without a
- * history claims it. Every deletion, manifest and lineage mark reads the owner record again. Other uploads rely on the last
- * reading, since no other cluster uses their keys. Thread-safe.
+ * Lets a node change its bucket only while its cluster is the {@link BucketOwner}. A new cluster claims a bucket without a
+ * history, through {@link #claimBucket}. Every deletion, manifest and lineage mark reads the owner record first. Other uploads
+ * start on the last reading, since no other cluster uses their keys. An upload counts only if the record is still there
+ * afterwards, since it may have reached an empty substitute for the bucket. Thread-safe.
  */
 public final class BucketGuard implements BucketAccess {
     /** A bucket with an object under one of these has had an owner. */
@@ -59,6 +60,7 @@ public final class BucketGuard implements BucketAccess {
     private final CompletableFuture<Void> firstView = new CompletableFuture<>();
     private volatile String clusterId = "";
     private volatile boolean ownerSeen;
+    private volatile boolean emptyBucketSeen;
     private volatile boolean probed;
     private volatile boolean startingUp = true;
 
@@ -115,6 +117,20 @@ public final class BucketGuard implements BucketAccess {
     }
 
     @Override
+    public CompletableFuture<Void> claimBucket() {
+        return refreshOwner()
+                .thenCompose(_ -> isUnused())
+                .thenCompose(unused -> unused
+                        ? BucketOwner.NONE.createNext(bucket, clusterId, false).thenCompose(_ -> refreshOwner()).thenAccept(_ -> {})
+                        : CompletableFuture.<Void>completedFuture(null))
+                .thenRun(() -> {
+                    if (!ownerSeen) {
+                        throw createRefusal(BucketOwner.NONE);
+                    }
+                });
+    }
+
+    @Override
     public boolean isStartingUp() {
         return startingUp;
     }
@@ -156,12 +172,8 @@ public final class BucketGuard implements BucketAccess {
 
     private CompletableFuture<BucketOwner> refreshOwner() {
         long number = readingCount.incrementAndGet();
-        boolean claimable = restoredClusterId.isEmpty() && !ownerSeen;
         return getKnownOwner()
                 .refetchLatest(bucket)
-                .thenCompose(owner -> owner.equals(BucketOwner.NONE) && claimable
-                        ? claimUnusedBucket()
-                        : CompletableFuture.completedFuture(owner))
                 .thenCompose(owner -> probeService(owner).thenApply(_ -> owner))
                 .thenApply(owner -> {
                     if (!owner.equals(BucketOwner.NONE)) {
@@ -177,12 +189,23 @@ public final class BucketGuard implements BucketAccess {
                 });
     }
 
+    /** Returns whether the bucket is one that a new cluster may claim. */
+    private CompletableFuture<Boolean> isUnused() {
+        return ownerSeen || !restoredClusterId.isEmpty()
+                ? CompletableFuture.completedFuture(false)
+                : Tasks.mapInParallel(HISTORY_PREFIXES, prefix -> bucket.listKeys(prefix, ""))
+                        .thenApply(pages -> pages.stream().allMatch(List::isEmpty));
+    }
+
     /** Reads the owner again if there are objects, since another node of this cluster may just have claimed the bucket. */
-    private CompletableFuture<BucketOwner> claimUnusedBucket() {
-        return Tasks.mapInParallel(HISTORY_PREFIXES, prefix -> bucket.listKeys(prefix, ""))
-                .thenCompose(pages -> pages.stream().allMatch(List::isEmpty)
-                        ? BucketOwner.NONE.createNext(bucket, clusterId, false)
-                        : BucketOwner.NONE.fetchLatest(bucket));
+    private CompletableFuture<BucketOwner> examineOwnerlessBucket() {
+        return isUnused().thenCompose(unused -> {
+            if (!unused) {
+                return refreshOwner();
+            }
+            emptyBucketSeen = true;
+            return CompletableFuture.completedFuture(BucketOwner.NONE);
+        });
     }
 
     /** Fails if the service would let two clusters create the same owner record. It succeeds once for each process. */
@@ -209,6 +232,9 @@ public final class BucketGuard implements BucketAccess {
     /** An outage decides nothing, so the node serves from its journal meanwhile. */
     private void checkPeriodically() {
         var _ = refreshOwner()
+                .thenCompose(owner -> owner.equals(BucketOwner.NONE) && !ownerSeen && !emptyBucketSeen
+                        ? examineOwnerlessBucket()
+                        : CompletableFuture.completedFuture(owner))
                 .thenCompose(owner -> isRestoreSource(owner)
                         ? checkInitialToken().thenApply(_ -> owner)
                         : CompletableFuture.completedFuture(owner))
@@ -222,8 +248,11 @@ public final class BucketGuard implements BucketAccess {
                         refusalHandler.accept(createRefusal(owner));
                     } else {
                         if (error == null) {
+                            // A new cluster has until the next check to claim its bucket.
+                            if (ownerSeen || !firstCheckPending) {
+                                reportOwner(getKnownOwner());
+                            }
                             firstCheckPending = false;
-                            reportOwner(owner);
                         }
                         loop.schedule(
                                 isFirstCheckPending() ? FIRST_CHECK_RETRY_DELAY_NANOS : CHECK_INTERVAL_NANOS,
@@ -236,10 +265,10 @@ public final class BucketGuard implements BucketAccess {
         return !restoredClusterId.isEmpty() && owner.clusterId().equals(restoredClusterId);
     }
 
-    /** A running node whose owner record has vanished keeps its events in the journal until the record is back. */
+    /** A node whose bucket is empty, or whose owner record has vanished, keeps its events in the journal meanwhile. */
     private boolean allowsRunning(BucketOwner owner) {
         return owner.equals(BucketOwner.NONE)
-                ? ownerSeen
+                ? ownerSeen || emptyBucketSeen
                 : owner.clusterId().equals(clusterId) || isRestoreSource(owner);
     }
 
@@ -298,7 +327,7 @@ public final class BucketGuard implements BucketAccess {
 
         @Override
         public CompletableFuture<Void> composeObject(String key, List<ObjectRange> ranges, byte[] suffix) {
-            return checkUpload(key).thenCompose(_ -> bucket.composeObject(key, ranges, suffix));
+            return checkUpload(key).thenCompose(_ -> bucket.composeObject(key, ranges, suffix)).thenCompose(_ -> confirmUpload(key));
         }
 
         @Override
@@ -335,7 +364,22 @@ public final class BucketGuard implements BucketAccess {
                         content.release();
                         return CompletableFuture.<T>failedFuture(error);
                     })
-                    .thenCompose(Function.identity());
+                    .thenCompose(Function.identity())
+                    .thenCompose(result -> confirmUpload(key).thenApply(_ -> result));
+        }
+
+        /** Only the first bucket has owner records. The store confirms an upload to another by itself. */
+        private CompletableFuture<Void> confirmUpload(String key) {
+            if (key.startsWith(BucketOwner.PREFIX) || getBucketIndex(key) != 0) {
+                return CompletableFuture.completedFuture(null);
+            }
+            return getKnownOwner()
+                    .isStored(bucket)
+                    .thenCompose(stored -> stored
+                            ? CompletableFuture.completedFuture(null)
+                            : refreshOwner().thenAccept(_ -> {
+                                throw createRefusal(BucketOwner.NONE);
+                            }));
         }
 
         private CompletableFuture<Void> checkUpload(String key) {

@@ -7,8 +7,8 @@ import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.runtime.Completions;
 import io.tierstream.protocol.runtime.ObjectStore;
 import java.nio.charset.StandardCharsets;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -29,17 +29,9 @@ record BucketOwner(long generation, String clusterId, boolean restoring) {
 
     /** Returns the last record of the bucket, which is this one or a later one. */
     CompletableFuture<BucketOwner> fetchLatest(ObjectStore objectStore) {
-        return objectStore
-                .getObject(getNextKey())
-                .handle((content, error) -> {
-                    if (error == null) {
-                        return decodeNext(content).fetchLatest(objectStore);
-                    }
-                    return Completions.hasCode(error, ErrorCode.OBJECT_NOT_FOUND)
-                            ? CompletableFuture.completedFuture(this)
-                            : CompletableFuture.<BucketOwner>failedFuture(error);
-                })
-                .thenCompose(Function.identity());
+        return fetchNext(objectStore)
+                .thenCompose(next -> next.map(owner -> owner.fetchLatest(objectStore))
+                        .orElseGet(() -> CompletableFuture.completedFuture(this)));
     }
 
     /** Like {@link #fetchLatest}, but reads this record again too. If it is gone, the bucket is read from its first record. */
@@ -52,6 +44,13 @@ record BucketOwner(long generation, String clusterId, boolean restoring) {
                 .thenCompose(latest -> latest.generation < generation
                         ? NONE.fetchLatest(objectStore)
                         : CompletableFuture.completedFuture(latest));
+    }
+
+    /** Returns whether the bucket has this record. */
+    CompletableFuture<Boolean> isStored(ObjectStore objectStore) {
+        return new BucketOwner(generation - 1, "", false)
+                .fetchNext(objectStore)
+                .thenApply(stored -> stored.equals(Optional.of(this)));
     }
 
     /** Creates this existing record again, with the same bytes, and returns whether the service has refused that. */
@@ -68,6 +67,15 @@ record BucketOwner(long generation, String clusterId, boolean restoring) {
 
     boolean allowsChangesBy(String otherClusterId) {
         return clusterId.equals(otherClusterId) && !restoring;
+    }
+
+    private CompletableFuture<Optional<BucketOwner>> fetchNext(ObjectStore objectStore) {
+        return objectStore
+                .getObject(getNextKey())
+                .thenApply(content -> Optional.of(decodeNext(content)))
+                .exceptionallyCompose(error -> Completions.hasCode(error, ErrorCode.OBJECT_NOT_FOUND)
+                        ? CompletableFuture.completedFuture(Optional.empty())
+                        : CompletableFuture.failedFuture(error));
     }
 
     private CompletableFuture<Boolean> createRecord(ObjectStore objectStore) {

@@ -31,6 +31,7 @@ public final class CatalogState implements IndexReader.Source {
     private long windowCount;
     private long updateCount;
     private long maxArchivedSegmentId = Long.MIN_VALUE;
+    private boolean bucketClaimPending;
 
     @Override
     public @Nullable PageReference getRoot() {
@@ -84,6 +85,15 @@ public final class CatalogState implements IndexReader.Source {
         return chunks;
     }
 
+    /** See {@link StoreRecord.BucketClaimChanged}. */
+    public boolean isBucketClaimPending() {
+        return bucketClaimPending;
+    }
+
+    void setBucketClaimPending(boolean pending) {
+        bucketClaimPending = pending;
+    }
+
     long getMaxArchivedSegmentId() {
         return maxArchivedSegmentId;
     }
@@ -131,11 +141,12 @@ public final class CatalogState implements IndexReader.Source {
                 maxArchivedSegmentId,
                 List.copyOf(incarnations.getAll()),
                 incarnations.getVerifiedManifestKey(),
-                changeLogs);
+                changeLogs, bucketClaimPending);
     }
 
     void restoreSnapshot(CatalogSnapshot snapshot) {
         root = snapshot.root();
+        bucketClaimPending = snapshot.bucketClaimPending();
         incarnations.restoreSnapshot(snapshot);
         snapshot.recentEntries().forEach(this::addEntry);
         packChanges = snapshot.packChanges();

@@ -299,6 +299,7 @@ public final class ContainerState {
                 catalog.getIncarnations().addIncarnation(started.incarnation());
             case StoreRecord.IncarnationsCollected(int count, String manifestKey) ->
                 catalog.getIncarnations().removeOldest(count, manifestKey);
+            case StoreRecord.BucketClaimChanged(boolean pending) -> catalog.setBucketClaimPending(pending);
             case StoreRecord.ChangesAcknowledged(AcknowledgeChanges acknowledgement) -> {
                 StoredStream stream = streams.get(acknowledgement.streamId());
                 changeLog.applyAcknowledgement(acknowledgement, stream == null ? null : stream.getInfo());

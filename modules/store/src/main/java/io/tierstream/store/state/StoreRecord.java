@@ -128,13 +128,17 @@ public sealed interface StoreRecord {
     @TypeId(15)
     record ObjectsDeleted(List<String> objectKeys) implements StoreRecord {}
 
-    /** Ends the last incarnation. It is the first record of every owner. */
+    /** Ends the last incarnation. It precedes every change that an owner makes. */
     @TypeId(20)
     record IncarnationStarted(Incarnations.Incarnation incarnation) implements StoreRecord {}
 
     /** Removes the oldest incarnations, whose orphans have been deleted. See {@link Incarnations#getVerifiedManifestKey}. */
     @TypeId(21)
     record IncarnationsCollected(int count, String verifiedManifestKey) implements StoreRecord {}
+
+    /** Whether the cluster has yet to claim its bucket. Only container 0 logs it, and true only as the first record of its log. */
+    @TypeId(22)
+    record BucketClaimChanged(boolean pending) implements StoreRecord {}
 
     @TypeId(30)
     record GroupChanged(GroupKey group, GroupRecord change) implements StoreRecord {}
@@ -187,7 +191,8 @@ public sealed interface StoreRecord {
             long maxArchivedSegmentId,
             @Since(2) List<Incarnations.Incarnation> incarnations,
             @Since(2) String verifiedManifestKey,
-            @Since(2) @Nullable List<ChunkChangeLog.StreamLog> changeLogs) {}
+            @Since(2) @Nullable List<ChunkChangeLog.StreamLog> changeLogs,
+ @Since(3) boolean bucketClaimPending) {}
 
     /** A {@link StreamSnapshot} that was encoded {@code ageMillis} before its checkpoint, and has not changed since. */
     record EncodedStream(Bytes snapshot, long ageMillis) {}
