@@ -7,6 +7,7 @@ import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.Service;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -24,7 +25,10 @@ public final class ContainerClient {
 
     private final EventLoop loop;
     private final IntFunction<Service> serviceSelector;
-    private final Map<Integer, RequestChannel> channels = new TreeMap<>();
+
+    /** For each container, the channels of the routes to its owner. The last is the present one. */
+    private final Map<Integer, List<RequestChannel>> channels = new TreeMap<>();
+
     private final Route.Selector routes;
     private ClusterView view;
     private boolean closed;
@@ -52,8 +56,8 @@ public final class ContainerClient {
         ClusterView previousView = view;
         view = newView;
         for (int containerId : List.copyOf(channels.keySet())) {
-            RequestChannel channel = channels.get(containerId);
-            if (channel != null
+            List<RequestChannel> ownerChannels = channels.get(containerId);
+            if (ownerChannels != null
                     && (!Objects.equals(
                                     previousView.findOwnerAddress(containerId), newView.findOwnerAddress(containerId))
                             || newView.containers().get(containerId).epoch()
@@ -62,7 +66,7 @@ public final class ContainerClient {
                                             .get(containerId)
                                             .epoch())) {
                 channels.remove(containerId);
-                channel.failRequests();
+                ownerChannels.forEach(RequestChannel::failRequests);
             }
         }
     }
@@ -82,19 +86,24 @@ public final class ContainerClient {
 
     public void close() {
         closed = true;
-        channels.values().forEach(RequestChannel::close);
+        channels.values().forEach(ownerChannels -> ownerChannels.forEach(RequestChannel::close));
     }
 
-    /** Ends the requests of a container's earlier route, which are then repeated. */
+    /** The requests of a container's earlier route are repeated at once. */
     private RequestChannel getChannel(int containerId, Route route) {
-        RequestChannel previous = channels.get(containerId);
+        List<RequestChannel> ownerChannels = channels.computeIfAbsent(containerId, id -> new ArrayList<>(1));
+        RequestChannel previous = ownerChannels.isEmpty() ? null : ownerChannels.get(ownerChannels.size() - 1);
         if (previous != null && previous.getAddress().equals(route.address())) {
             return previous;
         }
-        var channel = new RequestChannel(loop, route.address(), route.service());
-        channels.put(containerId, channel);
+        RequestChannel channel = ownerChannels.stream()
+                .filter(earlier -> earlier.getAddress().equals(route.address()))
+                .findAny()
+                .orElseGet(() -> new RequestChannel(loop, route.address(), route.service()));
+        ownerChannels.remove(channel);
+        ownerChannels.add(channel);
         if (previous != null) {
-            previous.failRequests();
+            previous.expireRequests();
         }
         return channel;
     }
@@ -120,12 +129,12 @@ public final class ContainerClient {
             var destination = new Route(owner, serviceSelector.apply(containerId));
             RequestChannel channel = getChannel(containerId, routes.selectRoute(destination));
             channel.setClusterId(view.clusterId());
-            channel.sendRequest(request, Math.min(timeoutNanos, MAX_ATTEMPT_TIMEOUT_NANOS), result -> {
+            sendOnChannel(channel, request, Math.min(timeoutNanos, MAX_ATTEMPT_TIMEOUT_NANOS), result -> {
                 if (result instanceof Failure failure && failure.code() == ErrorCode.TIMEOUT) {
                     routes.reportSilence(destination);
                 }
                 handleResult(result);
-            });
+            }, this::handleResult);
         }
 
         @Override

@@ -35,9 +35,6 @@ public final class ControllerClient {
     private static final long INITIAL_ATTEMPT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final long MAX_ATTEMPT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
 
-    /** How long an attempt waits for its answer after the next attempt has become due. */
-    private static final long LATE_ANSWER_NANOS = TimeUnit.SECONDS.toNanos(4);
-
     private static final Comparator<Layout> LAYOUT_ORDER = Comparator.<Layout>comparingLong(
                     layout -> layout.stream().streamId())
             .thenComparingLong(Layout::epoch)
@@ -127,11 +124,10 @@ public final class ControllerClient {
                     routes.selectRoute(new Route(address, Service.CONTROLLER)),
                     route -> new RequestChannel(loop, route.address(), route.service()));
             channel.setClusterId(clusterId);
-            channel.sendRequest(
+            sendOnChannel(channel,
                     requestFactory.get(),
                     attemptTimeoutNanos,
                     result -> handleResponse(address, result),
-                    LATE_ANSWER_NANOS,
                     result -> handleLateResponse(address, result));
         }
 
@@ -149,7 +145,7 @@ public final class ControllerClient {
         private void handleLateResponse(Address address, Message response) {
             if (response instanceof Redirect redirect) {
                 followRedirect(redirect);
-            } else if (!isRetryable(response) && !(response instanceof LeaderlessLayout)) {
+            } else if (!(response instanceof LeaderlessLayout)) {
                 target = address;
                 handleResult(response);
             }

@@ -40,7 +40,14 @@ public final class RequestChannel {
     private long nextRequestId;
     private String clusterId = "";
 
-    private record PendingRequest(Consumer<Message> callback, Timer timer) {}
+    /** A request that was sent. */
+    public interface SentRequest {
+        /** Returns whether an outcome, possibly a late one, is still awaited. */
+        boolean isPending();
+
+        /** Drops the request, whose callbacks then never run. */
+        void cancel();
+    }
 
     public RequestChannel(EventLoop loop, Address address, Service service) {
         this.loop = loop;
@@ -65,8 +72,11 @@ public final class RequestChannel {
         sendRequest(body, timeoutNanos, callback, 0, Message::release);
     }
 
-    /** Like the other overload. After a {@code TIMEOUT}, {@code lateCallback} owns an outcome within {@code lateNanos} more. */
-    public void sendRequest(
+    /**
+     * Like the other overload. After a {@code TIMEOUT}, {@code lateCallback} owns an outcome within {@code lateNanos} more, which
+     * is unlimited if it is {@link Long#MAX_VALUE}.
+     */
+    public SentRequest sendRequest(
             Message body,
             long timeoutNanos,
             Consumer<Message> callback,
@@ -76,7 +86,7 @@ public final class RequestChannel {
             currentLink = new Link();
             links.add(currentLink);
         }
-        currentLink.sendRequest(body, timeoutNanos, callback, lateNanos, lateCallback);
+        return currentLink.sendRequest(body, timeoutNanos, callback, lateNanos, lateCallback);
     }
 
     /** Drops the connections and fails the pending requests with {@code UNAVAILABLE}, before returning. */
@@ -85,13 +95,77 @@ public final class RequestChannel {
         List.copyOf(links).forEach(link -> link.onClosed(link.connection));
     }
 
+    /** Like a timeout of every pending request now, but with {@code UNAVAILABLE}. Their late outcomes still count. */
+    void expireRequests() {
+        var failure = new Failure(ErrorCode.UNAVAILABLE, "the route no longer leads through address=" + address);
+        for (Link link : List.copyOf(links)) {
+            link.retireLink();
+            List.copyOf(link.pendingRequests.values()).forEach(request -> request.expire(failure));
+            link.closeIfUnused();
+        }
+    }
+
     /** Drops the connections and the pending requests, whose callbacks never run. A later request reconnects. */
     public void close() {
         for (Link link : links) {
-            link.pendingRequests.values().forEach(request -> request.timer.cancel());
+            link.pendingRequests.values().forEach(PendingRequest::cancelTimer);
             link.pendingRequests.clear();
         }
         failRequests();
+    }
+
+    private final class PendingRequest implements SentRequest {
+        final Link link;
+        final long requestId;
+        final Consumer<Message> callback;
+        final long lateNanos;
+        final Consumer<Message> lateCallback;
+        boolean late;
+
+        @Nullable
+        Timer timer;
+
+        PendingRequest(
+                Link link, long requestId, Consumer<Message> callback, long lateNanos, Consumer<Message> lateCallback) {
+            this.link = link;
+            this.requestId = requestId;
+            this.callback = callback;
+            this.lateNanos = lateNanos;
+            this.lateCallback = lateCallback;
+        }
+
+        @Override
+        public boolean isPending() {
+            return link.pendingRequests.containsKey(requestId);
+        }
+
+        @Override
+        public void cancel() {
+            link.removeRequest(requestId);
+        }
+
+        /** Passes {@code failure} to the callback, and goes on to wait for a late outcome. */
+        void expire(Failure failure) {
+            if (late || !isPending()) {
+                return;
+            }
+            if (lateNanos == 0) {
+                link.completeRequest(requestId, failure);
+                return;
+            }
+            late = true;
+            cancelTimer();
+            if (lateNanos != Long.MAX_VALUE) {
+                timer = loop.schedule(lateNanos, () -> link.completeRequest(requestId, failure));
+            }
+            callback.accept(failure);
+        }
+
+        void cancelTimer() {
+            if (timer != null) {
+                timer.cancel();
+            }
+        }
     }
 
     /** One connection and the requests that were sent on it. */
@@ -100,7 +174,7 @@ public final class RequestChannel {
         final Connection connection = loop.connect(address, service, this);
         private String announcedClusterId = "";
 
-        void sendRequest(
+        SentRequest sendRequest(
                 Message body,
                 long timeoutNanos,
                 Consumer<Message> callback,
@@ -112,22 +186,17 @@ public final class RequestChannel {
             }
             long requestId = nextRequestId++;
             String requestName = body.getClass().getSimpleName();
-            Timer timer = loop.schedule(timeoutNanos, () -> {
+            var request = new PendingRequest(this, requestId, callback, lateNanos, lateCallback);
+            request.timer = loop.schedule(timeoutNanos, () -> {
                 retireLink();
-                var failure = new Failure(
+                request.expire(new Failure(
                         ErrorCode.TIMEOUT,
                         "%s to address=%s had no response within %d ms"
-                                .formatted(requestName, address, timeoutNanos / 1_000_000));
-                if (lateNanos == 0) {
-                    completeRequest(requestId, failure);
-                } else {
-                    Timer lateTimer = loop.schedule(lateNanos, () -> completeRequest(requestId, failure));
-                    pendingRequests.put(requestId, new PendingRequest(lateCallback, lateTimer));
-                    callback.accept(failure);
-                }
+                                .formatted(requestName, address, timeoutNanos / 1_000_000)));
             });
-            pendingRequests.put(requestId, new PendingRequest(callback, timer));
+            pendingRequests.put(requestId, request);
             connection.send(new Request(requestId, body));
+            return request;
         }
 
         @Override
@@ -156,14 +225,22 @@ public final class RequestChannel {
         }
 
         private void completeRequest(long requestId, Message result) {
-            PendingRequest request = pendingRequests.remove(requestId); // Absent after a timeout or a close.
+            PendingRequest request = removeRequest(requestId);
             if (request == null) {
                 result.release();
-                return;
+            } else {
+                (request.late ? request.lateCallback : request.callback).accept(result);
             }
-            request.timer.cancel();
-            closeIfUnused();
-            request.callback.accept(result);
+        }
+
+        /** Returns null after a timeout or a close. */
+        private @Nullable PendingRequest removeRequest(long requestId) {
+            PendingRequest request = pendingRequests.remove(requestId);
+            if (request != null) {
+                request.cancelTimer();
+                closeIfUnused();
+            }
+            return request;
         }
 
         private void retireLink() {

@@ -12,7 +12,11 @@ import io.tierstream.protocol.model.NodeInfo;
 import io.tierstream.protocol.runtime.Service;
 import java.time.Duration;
 import java.util.List;
+import java.util.ArrayList;
+import java.util.Collections;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Retries across failures and ownership changes. */
 class ContainerClientTest extends RpcFixture {
@@ -53,6 +57,53 @@ class ContainerClientTest extends RpcFixture {
 
         awaitOnlyFailure(TIMEOUT, ErrorCode.FENCED, "epoch=1");
         assertThat(first.getRequestCount()).isEqualTo(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {4, 40, 400})
+    void completesWorkThatOutlastsEveryAttempt(int workSeconds) {
+        first.setResponseDelay(Duration.ofSeconds(workSeconds));
+        client.sendRequest(0, REQUEST, Duration.ofHours(1).toNanos(), results::add);
+
+        assertThat(awaitOnlyResult(Duration.ofSeconds(workSeconds + 1))).isEqualTo(REQUEST);
+    }
+
+    @Test
+    void completesSlowWorkAfterLostAttemptsWithFewConnections() {
+        first.setResponseDelay(Duration.ofDays(1));
+        client.sendRequest(0, REQUEST, Duration.ofHours(1).toNanos(), results::add);
+        assertNoResultFor(Duration.ofMinutes(10));
+        assertThat(first.getConnectionCount()).isLessThanOrEqualTo(12);
+
+        first.setResponseDelay(Duration.ofSeconds(40));
+
+        assertThat(awaitOnlyResult(Duration.ofMinutes(11))).isEqualTo(REQUEST);
+        assertThat(first.getConnectionCount()).isLessThanOrEqualTo(1);
+    }
+
+    @Test
+    void completesWithinOneAttemptAfterALongSilence() {
+        first.setResponseDelay(Duration.ofDays(1));
+        client.sendRequest(0, REQUEST, Duration.ofHours(1).toNanos(), results::add);
+        assertNoResultFor(Duration.ofMinutes(10));
+
+        first.setResponseDelay(Duration.ZERO);
+
+        assertThat(awaitOnlyResult(Duration.ofMillis(3100))).isEqualTo(REQUEST);
+    }
+
+    @Test
+    void acceptsALateAnswerOnAnEarlierRoute() {
+        first.setResponseDelay(Duration.ofSeconds(20));
+        second.setResponseDelay(Duration.ofSeconds(20));
+        var addresses = new ArrayList<>(List.of(first.getAddress(), second.getAddress()));
+        var alternatingClient = new ContainerClient(loop, createView(first, 1), destination -> {
+            Collections.reverse(addresses);
+            return new Route(addresses.get(0), destination.service());
+        });
+        alternatingClient.sendRequest(0, REQUEST, Duration.ofHours(1).toNanos(), results::add);
+
+        assertThat(awaitOnlyResult(Duration.ofSeconds(21))).isEqualTo(REQUEST);
     }
 
     @Test

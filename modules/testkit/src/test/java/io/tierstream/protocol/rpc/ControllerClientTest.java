@@ -62,6 +62,14 @@ class ControllerClientTest extends RpcFixture {
     }
 
     @Test
+    void completesWorkThatOutlastsEveryAttempt() {
+        first.setResponseDelay(Duration.ofSeconds(40));
+        client.sendRequest(REQUEST, ControllerClient.NO_TIMEOUT, results::add);
+
+        assertThat(awaitOnlyResult(Duration.ofSeconds(41))).isEqualTo(REQUEST);
+    }
+
+    @Test
     void doesNotRepeatAfterPermanentFailure() {
         first.setResponder(request -> new Failure(ErrorCode.STREAM_EXISTS, "name=fleet"));
         sendRequest();

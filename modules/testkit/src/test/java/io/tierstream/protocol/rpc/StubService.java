@@ -20,11 +20,15 @@ final class StubService implements ConnectionHandler {
     private UnaryOperator<Message> responder = UnaryOperator.identity();
     private Duration responseDelay = Duration.ZERO;
     private int requestCount;
+    private int connectionCount;
 
     StubService(SimulatedWorld world, String host, Service service) {
         process = world.startProcess(host);
         loop = process.createEventLoop();
-        process.getServiceRegistry().register(service, loop, connection -> this);
+        process.getServiceRegistry().register(service, loop, connection -> {
+ connectionCount++;
+ return this;
+});
     }
 
     @Override
@@ -38,7 +42,9 @@ final class StubService implements ConnectionHandler {
     }
 
     @Override
-    public void onClosed(Connection connection) {}
+    public void onClosed(Connection connection) {
+ connectionCount--;
+}
 
     void setResponder(UnaryOperator<Message> responder) {
         this.responder = responder;
@@ -55,6 +61,10 @@ final class StubService implements ConnectionHandler {
     Address getAddress() {
         return process.getAddress();
     }
+
+    int getConnectionCount() {
+ return connectionCount;
+}
 
     int getRequestCount() {
         return requestCount;
