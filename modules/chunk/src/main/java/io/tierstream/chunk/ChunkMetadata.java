@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The decoded footer of a stored chunk, which describes each of its slices. */
 public final class ChunkMetadata {
+    /** The start of the key of every shared chunk since format version 2. */
+    public static final String SHARED_PREFIX = "data/shared/";
+
     /** The footer length and the magic number that end a Parquet file. */
     public static final int TRAILER_BYTES = 2 * Integer.BYTES;
 
@@ -63,7 +66,7 @@ public final class ChunkMetadata {
     /** Returns whether the chunk with {@code objectKey} holds the slices of several streams. */
     public static boolean isShared(String objectKey) {
         // Format version 1 has no prefix for them.
-        return objectKey.startsWith("data/shared/") || objectKey.endsWith("-shared.parquet");
+        return objectKey.startsWith(SHARED_PREFIX) || objectKey.endsWith("-shared.parquet");
     }
 
     /** Returns the length of the footer with its trailer. {@code tail} is the end of a chunk, of at least the trailer. */

@@ -206,7 +206,7 @@ public final class Settings {
             "tiering.window-size",
             SettingType.ofSize("64KiB", "256MiB"),
             "64MiB",
-            "A container uploads its untiered events when they reach this size, or twice that if they compress well.");
+            "A container uploads its untiered events when they reach this size. If they compress well, it waits for twice that, and a busy container for up to 512MiB.");
 
     public static final Setting<Duration> TIERING_WINDOW_AGE = define(
             "tiering.window-age",

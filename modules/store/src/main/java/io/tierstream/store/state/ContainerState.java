@@ -1,6 +1,7 @@
 package io.tierstream.store.state;
 
 import io.netty.buffer.ByteBuf;
+import io.tierstream.chunk.ChunkMetadata;
 import io.tierstream.protocol.codec.RecordCodec;
 import io.tierstream.protocol.event.EventBlock;
 import io.tierstream.protocol.message.IcebergMessage.AcknowledgeChanges;
@@ -432,26 +433,25 @@ public final class ContainerState {
         }
     }
 
-    /**
-     * A stream's slices await compaction unless they have a chunk of their own that is large enough. All slices of one
-     * stream in a window are in one chunk.
-     */
+    /** A stream's slices in one chunk await compaction, unless the chunk is the stream's own and is large enough. */
     private void addSlices(List<SegmentSlice> slices) {
-        Map<StoredStream, List<SegmentSlice>> slicesByStream = LinkedHashMap.newLinkedHashMap(slices.size());
+        record StreamChunk(StoredStream stream, String objectKey) {}
+        Map<StreamChunk, List<SegmentSlice>> slicesByChunk = LinkedHashMap.newLinkedHashMap(slices.size());
         Map<String, Integer> streamCountByChunk = new HashMap<>();
         for (SegmentSlice tiered : slices) {
-            slicesByStream
-                    .computeIfAbsent(getSegment(tiered.segmentId()).getStoredStream(), _ -> {
-                        streamCountByChunk.merge(tiered.slice().objectKey(), 1, Integer::sum);
+            slicesByChunk
+                    .computeIfAbsent(new StreamChunk(getSegment(tiered.segmentId()).getStoredStream(), tiered.slice().objectKey()), chunk -> {
+                        streamCountByChunk.merge(chunk.objectKey, 1, Integer::sum);
                         return new ArrayList<>(1);
                     })
                     .add(tiered);
         }
         catalog.countWindow();
-        slicesByStream.forEach((stream, streamSlices) -> addStreamSlices(
-                stream,
+        // The last part of a shared chunk can have a single stream.
+        slicesByChunk.forEach((chunk, streamSlices) -> addStreamSlices(
+                chunk.stream,
                 streamSlices,
-                streamCountByChunk.getOrDefault(streamSlices.getFirst().slice().objectKey(), 0) > 1));
+                streamCountByChunk.getOrDefault(chunk.objectKey, 0) > 1 || chunk.objectKey.startsWith(ChunkMetadata.SHARED_PREFIX)));
     }
 
     private void addStreamSlices(StoredStream stream, List<SegmentSlice> streamSlices, boolean sharedChunk) {

@@ -28,9 +28,13 @@ import java.util.Map;
  * Cuts a window into slices, groups them into chunks and encodes those. It is created on the container's loop, and then
  * shares nothing mutable with it, so that {@link #encodeChunks} can run on a worker.
  *
- * <p>Each stream gets a chunk of its own, unless many streams have little data in the window: those share one.
+ * <p>Each stream gets a chunk of its own, unless many streams have little data in the window: those share one. Events beyond
+ * the size limit of a chunk go to further ones, since a recovered window can have any size.
  */
 final class ChunkEncoder {
+    /** A chunk is cut at the uncompressed size of this many slices, 1 GiB. It is one buffer, which holds less than 2 GiB. */
+    private static final long FULL_SLICES_PER_CHUNK = 64;
+
     private static final int MAX_SMALL_CHUNKS = 4;
     private static final int SMALL_STREAMS_PER_SLICE = 4;
 
@@ -74,7 +78,7 @@ final class ChunkEncoder {
                 .add((long) segmentId));
         List<Chunk> chunks = new ArrayList<>();
         segmentIdsByObject.forEach(
-                (objectKey, segmentIds) -> chunks.add(encodeChunk(allocator, objectKey, segmentIds)));
+                (objectKey, segmentIds) -> encodeParts(allocator, objectKey, segmentIds, chunks));
         entries.forEach(ByteBufUtil::ensureAccessible); // The inputs read views, which do not detect a release.
         return chunks;
     }
@@ -88,16 +92,33 @@ final class ChunkEncoder {
         return slices.inputs.getLast();
     }
 
-    private Chunk encodeChunk(ByteBufAllocator allocator, String objectKey, LongArrayList segmentIds) {
+    /** Adds the chunks of {@code segmentIds} to {@code chunks}, with each segment's slices in offset order. */
+    private void encodeParts(
+            ByteBufAllocator allocator, String objectKey, LongArrayList segmentIds, List<Chunk> chunks) {
         segmentIds.sort(null); // The commit then inserts index entries in key order, with fewer cache misses.
         List<SliceInput> inputs = new ArrayList<>();
         segmentIds.forEach((long segmentId) -> inputs.addAll(segments.get(segmentId).inputs));
+        long maxChunkBytes = FULL_SLICES_PER_CHUNK * sliceBytes;
+        for (int startIndex = 0, endIndex = 0; startIndex < inputs.size(); startIndex = endIndex) {
+            for (long byteCount = 0; endIndex < inputs.size() && byteCount < maxChunkBytes; endIndex++) {
+                byteCount += inputs.get(endIndex).getRecordBytes();
+            }
+            chunks.add(encodeChunk(allocator, getPartKey(objectKey, startIndex), inputs.subList(startIndex, endIndex)));
+        }
+    }
+
+    private static String getPartKey(String objectKey, int firstSliceIndex) {
+        int nameIndex = objectKey.lastIndexOf('/') + 1;
+        return firstSliceIndex == 0
+                ? objectKey
+                : objectKey.substring(0, nameIndex) + "part" + firstSliceIndex + "-" + objectKey.substring(nameIndex);
+    }
+
+    private static Chunk encodeChunk(ByteBufAllocator allocator, String objectKey, List<SliceInput> inputs) {
         EncodedChunk encoded = ChunkWriter.writeChunk(allocator, objectKey, inputs);
         Iterator<Slice> encodedSlices = encoded.slices().iterator();
         List<SegmentSlice> slices = new ArrayList<>();
-        segmentIds.forEach((long segmentId) -> segments.get(segmentId)
-                .inputs
-                .forEach(_ -> slices.add(new SegmentSlice(segmentId, encodedSlices.next()))));
+        inputs.forEach(input -> slices.add(new SegmentSlice(input.getSegmentId(), encodedSlices.next())));
         return new Chunk(objectKey, encoded.content(), slices);
     }
 }

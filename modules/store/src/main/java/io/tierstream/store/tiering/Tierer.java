@@ -22,6 +22,9 @@ public final class Tierer {
     private static final int MIN_FIRST_LIMIT_PERCENT = 10;
     private static final int MIN_LIMIT_PERCENT = 75;
 
+    /** Twice the greatest configurable size. A larger window holds more memory and journal for little gain in compression. */
+    private static final long MAX_WINDOW_BYTES = 512 << 20;
+
     /** An upload is repeated when later ones of this multiple of its size have completed. */
     private static final int OVERTAKING_FACTOR = 3;
 
@@ -125,9 +128,9 @@ public final class Tierer {
     }
 
     private long getWindowBytes() {
-        return compressible
+        return Math.min(MAX_WINDOW_BYTES, compressible
                 ? context.budget().getCompressibleWindowBytes()
-                : context.budget().getWindowBytes();
+                : context.budget().getWindowBytes());
     }
 
     private long scaleLimit(long limit) {
