@@ -26,9 +26,11 @@ import io.tierstream.protocol.model.LineageMark;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.Slice;
 import io.tierstream.protocol.model.WriterSession;
+import io.tierstream.protocol.runtime.ObjectStore;
 import io.tierstream.store.config.CatalogConfig;
 import io.tierstream.store.config.StoreConfig;
 import io.tierstream.testkit.SimulatedObjectStore;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -37,7 +39,9 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -52,6 +56,10 @@ class ChunkChangeLogTest extends StoreFixture {
     /** Negated, since the fixture's constructor reads it before it is initialized. */
     private boolean tableDisabled;
 
+    private final Set<String> heldKeys = new HashSet<>();
+    private final List<Runnable> heldReplies = new ArrayList<>();
+    private Predicate<String> stalledKeys = _ -> false;
+
     @Override
     StoreConfig getConfig() {
         return CONFIG.withCatalog(new CatalogConfig(
@@ -65,6 +73,73 @@ class ChunkChangeLogTest extends StoreFixture {
                         COMPACTION_AGE.toNanos(),
                         1 << 20)
                 .withTable(64 << 10, !tableDisabled));
+    }
+
+    /** Holds the replies to writes of {@link #stalledKeys}, and reports their bucket as slow once one is held. */
+    @Override
+    ObjectStore createBucketClient() {
+        ObjectStore client = super.createBucketClient();
+        return (ObjectStore) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, (_, method, arguments) -> {
+                    if (method.getName().equals("chooseChunkKey") && heldKeys.contains((String) arguments[0])) {
+                        return ((String) arguments[0]).replace(".parquet", "-alt1.parquet");
+                    }
+                    if (method.getName().matches("putObject|composeObject")
+                            && stalledKeys.test((String) arguments[0])) {
+                        heldKeys.add((String) arguments[0]);
+                        var released = new CompletableFuture<Void>();
+                        heldReplies.add(() -> released.complete(null));
+                        return ((CompletableFuture<?>) method.invoke(client, arguments)).thenCompose(_ -> released);
+                    }
+                    return method.invoke(client, arguments);
+                });
+    }
+
+    @Test
+    void aCompactionLeavesABucketWhoseUploadsHang() {
+        tierSharedChunk();
+        stalledKeys = key -> key.matches(".*/compacted-\\d+\\.parquet");
+
+        assertThat(awaitResult(new CompactSharedSlices(STREAM_ID))).isEqualTo(new Success());
+
+        assertThat(heldKeys).hasSize(1);
+        assertThat(replayChanges()).singleElement().asString().endsWith("-alt1.parquet");
+        assertThat(readTieredEvents()).hasSize(1);
+    }
+
+    @Test
+    void aHangingMergeDelaysNoRetentionAndDoesNotReviveExpiredChunks() {
+        holdMerge();
+
+        expireEvents();
+        world.runFor(INTERVAL.multipliedBy(5));
+        assertThat(getTotals().storedBytes()).isZero();
+        heldReplies.forEach(Runnable::run);
+        world.runFor(INTERVAL.multipliedBy(5));
+
+        assertThat(getTotals().storedBytes()).isZero();
+        assertThat(getChanges(0).changes()).noneMatch(change -> heldKeys.contains(change.objectKey()));
+    }
+
+    @Test
+    void aMergedChunkWhoseReplyIsLateIsNoOrphan() {
+        holdMerge();
+        String key = heldKeys.iterator().next();
+
+        world.runFor(ORPHAN_DELAY.multipliedBy(3));
+
+        assertThat(listChunkKeys()).contains(key);
+        heldReplies.forEach(Runnable::run);
+        world.runFor(INTERVAL.multipliedBy(5));
+        assertThat(replayChanges()).containsExactly(key);
+        assertThat(readTieredEvents()).hasSize(72);
+    }
+
+    private void holdMerge() {
+        tierCopyableChunks();
+        stalledKeys = key -> key.contains("compacted");
+        world.runFor(COMPACTION_AGE.plusMinutes(1));
+        assertThat(heldKeys).hasSize(1);
     }
 
     @Test

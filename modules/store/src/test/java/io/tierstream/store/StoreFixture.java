@@ -102,6 +102,10 @@ abstract class StoreFixture {
         return node.getServiceRegistry();
     }
 
+    ObjectStore createBucketClient() {
+        return bucket.createClient(node);
+    }
+
     /** Replaces the store by one that starts from the present wall clock. */
     void restartStore() {
         store.close();
@@ -125,7 +129,7 @@ abstract class StoreFixture {
     private final class OwnedBucket implements BucketAccess {
         @Override
         public ObjectStore openBucket(long ownerEpoch) {
-            return bucket.createClient(node);
+            return createBucketClient();
         }
 
         @Override

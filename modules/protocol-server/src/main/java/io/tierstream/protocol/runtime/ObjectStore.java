@@ -3,6 +3,7 @@ package io.tierstream.protocol.runtime;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 
 /**
@@ -13,6 +14,9 @@ import java.util.function.Predicate;
  */
 public interface ObjectStore {
     int MAX_DELETE_KEYS = 1000;
+
+    /** How often a waiting uploader calls {@link #chooseChunkKey} again. */
+    long KEY_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     /** Takes ownership of one reference to {@code content}, and leaves its indexes unchanged. */
     CompletableFuture<Void> putObject(String key, ByteBuf content);

@@ -129,12 +129,17 @@ public final class ContainerClient {
             var destination = new Route(owner, serviceSelector.apply(containerId));
             RequestChannel channel = getChannel(containerId, routes.selectRoute(destination));
             channel.setClusterId(view.clusterId());
-            sendOnChannel(channel, request, Math.min(timeoutNanos, MAX_ATTEMPT_TIMEOUT_NANOS), result -> {
-                if (result instanceof Failure failure && failure.code() == ErrorCode.TIMEOUT) {
-                    routes.reportSilence(destination);
-                }
-                handleResult(result);
-            }, this::handleResult);
+            sendOnChannel(
+                    channel,
+                    request,
+                    Math.min(timeoutNanos, MAX_ATTEMPT_TIMEOUT_NANOS),
+                    result -> {
+                        if (result instanceof Failure failure && failure.code() == ErrorCode.TIMEOUT) {
+                            routes.reportSilence(destination);
+                        }
+                        handleResult(result);
+                    },
+                    this::handleResult);
         }
 
         @Override

@@ -124,7 +124,8 @@ public final class ControllerClient {
                     routes.selectRoute(new Route(address, Service.CONTROLLER)),
                     route -> new RequestChannel(loop, route.address(), route.service()));
             channel.setClusterId(clusterId);
-            sendOnChannel(channel,
+            sendOnChannel(
+                    channel,
                     requestFactory.get(),
                     attemptTimeoutNanos,
                     result -> handleResponse(address, result),

@@ -90,7 +90,11 @@ abstract class RetryingCall {
             attemptsSinceUnlimited = 0;
         }
         RequestChannel.SentRequest sent = channel.sendRequest(
-                body, attemptTimeoutNanos, resultHandler, unlimited ? Long.MAX_VALUE : MIN_LATE_ANSWER_NANOS, result -> {
+                body,
+                attemptTimeoutNanos,
+                resultHandler,
+                unlimited ? Long.MAX_VALUE : MIN_LATE_ANSWER_NANOS,
+                result -> {
                     if (!isRetryable(result)) {
                         lateAnswerHandler.accept(result);
                     }

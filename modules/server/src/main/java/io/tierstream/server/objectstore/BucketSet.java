@@ -51,7 +51,8 @@ public final class BucketSet implements ObjectStore {
     public CompletableFuture<Void> putObject(String key, ByteBuf content) {
         return sendVerified(
                 content,
-                () -> detector.observeUpload(getBucketIndex(key), confirmUpload(key, getBucket(key).putObject(key, content))));
+                () -> detector.observeUpload(
+                        getBucketIndex(key), confirmUpload(key, getBucket(key).putObject(key, content))));
     }
 
     @Override

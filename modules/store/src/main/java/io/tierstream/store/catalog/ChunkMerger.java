@@ -97,8 +97,7 @@ final class ChunkMerger {
                 iterator.remove();
             }
             if (stream != null && sources.size() > 1) {
-                return updater.runExclusively(() -> mergeChunks(stream, group, sources))
-                        .thenApply(_ -> idleNanos / 4);
+                return mergeChunks(stream, group, sources).thenApply(_ -> idleNanos / 4);
             }
         }
         return CompletableFuture.completedFuture(idleNanos);
@@ -172,6 +171,7 @@ final class ChunkMerger {
         return retentionNanos == 0 ? ageNanos : Math.min(ageNanos, retentionNanos / RETENTION_DIVISOR);
     }
 
+    /** Only the commit is exclusive, so that a copy in a slow bucket delays no flush, compaction or retention. */
     private CompletableFuture<Void> mergeChunks(StoredStream stream, MergeGroup group, List<WaitingChunk> candidates) {
         BucketClient bucket = context.bucket();
         return Tasks.mapInParallel(candidates, this::readIfLive).thenCompose(results -> {
@@ -180,11 +180,22 @@ final class ChunkMerger {
                 return CompletableFuture.completedFuture(null);
             }
             String objectKey = createChunkKey(group);
+            updater.getPendingChunkKeys().add(objectKey);
             return bucket.runOnWorker(() -> planMerge(stream, objectKey, sources))
                     .thenCompose(plan -> bucket.sendRequest(
                                     () -> objectStore.composeObject(objectKey, plan.ranges, plan.footer))
-                            .thenCompose(_ -> updater.commitChanges(plan.changes)));
+                            .thenCompose(_ -> updater.runExclusively(() -> commitIfLive(sources, plan.changes))))
+                    .whenComplete((_, _) -> updater.getPendingChunkKeys().remove(objectKey));
         });
+    }
+
+    /** If a slice has expired during the copy, the merged chunk is an orphan. */
+    private CompletableFuture<Void> commitIfLive(List<Source> sources, IndexChanges changes) {
+        return Tasks.mapInParallel(
+                        sources, source -> context.bucket().awaitDelay(0).thenCompose(_ -> isLive(source.chunk)))
+                .thenCompose(results -> results.contains(false)
+                        ? CompletableFuture.completedFuture(null)
+                        : updater.commitChanges(changes));
     }
 
     private String createChunkKey(MergeGroup group) {

@@ -177,23 +177,30 @@ final class Compactor {
                                 sources.getFirst().streamId(),
                                 mergeSlices(streamName, sliceBytes, sources, contents))))
                 .thenCompose(chunk -> context.bucket()
-                        .writeObject(objectKey, chunk.content)
-                        .thenCompose(_ -> {
+                        .writeChunk(objectKey, chunk.content)
+                        .thenCompose(storedKey -> {
+                            List<SliceEntry> slices = chunk.slices.stream()
+                                    .map(entry -> new SliceEntry(
+                                            entry.streamId(),
+                                            entry.segmentId(),
+                                            entry.slice().withObjectKey(storedKey),
+                                            SliceEntry.FINAL))
+                                    .toList();
                             var changes = new IndexChanges();
                             sources.forEach(source -> changes.removeSlice(stream, source));
-                            chunk.slices.forEach(slice -> changes.addSlice(stream, slice));
+                            slices.forEach(slice -> changes.addSlice(stream, slice));
                             changes.editStream(stream).compactedUntilMicros = sources.stream()
                                     .mapToLong(source -> source.slice().lastAppendTimeMicros())
                                     .max()
                                     .orElseThrow();
-                            return updater.commitChanges(changes).thenRun(() -> offerForMerge(sources, chunk));
+                            return updater.commitChanges(changes).thenRun(() -> offerForMerge(sources, slices));
                         }));
     }
 
     /** The daily chunks of nearly idle streams are too few to be worth more object writes. */
-    private void offerForMerge(List<SliceEntry> sources, CompactedChunk chunk) {
+    private void offerForMerge(List<SliceEntry> sources, List<SliceEntry> slices) {
         if (sources.stream().mapToLong(SliceEntry::getCompactableBytes).sum() >= config.compactionBytes() / 2) {
-            context.getCatalogState().addFinalChunk(chunk.slices);
+            context.getCatalogState().addFinalChunk(slices);
         }
     }
 

@@ -116,7 +116,8 @@ public final class HistoryGenerator {
                 stream.stream(), List.of(), List.of(longSegment), 0, 0, totals, Long.MIN_VALUE, List.of(), false);
         return new Checkpoint(
                 List.of(new EncodedStream(Bytes.wrap(RecordCodec.encodeToArray(StreamSnapshot.class, longStream)), 0)),
-                new CatalogSnapshot(root, List.of(), List.of(), List.of(), 0, Long.MIN_VALUE, List.of(), "", List.of(), false),
+                new CatalogSnapshot(
+                        root, List.of(), List.of(), List.of(), 0, Long.MIN_VALUE, List.of(), "", List.of(), false),
                 List.of(),
                 original.groups(),
                 original.retention(),

@@ -12,6 +12,7 @@ import io.tierstream.store.state.StoreRecord.IndexUpdated;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -37,18 +38,25 @@ final class IndexUpdater {
     /** Not persistent: a pack is found to be sparse again whenever another of its pages is superseded. */
     private final Deque<String> sparsePackKeys = new ArrayDeque<>();
 
+    private final Set<String> pendingChunkKeys = new HashSet<>();
+
     private CompletableFuture<?> lastTask = CompletableFuture.completedFuture(null);
 
     IndexUpdater(CatalogContext context) {
         this.context = context;
     }
 
-    /** Runs {@code task} after all earlier ones. While it runs, no one else removes an entry or uploads for the index. */
+    /** Runs {@code task} after all earlier ones. While it runs, no one else removes an entry, or uploads for the index other than under {@link #getPendingChunkKeys}. */
     <T> CompletableFuture<T> runExclusively(Supplier<CompletableFuture<T>> task) {
         var finished = new CompletableFuture<Void>();
         CompletableFuture<?> previous = lastTask;
         lastTask = finished;
         return previous.thenCompose(_ -> task.get()).whenComplete((_, _) -> finished.complete(null));
+    }
+
+    /** Returns the chunks that are being written outside {@link #runExclusively}, for a later update. Their writer edits the set. */
+    Set<String> getPendingChunkKeys() {
+        return pendingChunkKeys;
     }
 
     /** Returns whether a pack is damaged, or enough entries are recent. More streams spread those over more pages. */

@@ -64,7 +64,9 @@ final class ManifestVerifier {
 
     /** Fails unless this owner may write a manifest. */
     CompletableFuture<Void> checkBeforeWrite() {
-        return verified ? checkIndexRoot() : claimer.claimIfPending().thenCompose(_ -> verifyManifests()).thenCompose(_ -> checkIndexRoot());
+        return verified
+                ? checkIndexRoot()
+                : claimer.claimIfPending().thenCompose(_ -> verifyManifests()).thenCompose(_ -> checkIndexRoot());
     }
 
     /** Fails unless all manifests are of this history. Returns their keys, in order. */

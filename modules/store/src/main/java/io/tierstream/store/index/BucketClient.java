@@ -8,7 +8,9 @@ import io.tierstream.protocol.rpc.Backoff;
 import io.tierstream.protocol.runtime.Completions;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.ObjectStore;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -49,6 +51,38 @@ public final class BucketClient {
     /** Every attempt writes the same bytes. After a failure, {@code key} must not be used again. */
     public CompletableFuture<Void> writeObject(String key, byte[] content) {
         return sendRequest(() -> objectStore.putObject(key, Unpooled.wrappedBuffer(content)));
+    }
+
+    /**
+     * Like {@link #writeObject}, but also sends the chunk to another bucket when its own turns out slow. Returns the key of the
+     * first write that succeeds. Any other object is an orphan.
+     */
+    public CompletableFuture<String> writeChunk(String key, byte[] content) {
+        var result = new CompletableFuture<String>();
+        writeWithNewKey(key, content, new HashSet<>(), result);
+        return result;
+    }
+
+    private void writeWithNewKey(
+            String key, byte[] content, Set<String> pendingKeys, CompletableFuture<String> result) {
+        if (closed || result.isDone()) {
+            return;
+        }
+        String chosenKey = objectStore.chooseChunkKey(key);
+        if (pendingKeys.add(chosenKey)) {
+            var _ = sendRequest(() -> result.isDone()
+                            ? CompletableFuture.<Void>completedFuture(null)
+                            : objectStore.putObject(chosenKey, Unpooled.wrappedBuffer(content)))
+                    .whenComplete((_, failure) -> {
+                        pendingKeys.remove(chosenKey);
+                        if (failure == null) {
+                            result.complete(chosenKey);
+                        } else if (pendingKeys.isEmpty() && chosenKey.equals(objectStore.chooseChunkKey(key))) {
+                            result.completeExceptionally(failure);
+                        }
+                    });
+        }
+        loop.schedule(ObjectStore.KEY_CHECK_INTERVAL_NANOS, () -> writeWithNewKey(key, content, pendingKeys, result));
     }
 
     /** Returns the keys that were not deleted. */

@@ -121,7 +121,10 @@ public final class BucketGuard implements BucketAccess {
         return refreshOwner()
                 .thenCompose(_ -> isUnused())
                 .thenCompose(unused -> unused
-                        ? BucketOwner.NONE.createNext(bucket, clusterId, false).thenCompose(_ -> refreshOwner()).thenAccept(_ -> {})
+                        ? BucketOwner.NONE
+                                .createNext(bucket, clusterId, false)
+                                .thenCompose(_ -> refreshOwner())
+                                .thenAccept(_ -> {})
                         : CompletableFuture.<Void>completedFuture(null))
                 .thenRun(() -> {
                     if (!ownerSeen) {
@@ -327,7 +330,9 @@ public final class BucketGuard implements BucketAccess {
 
         @Override
         public CompletableFuture<Void> composeObject(String key, List<ObjectRange> ranges, byte[] suffix) {
-            return checkUpload(key).thenCompose(_ -> bucket.composeObject(key, ranges, suffix)).thenCompose(_ -> confirmUpload(key));
+            return checkUpload(key)
+                    .thenCompose(_ -> bucket.composeObject(key, ranges, suffix))
+                    .thenCompose(_ -> confirmUpload(key));
         }
 
         @Override

@@ -141,7 +141,8 @@ public final class CatalogState implements IndexReader.Source {
                 maxArchivedSegmentId,
                 List.copyOf(incarnations.getAll()),
                 incarnations.getVerifiedManifestKey(),
-                changeLogs, bucketClaimPending);
+                changeLogs,
+                bucketClaimPending);
     }
 
     void restoreSnapshot(CatalogSnapshot snapshot) {

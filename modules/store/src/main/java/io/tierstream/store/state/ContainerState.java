@@ -440,10 +440,14 @@ public final class ContainerState {
         Map<String, Integer> streamCountByChunk = new HashMap<>();
         for (SegmentSlice tiered : slices) {
             slicesByChunk
-                    .computeIfAbsent(new StreamChunk(getSegment(tiered.segmentId()).getStoredStream(), tiered.slice().objectKey()), chunk -> {
-                        streamCountByChunk.merge(chunk.objectKey, 1, Integer::sum);
-                        return new ArrayList<>(1);
-                    })
+                    .computeIfAbsent(
+                            new StreamChunk(
+                                    getSegment(tiered.segmentId()).getStoredStream(),
+                                    tiered.slice().objectKey()),
+                            chunk -> {
+                                streamCountByChunk.merge(chunk.objectKey, 1, Integer::sum);
+                                return new ArrayList<>(1);
+                            })
                     .add(tiered);
         }
         catalog.countWindow();
@@ -451,7 +455,8 @@ public final class ContainerState {
         slicesByChunk.forEach((chunk, streamSlices) -> addStreamSlices(
                 chunk.stream,
                 streamSlices,
-                streamCountByChunk.getOrDefault(chunk.objectKey, 0) > 1 || chunk.objectKey.startsWith(ChunkMetadata.SHARED_PREFIX)));
+                streamCountByChunk.getOrDefault(chunk.objectKey, 0) > 1
+                        || chunk.objectKey.startsWith(ChunkMetadata.SHARED_PREFIX)));
     }
 
     private void addStreamSlices(StoredStream stream, List<SegmentSlice> streamSlices, boolean sharedChunk) {

@@ -192,7 +192,7 @@ public sealed interface StoreRecord {
             @Since(2) List<Incarnations.Incarnation> incarnations,
             @Since(2) String verifiedManifestKey,
             @Since(2) @Nullable List<ChunkChangeLog.StreamLog> changeLogs,
- @Since(3) boolean bucketClaimPending) {}
+            @Since(3) boolean bucketClaimPending) {}
 
     /** A {@link StreamSnapshot} that was encoded {@code ageMillis} before its checkpoint, and has not changed since. */
     record EncodedStream(Bytes snapshot, long ageMillis) {}

@@ -77,8 +77,7 @@ final class ChunkEncoder {
                 .computeIfAbsent(slices.objectKey, _ -> new LongArrayList())
                 .add((long) segmentId));
         List<Chunk> chunks = new ArrayList<>();
-        segmentIdsByObject.forEach(
-                (objectKey, segmentIds) -> encodeParts(allocator, objectKey, segmentIds, chunks));
+        segmentIdsByObject.forEach((objectKey, segmentIds) -> encodeParts(allocator, objectKey, segmentIds, chunks));
         entries.forEach(ByteBufUtil::ensureAccessible); // The inputs read views, which do not detect a release.
         return chunks;
     }

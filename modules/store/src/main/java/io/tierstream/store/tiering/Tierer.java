@@ -128,9 +128,11 @@ public final class Tierer {
     }
 
     private long getWindowBytes() {
-        return Math.min(MAX_WINDOW_BYTES, compressible
-                ? context.budget().getCompressibleWindowBytes()
-                : context.budget().getWindowBytes());
+        return Math.min(
+                MAX_WINDOW_BYTES,
+                compressible
+                        ? context.budget().getCompressibleWindowBytes()
+                        : context.budget().getWindowBytes());
     }
 
     private long scaleLimit(long limit) {

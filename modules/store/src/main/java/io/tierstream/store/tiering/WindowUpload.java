@@ -3,6 +3,7 @@ package io.tierstream.store.tiering;
 import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.rpc.Backoff;
 import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.protocol.runtime.ObjectStore;
 import io.tierstream.protocol.runtime.Timer;
 import io.tierstream.store.log.ContainerContext;
 import io.tierstream.store.log.EntryLoader;
@@ -26,8 +27,6 @@ final class WindowUpload {
     private static final int READ_BYTES = 4 << 20;
     private static final long INITIAL_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
-
-    private static final long KEY_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private final ContainerContext context;
     private final EntryLoader loader;
@@ -156,7 +155,7 @@ final class WindowUpload {
                 startPut(chunk);
             }
         }
-        keyTimer = context.loop().schedule(KEY_CHECK_INTERVAL_NANOS, this::startPutsWithNewKeys);
+        keyTimer = context.loop().schedule(ObjectStore.KEY_CHECK_INTERVAL_NANOS, this::startPutsWithNewKeys);
     }
 
     private void cancelKeyTimer() {

@@ -26,9 +26,9 @@ final class StubService implements ConnectionHandler {
         process = world.startProcess(host);
         loop = process.createEventLoop();
         process.getServiceRegistry().register(service, loop, connection -> {
- connectionCount++;
- return this;
-});
+            connectionCount++;
+            return this;
+        });
     }
 
     @Override
@@ -43,8 +43,8 @@ final class StubService implements ConnectionHandler {
 
     @Override
     public void onClosed(Connection connection) {
- connectionCount--;
-}
+        connectionCount--;
+    }
 
     void setResponder(UnaryOperator<Message> responder) {
         this.responder = responder;
@@ -63,8 +63,8 @@ final class StubService implements ConnectionHandler {
     }
 
     int getConnectionCount() {
- return connectionCount;
-}
+        return connectionCount;
+    }
 
     int getRequestCount() {
         return requestCount;
