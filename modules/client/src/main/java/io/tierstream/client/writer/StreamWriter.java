@@ -64,6 +64,8 @@ public final class StreamWriter {
     private final Deque<FlushRequest> flushRequests = new ArrayDeque<>(1);
     private final CompletableFuture<TierstreamException> termination = new CompletableFuture<>();
     private final AtomicLong releasedBytes = new AtomicLong();
+    private final Lookup controllerLookup = new Lookup();
+    private final Lookup containerLookup = new Lookup();
     private final Runnable releaseTask = this::notifyReleaseListener;
     private Runnable releaseListener = () -> {};
     private boolean releaseTaskQueued;
@@ -76,7 +78,6 @@ public final class StreamWriter {
     private long pendingEventCount;
     private volatile long duplicateCount;
     private @Nullable Timer deliveryTimer;
-    private boolean lookupRunning;
     private boolean layoutRequested;
     private @Nullable TierstreamException failure;
 
@@ -296,7 +297,7 @@ public final class StreamWriter {
         }
         if (!queue.isSuperseded()) {
             queue.onRefused(new Failure(ErrorCode.SEGMENT_SEALED, "the container did not name the successors"));
-            startLookup(this::fetchLatestSegments);
+            controllerLookup.startLookup(this::fetchLatestSegments);
         }
     }
 
@@ -387,35 +388,40 @@ public final class StreamWriter {
 
     /**
      * Asks for the successors of a superseded segment that still holds events, which happens when a merge reveals one of
-     * its descendants before the others. Its container knows them, so this needs no controller.
+     * its descendants before the others. It asks both the container, which needs the read right and perhaps the bucket, and
+     * the controller, so that the writer depends on neither alone.
      */
     private void findMissingSuccessors() {
         queues.values().stream()
                 .filter(SegmentQueue::isSuperseded)
                 .map(SegmentQueue::getSegment)
                 .findFirst()
-                .ifPresent(segment -> startLookup(() -> fetchSuccessors(segment)));
+                .ifPresent(segment -> {
+                    containerLookup.startLookup(() -> fetchSuccessors(segment));
+                    controllerLookup.startLookup(this::fetchLatestSegments);
+                });
     }
 
     private CompletableFuture<List<SegmentInfo>> fetchSuccessors(SegmentInfo segment) {
         var request = new GetSegmentTails(List.of(segment.segmentId()));
         return cluster.callContainer(segment.containerId(), request, SegmentTails.class)
                 .thenApply(result -> result.tails().get(0).successors())
-                .exceptionallyCompose(error -> Failures.unwrapError(error).getCode() == ErrorCode.DATA_EXPIRED
-                        ? fetchLatestSegments()
-                        : CompletableFuture.failedFuture(error));
+                .exceptionally(error -> List.of());
     }
 
     private CompletableFuture<List<SegmentInfo>> fetchLatestSegments() {
         return cluster.fetchLayout(stream, false).thenApply(Layout::segments);
     }
 
-    /** Runs at most one lookup at a time, and leaves a delay after one that taught nothing. */
-    private void startLookup(Supplier<CompletableFuture<List<SegmentInfo>>> lookup) {
-        if (lookupRunning) {
+    /** Runs at most one lookup at a time at one source, and leaves a delay after one that taught nothing. */
+    private final class Lookup {
+    private boolean running;
+
+    void startLookup(Supplier<CompletableFuture<List<SegmentInfo>>> lookup) {
+        if (running) {
             return;
         }
-        lookupRunning = true;
+        running = true;
         Futures.handleOutcome(loop, lookup.get(), this::finishLookup, error -> {
             if (error.isRetryable()) {
                 finishLookup(List.of());
@@ -429,9 +435,10 @@ public final class StreamWriter {
         SegmentMap previousSegments = segments;
         learnSegments(learned);
         loop.schedule(segments == previousSegments ? LOOKUP_RETRY_DELAY_NANOS : 0, () -> {
-            lookupRunning = false;
+            running = false;
             findMissingSuccessors();
         });
+    }
     }
 
     private void checkDeliveryTimeout() {

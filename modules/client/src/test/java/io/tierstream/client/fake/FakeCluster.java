@@ -82,6 +82,10 @@ public final class FakeCluster {
     public AppendTimes resultTimes = AppendTimes.ZERO;
     public boolean hasQuorum = true;
     public boolean refusalsNameSuccessors = true;
+
+    /** If set, the answer to every request for tails. A retryable one stands for an unreachable bucket. */
+    public Message tailsRefusal;
+
     public boolean repeatsPreviousBlock;
     public Routing routing = Routing.ORDERED;
     public long startTimeMicros = Long.MIN_VALUE;

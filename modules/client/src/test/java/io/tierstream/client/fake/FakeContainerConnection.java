@@ -202,7 +202,9 @@ final class FakeContainerConnection implements ConnectionHandler {
             }
             body = new GetSegmentTails(afterTime.segmentIds());
         }
-        if (body instanceof GetSegmentTails getTails) {
+        if (body instanceof GetSegmentTails && cluster.tailsRefusal != null) {
+            result = cluster.tailsRefusal;
+        } else if (body instanceof GetSegmentTails getTails) {
             List<FakeSegment> segments =
                     getTails.segmentIds().stream().map(cluster::getSegment).toList();
             if (cluster.silentContainerIds.contains(containerId)

@@ -1,5 +1,8 @@
 package io.tierstream.client.writer;
 
+import io.tierstream.protocol.message.Message.Failure;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.client.WriterOptions;
@@ -96,6 +99,24 @@ class ExactlyOnceTest {
         awaitExactlyOnce(writer);
 
         assertThat(initial.get(1).batches).isEmpty();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"PERMISSION_DENIED", "UNAVAILABLE"})
+    void findsTheSuccessorsOfAPartlySupersededSegmentWithoutItsContainer(ErrorCode refusalCode) {
+        List<FakeSegment> initial = cluster.createStream("g");
+        RecordingWriter writer = fixture.openWriter(WriterOptions.DEFAULT);
+        List<FakeSegment> halves = cluster.scaleSegments(List.of(initial.get(1)), "p");
+        cluster.scaleSegments(List.of(initial.get(0), halves.get(0)));
+        cluster.tailsRefusal = new Failure(refusalCode, "no read right, or no bucket");
+        writer.appendKeys("a");
+        awaitExactlyOnce(writer);
+
+        writer.appendKeys("z", "h", "z");
+        fixture.runForMillis(1000);
+
+        assertThat(writer.acknowledged).hasSize(4);
+        awaitExactlyOnce(writer);
     }
 
     @Test
