@@ -212,6 +212,16 @@ class AccessMatrixTest {
     }
 
     @Test
+    void forwardsTheRequestOfANodeWithoutAToken() {
+        EventLoop node = createLoop(new SecurityDirectory(secured.authority.getNodeDirectory(SecuredCluster.HOST))
+                .createTls(ClientAuth.REQUIRE));
+        Service forwarded = getService(Service.Kind.FORWARDED_CONTROLLER);
+
+        assertThat(sendMessage(node, secured.cluster.getPort(1), forwarded, new Request(1, new GetView())).join())
+                .isInstanceOf(ControllerMessage.View.class);
+    }
+
+    @Test
     void refusesAForgedOrForeignSlice() {
         try (EventWriter writer = secured.connectAdmin().createWriter(STREAM, WriterOptions.DEFAULT)) {
             writer.append(new byte[] {1}, new byte[] {2});

@@ -50,9 +50,8 @@ final class ConnectionAuthenticator implements ConnectionHandler {
             return;
         }
         cancelTimeout();
-        // The destination checks a forwarded token. Without one, it would take the connection for this node's own.
-        boolean hasToken = message instanceof Authenticate;
-        if (service.kind().isForwarded() ? hasToken : connection.isFromNode() && !hasToken) {
+        // The destination checks a forwarded token. Without one it sees a node, so only a node may omit it.
+        if (message instanceof Authenticate ? service.kind().isForwarded() : connection.isFromNode()) {
             delegate = acceptor.apply(connection);
             delegate.onMessage(connection, message);
             return;
