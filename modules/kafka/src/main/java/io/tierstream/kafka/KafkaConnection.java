@@ -284,13 +284,18 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
     /** The records of {@code request} are views of {@code frame}. */
     private CompletableFuture<@Nullable ApiMessage> startProduce(ProduceRequestData request, ByteBuf frame) {
         var produce = createProduceRequests();
+        ChangeGuard guard = createGuard();
         CompletableFuture<List<CompletableFuture<Layout>>> layouts = produce.admitRequest(request);
         if (layouts.isDone()) {
+            ProduceRequests.checkProducer(request, guard);
             return produce.appendRecords(request, layouts.join());
         }
         awaitingAdmission = true;
         frameBytes += frame.retain().readableBytes();
-        return layouts.thenApply(results -> produce.appendRecords(request, results))
+        return layouts.thenApply(results -> {
+                    ProduceRequests.checkProducer(request, guard);
+                    return produce.appendRecords(request, results);
+                })
                 .whenComplete((_, error) -> {
                     releaseFrame(frame);
                     awaitingAdmission = false;

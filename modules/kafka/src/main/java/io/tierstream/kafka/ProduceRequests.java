@@ -1,5 +1,7 @@
 package io.tierstream.kafka;
 
+import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.rpc.ChangeGuard;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -156,6 +158,27 @@ record ProduceRequests(Backend backend, ProducePipeline pipeline, Runnable unava
                             .forEach(topic -> topic.partitionResponses().forEach(ProduceRequests::throwError));
                     return null;
                 });
+    }
+
+    /**
+     * Throws, which closes the connection, if the producer may have timed out and sent later records through another node.
+     * Sequences keep an idempotent batch in order, and a producer with {@code acks=0} does not send its records again.
+     */
+    static void checkProducer(ProduceRequestData request, ChangeGuard guard) {
+        try {
+            guard.checkCaller();
+        } catch (TierstreamException refusal) {
+            if (request.acks() != 0 && !isIdempotent(request)) {
+                throw refusal;
+            }
+        }
+    }
+
+    private static boolean isIdempotent(ProduceRequestData request) {
+        return request.topicData().stream()
+                .flatMap(topic -> topic.partitionData().stream())
+                .map(partition -> partition.records() instanceof MemoryRecords records ? records.firstBatch() : null)
+                .allMatch(batch -> batch != null && batch.hasProducerId());
     }
 
     /** Returns the topic under which the memory of the whole request is counted. */

@@ -1,5 +1,13 @@
 package io.tierstream.kafka;
 
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
+import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import org.junit.jupiter.params.provider.ValueSource;
 import static io.tierstream.kafka.SimulatedListeners.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -91,6 +99,28 @@ class AbandonedKafkaRequestTest {
         listeners.world.runFor(Duration.ofSeconds(2));
         assertThat(describeState()).isEqualTo(initialState);
         assertThat(exchangeRequest(request)).containsExactly(Errors.NONE);
+    }
+
+    /** The producer has repeated the record elsewhere, and gone on to later ones. */
+    @ParameterizedTest
+    @ValueSource(shorts = {-1, 0, 1})
+    void appendsARecordThatWaitedThroughAPauseOnlyIfItsProducerExpectsNoAnswer(short acks) {
+        var records = MemoryRecords.withRecords(Compression.NONE, new SimpleRecord("7".getBytes(UTF_8)));
+        var request = new ProduceRequestData().setAcks(acks);
+        request.topicData()
+                .add(new TopicProduceData()
+                        .setName(TOPIC)
+                        .setPartitionData(List.of(new PartitionProduceData().setRecords(records))));
+        listeners.processes.getFirst().pause();
+        listeners.world.runFor(Duration.ofSeconds(3));
+        listeners.processes.getFirst().resume();
+
+        EmbeddedChannel channel = sendRequest(request);
+        listeners.world.runFor(Duration.ofSeconds(2));
+
+        assertThat(listeners.readValues()).hasSize(acks == 0 ? 1 : 0);
+        assertThat(channel.isOpen()).isEqualTo(acks == 0);
+        channel.finishAndReleaseAll();
     }
 
     private List<Object> describeState() {
