@@ -1,5 +1,7 @@
 package io.tierstream.store;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.protocol.message.SegmentMessage.ActivateSegment;
@@ -112,6 +114,79 @@ class DeduplicationTest extends StoreFixture {
 
         assertThat(restarted.getDuplicateCount()).isEqualTo(2);
         assertThat(readEvents(ROOT)).containsExactly("a:1", "b:2", "a:3");
+    }
+
+    @Test
+    void laterSessionSupersedesOnlyWithANewEvent() {
+        TestConnection live = connect().openWriter(new WriterSession("gateway", 1, true));
+        live.append(ROOT, "a:1", "b:2");
+        TestConnection later = connect().openWriter(new WriterSession("gateway", 2, true));
+
+        assertThat(later.sendBatch(ROOT, 1, 0, 0, "a:1")).isNull();
+        assertThat(later.sendBatch(ROOT, 1, 2, 0, "b:9")).isEqualTo(ErrorCode.OUT_OF_ORDER);
+        assertThat(later.sendBatch(ROOT, 1, 1, 0, "b:2")).isNull();
+        assertThat(live.append(ROOT, "a:3")).isNull();
+        assertThat(later.sendBatch(ROOT, 1, 2, 0, "a:3", "a:4")).isNull();
+        assertThat(later.sendBatch(ROOT, 1, 3, 0, "a:5")).isNull();
+
+        assertThat(live.append(ROOT, "a:6")).isEqualTo(ErrorCode.SESSION_SUPERSEDED);
+        assertThat(later.getDuplicateCount()).isEqualTo(3);
+        assertThat(readEvents(ROOT)).containsExactly("a:1", "b:2", "a:3", "a:4", "a:5");
+    }
+
+    @Test
+    void refusedBatchSupersedesNoSession() {
+        scale(List.of(ROOT), LEFT, RIGHT);
+        TestConnection live = connect().openWriter(SESSION);
+        live.append(LEFT.segmentId(), "a:1");
+        TestConnection later = connect().openWriter(new WriterSession("gateway", 2, false));
+        int ageSeconds = (int) Limits.DEDUPLICATION_WINDOW.toSeconds();
+
+        assertThat(later.sendBatch(LEFT.segmentId(), 1, 1, 0, "a:1")).isEqualTo(ErrorCode.OUT_OF_ORDER);
+        assertThat(later.sendBatch(LEFT.segmentId(), 2, 0, ageSeconds, "a:1")).isEqualTo(ErrorCode.BATCH_EXPIRED);
+        assertThat(later.append(LEFT.segmentId(), "z:1")).isEqualTo(ErrorCode.INVALID_ARGUMENT);
+        assertThat(later.sendBatch(RIGHT.segmentId(), 4, 1, 0, "z:1")).isEqualTo(ErrorCode.OUT_OF_ORDER);
+
+        assertThat(live.append(LEFT.segmentId(), "a:2")).isNull();
+        assertThat(live.append(RIGHT.segmentId(), "z:3")).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void countsTheDuplicatesOfARetryAfterAHandoffOrACheckpoint(boolean split) {
+        var session = new WriterSession("gateway", 2, true);
+        connect().openWriter(new WriterSession("gateway", 1, true)).append(ROOT, "a:1", "b:2");
+        connect().openWriter(session).append(ROOT, "a:1", "b:2", "a:3");
+        if (split) {
+            scale(List.of(ROOT), LEFT, RIGHT);
+        } else {
+            journal.requestTruncation(1);
+            world.runFor(Duration.ofSeconds(1));
+            startNextEpoch();
+            assertThat(journal.truncationIndex).isPositive();
+        }
+        TestConnection retry = connect().openWriter(session);
+
+        assertThat(retry.append(split ? LEFT.segmentId() : ROOT, "a:1", "b:2", "a:3")).isNull();
+        assertThat(retry.getDuplicateCount()).isEqualTo(2);
+    }
+
+    @Test
+    void keepsNoEntryOfASessionWhoseSequencesTheNextOneDidNotResend() {
+        for (int epoch = 1; epoch < 20; epoch++) {
+            connect().openWriter(new WriterSession("gateway", epoch, true)).append(ROOT, "a:" + epoch);
+        }
+
+        assertThat(seal(ROOT, LEFT, RIGHT).writerEntries()).hasSize(1);
+    }
+
+    @Test
+    void keepsTwoEntriesOfSessionsThatEachResend() {
+        for (int epoch = 1; epoch < 20; epoch++) {
+            connect().openWriter(new WriterSession("gateway", epoch, true)).append(ROOT, "a:0", "k" + epoch + ":" + epoch);
+        }
+
+        assertThat(seal(ROOT, LEFT, RIGHT).writerEntries()).hasSizeLessThanOrEqualTo(2);
     }
 
     @Test

@@ -289,8 +289,10 @@ public final class AppendService {
                 return;
             }
             writer = segment.getWriter(session);
+        } else if (writer.getEpoch() > session.getSession().epoch() && !writer.hasEntries()) {
+            writer.resetSession(session.getSession()); // The later session's batches were all refused.
         }
-        Failure failure = checkBatch(segment, writer, session.getSession(), batches, index);
+        Failure failure = checkBatch(segment, writer, handle, batches, index);
         if (failure != null) {
             connection.refuseBatch(failure, List.of());
             return;
@@ -309,12 +311,25 @@ public final class AppendService {
         if (delayNanos != AppendThrottle.NOT_PACED) {
             connection.paceBatch(delayNanos);
         }
-        writer.recordBatch(AppendBatch.getAttempt(batches, index), AppendBatch.getCounter(batches, index));
-        if (writer.mayHaveStored(AppendBatch.getSequence(batches, index, 0))) {
+        int attempt = AppendBatch.getAttempt(batches, index);
+        int counter = AppendBatch.getCounter(batches, index);
+        int eventCount = AppendBatch.getEventCount(batches, index);
+        if (session.getSession().epoch() > writer.getEpoch()) {
+            // Only a new event supersedes. A request that its client has abandoned and repeated has none.
+            if (isStored(new AcceptedBatch(session, segment, writer, batches, index))) {
+                handle.recordDuplicateBatch(segmentId, attempt, counter);
+                connection.acceptBatch(eventCount);
+                return;
+            }
+            writer.selectSession(session.getSession());
+            addedRange = scanner.findAddedRange(writer, segment.getRouting(), batches, recordsIndex, endIndex);
+        }
+        writer.recordBatch(attempt, counter);
+        long firstSequence = AppendBatch.getSequence(batches, index, 0);
+        if (writer.mayHaveStored(firstSequence)) {
             connection.acceptBatch(appendNewEvents(new AcceptedBatch(session, segment, writer, batches, index)));
             return;
         }
-        int eventCount = AppendBatch.getEventCount(batches, index);
         long lastSequence = AppendBatch.getSequence(batches, index, eventCount - 1);
         appendEvents(
                 session,
@@ -328,20 +343,27 @@ public final class AppendService {
                         eventCount,
                         lastSequence),
                 source);
+        if (counter == 0) {
+            writer.absorbEntriesBefore(firstSequence); // An attempt starts at the oldest unacknowledged event.
+        }
         connection.acceptBatch(0);
         trainer.recordBatch(
                 connection.getConnection(), handle, segment.getStream().streamId(), batches, index, nowNanos);
     }
 
     private @Nullable Failure checkBatch(
-            Segment segment, SegmentWriter writer, WriterSession session, ByteBuf batches, int index) {
-        if (!writer.selectSession(session)) {
+            Segment segment, SegmentWriter writer, WriterHandle handle, ByteBuf batches, int index) {
+        WriterSession session = handle.logged.getSession();
+        if (session.epoch() < writer.getEpoch()) {
             return new Failure(
                     ErrorCode.SESSION_SUPERSEDED,
                     "writerId=%s was opened again after session epoch=%d"
                             .formatted(session.writerId(), session.epoch()));
         }
-        if (!writer.isNextBatch(AppendBatch.getAttempt(batches, index), AppendBatch.getCounter(batches, index))) {
+        boolean latest = session.epoch() == writer.getEpoch();
+        int attempt = AppendBatch.getAttempt(batches, index);
+        int counter = AppendBatch.getCounter(batches, index);
+        if (!(latest ? writer.isNextBatch(attempt, counter) : handle.isNextBatch(segment.getId(), attempt, counter))) {
             return OUT_OF_ORDER;
         }
         int ageSeconds = AppendBatch.getAgeSeconds(batches, index);
@@ -351,7 +373,7 @@ public final class AppendService {
                     "ageSeconds=%d exceeds the deduplication limit of %d; the events may or may not be stored"
                             .formatted(ageSeconds, MAX_BATCH_AGE_SECONDS));
         }
-        if (writer.isStampExpired(AppendBatch.getStamp(batches, index))) {
+        if (latest && writer.isStampExpired(AppendBatch.getStamp(batches, index))) {
             return new Failure(
                     ErrorCode.BATCH_EXPIRED,
                     "the batch was first sent more than windowSeconds=%d ago by the store's clock; the events may or may not be stored"
@@ -371,6 +393,23 @@ public final class AppendService {
                     ageSeconds);
         }
         return null;
+    }
+
+    /** Returns whether earlier sessions have stored every event of a batch whose session the segment does not know. */
+    private boolean isStored(AcceptedBatch batch) {
+        if (!batch.session.getSession().callerSequences() || !batch.writer.getSession().callerSequences()) {
+            return false;
+        }
+        int recordIndex = AppendBatch.getRecordsIndex(batch.buffer, batch.index);
+        for (int eventIndex = 0; eventIndex < AppendBatch.getEventCount(batch.buffer, batch.index); eventIndex++) {
+            scanner.loadKey(batch.segment.getRouting(), batch.buffer, recordIndex);
+            long sequence = AppendBatch.getSequence(batch.buffer, batch.index, eventIndex);
+            if (batch.writer.findStoringSession(sequence, scanner) == StoredBy.NONE) {
+                return false;
+            }
+            recordIndex += EventRecord.getLength(batch.buffer, recordIndex);
+        }
+        return true;
     }
 
     /** Admits a batch of a client that cannot be paced. It counts against the paced rate, and is refused beyond it. */

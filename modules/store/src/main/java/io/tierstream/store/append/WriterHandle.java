@@ -1,5 +1,7 @@
 package io.tierstream.store.append;
 
+import java.util.HashMap;
+import java.util.Map;
 import io.tierstream.protocol.model.WriterSession;
 import io.tierstream.store.log.LoggedSession;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +21,26 @@ final class WriterHandle {
     /** The time of the last dictionary that was offered to the writer. */
     long offerTimeMicros;
 
+    /** By segment id, the last batch of this session while it has sent only duplicates, and so has superseded none. */
+    private @Nullable Map<Long, BatchPosition> duplicateBatches;
+
+    private record BatchPosition(int attempt, int counter) {}
+
     WriterHandle(WriterSession session) {
         this.logged = new LoggedSession(session);
+    }
+
+    /** Returns whether a batch starts an attempt, or follows the last one of {@link #recordDuplicateBatch}. */
+    boolean isNextBatch(long segmentId, int attempt, int counter) {
+        return counter == 0
+                || (duplicateBatches != null
+                        && new BatchPosition(attempt, counter - 1).equals(duplicateBatches.get(segmentId)));
+    }
+
+    void recordDuplicateBatch(long segmentId, int attempt, int counter) {
+        if (duplicateBatches == null) {
+            duplicateBatches = new HashMap<>();
+        }
+        duplicateBatches.put(segmentId, new BatchPosition(attempt, counter));
     }
 }

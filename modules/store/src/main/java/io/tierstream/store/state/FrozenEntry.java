@@ -1,5 +1,6 @@
 package io.tierstream.store.state;
 
+import java.util.function.BiPredicate;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.WriterEntry;
 import io.tierstream.protocol.model.WriterSession;
@@ -33,10 +34,15 @@ record FrozenEntry(WriterSession session, KeyRange range, long lastSequence, lon
                 && range.encloses(other.range);
     }
 
+    /** An entry of another session is not redundant even if covered, since it tells which duplicates to count. */
+    boolean coversInSession(FrozenEntry other) {
+        return session.epoch() == other.session.epoch() && covers(other);
+    }
+
     /** Adds this entry unless one of {@code entries} covers it, and removes those that it covers. */
-    void addUncovered(List<FrozenEntry> entries) {
-        if (entries.stream().noneMatch(entry -> entry.covers(this))) {
-            entries.removeIf(this::covers);
+    void addUncovered(List<FrozenEntry> entries, BiPredicate<FrozenEntry, FrozenEntry> coverage) {
+        if (entries.stream().noneMatch(entry -> coverage.test(entry, this))) {
+            entries.removeIf(entry -> coverage.test(this, entry));
             entries.add(this);
         }
     }

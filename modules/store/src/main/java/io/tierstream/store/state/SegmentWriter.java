@@ -56,11 +56,24 @@ public final class SegmentWriter {
     /** Makes {@code candidate} the latest session, unless a later one is known. Returns whether it now is. */
     public boolean selectSession(WriterSession candidate) {
         if (candidate.epoch() > getEpoch()) {
-            List<FrozenEntry> entries = listEntries();
+            if (hasFlag(FROZEN_ENTRIES)) {
+                absorbEntries(_ -> hasFlag(APPENDED));
+            }
+            List<FrozenEntry> entries = new ArrayList<>();
+            listEntries().forEach(entry -> entry.addUncovered(entries, FrozenEntry::covers));
             resetSession(candidate);
             setFrozenEntries(entries);
         }
         return candidate.epoch() == getEpoch();
+    }
+
+    public boolean hasEntries() {
+        return hasFlag(INLINE_RANGE | LONG_RANGE | FROZEN_ENTRIES);
+    }
+
+    /** Returns the epoch of the latest session. */
+    public long getEpoch() {
+        return hasFlag(ANONYMOUS) ? 0 : WriterSlots.getLong(slots, slotIndex + EPOCH);
     }
 
     /** Makes {@code session} the latest one, and forgets all entries. */
@@ -110,6 +123,13 @@ public final class SegmentWriter {
     public void recordBatch(int attempt, int counter) {
         setInt(ATTEMPT, attempt);
         setInt(NEXT_COUNTER, counter + 1);
+    }
+
+    /** Absorbs the entries of earlier sessions that end before {@code sequence}, the oldest that the writer may send again. */
+    public void absorbEntriesBefore(long sequence) {
+        if (hasFlag(FROZEN_ENTRIES) && hasFlag(APPENDED)) {
+            absorbEntries(entry -> entry.lastSequence() < sequence);
+        }
     }
 
     /** Returns whether an entry that could have recognized events with {@code stamp} may have expired. */
@@ -198,7 +218,7 @@ public final class SegmentWriter {
                 getShard().scheduleExpiry(getOwnExpiryMillis());
             }
             if (hasFlag(FROZEN_ENTRIES)) {
-                // The entries of earlier sessions with caller sequences remain for now, to count a resend's duplicates.
+                // The entries of earlier sessions with caller sequences remain, to count the duplicates of a resend.
                 absorbEntries(entry -> entry.session().epoch() == getEpoch()
                         || !entry.session().callerSequences());
             }
@@ -215,12 +235,12 @@ public final class SegmentWriter {
             recordStamp(entry.stamp());
         } else {
             List<FrozenEntry> entries = new ArrayList<>(getOverflow().frozenEntries());
-            entry.addUncovered(entries);
+            entry.addUncovered(entries, FrozenEntry::coversInSession);
             setFrozenEntries(entries);
         }
     }
 
-    /** Returns the entries that no other covers. */
+    /** Returns the entries that no other of their session covers. */
     List<FrozenEntry> listEntries() {
         KeyRange range = getOwnRange();
         List<FrozenEntry> frozenEntries =
@@ -233,7 +253,7 @@ public final class SegmentWriter {
             return List.of(ownEntry);
         }
         List<FrozenEntry> entries = new ArrayList<>(frozenEntries);
-        ownEntry.addUncovered(entries);
+        ownEntry.addUncovered(entries, FrozenEntry::coversInSession);
         return entries;
     }
 
@@ -241,7 +261,8 @@ public final class SegmentWriter {
     long expireEntries(long nowMillis) {
         long nextMillis = Long.MAX_VALUE;
         if (hasFlag(FROZEN_ENTRIES)) {
-            absorbEntries(_ -> hasFlag(APPENDED));
+            WriterSession session = getSession();
+            absorbEntries(entry -> hasFlag(APPENDED) && (entry.session().epoch() == session.epoch() || !entry.appliesTo(session)));
             List<FrozenEntry> remainingEntries = new ArrayList<>();
             for (FrozenEntry entry : getOverflow().frozenEntries()) {
                 if (entry.getExpiryMillis() >= nowMillis) {
@@ -331,10 +352,6 @@ public final class SegmentWriter {
 
     private WriterShard getShard() {
         return Objects.requireNonNull(shard);
-    }
-
-    private long getEpoch() {
-        return hasFlag(ANONYMOUS) ? 0 : WriterSlots.getLong(slots, slotIndex + EPOCH);
     }
 
     private int getOwnStamp() {
