@@ -1,7 +1,5 @@
 package io.tierstream.kafka;
 
-import io.tierstream.protocol.model.TierstreamException;
-import io.tierstream.protocol.rpc.ChangeGuard;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -18,7 +16,9 @@ import io.tierstream.protocol.message.PartitionMessage.PartitionResult;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.model.WriterSession;
+import io.tierstream.protocol.rpc.ChangeGuard;
 import io.tierstream.protocol.runtime.Completions;
 import java.util.ArrayList;
 import java.util.Iterator;

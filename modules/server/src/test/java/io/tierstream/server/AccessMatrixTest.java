@@ -72,7 +72,8 @@ class AccessMatrixTest {
     private static final String STREAM = "private.events";
 
     /** What any valid token may send, since it names no stream. */
-    private static final Set<String> ANY_TOKEN = Set.of("ExpectCluster", "GetView", "ListStreams", "Unsubscribe");
+    private static final Set<String> ANY_TOKEN =
+            Set.of("ExpectCluster", "GetView", "GetClusterTime", "ListStreams", "Unsubscribe");
 
     private static final Set<String> ANY_READER =
             Set.of("GrantCredit", "LimitOverdraft", "ReportProgress", "MemberHeartbeat");
@@ -217,7 +218,8 @@ class AccessMatrixTest {
                 .createTls(ClientAuth.REQUIRE));
         Service forwarded = getService(Service.Kind.FORWARDED_CONTROLLER);
 
-        assertThat(sendMessage(node, secured.cluster.getPort(1), forwarded, new Request(1, new GetView())).join())
+        assertThat(sendMessage(node, secured.cluster.getPort(1), forwarded, new Request(1, new GetView()))
+                        .join())
                 .isInstanceOf(ControllerMessage.View.class);
     }
 

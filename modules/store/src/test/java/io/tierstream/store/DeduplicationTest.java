@@ -1,7 +1,5 @@
 package io.tierstream.store;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.protocol.message.SegmentMessage.ActivateSegment;
@@ -16,6 +14,8 @@ import io.tierstream.protocol.model.WriterSession;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DeduplicationTest extends StoreFixture {
     @Test
@@ -167,7 +167,8 @@ class DeduplicationTest extends StoreFixture {
         }
         TestConnection retry = connect().openWriter(session);
 
-        assertThat(retry.append(split ? LEFT.segmentId() : ROOT, "a:1", "b:2", "a:3")).isNull();
+        assertThat(retry.append(split ? LEFT.segmentId() : ROOT, "a:1", "b:2", "a:3"))
+                .isNull();
         assertThat(retry.getDuplicateCount()).isEqualTo(2);
     }
 
@@ -183,7 +184,9 @@ class DeduplicationTest extends StoreFixture {
     @Test
     void keepsTwoEntriesOfSessionsThatEachResend() {
         for (int epoch = 1; epoch < 20; epoch++) {
-            connect().openWriter(new WriterSession("gateway", epoch, true)).append(ROOT, "a:0", "k" + epoch + ":" + epoch);
+            connect()
+                    .openWriter(new WriterSession("gateway", epoch, true))
+                    .append(ROOT, "a:0", "k" + epoch + ":" + epoch);
         }
 
         assertThat(seal(ROOT, LEFT, RIGHT).writerEntries()).hasSizeLessThanOrEqualTo(2);

@@ -4,7 +4,6 @@ import io.netty.util.collection.LongObjectHashMap;
 import io.netty.util.collection.LongObjectMap;
 import io.tierstream.client.AppendCallback;
 import io.tierstream.client.cluster.ClusterClient;
-import io.tierstream.client.cluster.Failures;
 import io.tierstream.client.cluster.Futures;
 import io.tierstream.client.cluster.SegmentMap;
 import io.tierstream.protocol.event.EventRecord;
@@ -415,30 +414,30 @@ public final class StreamWriter {
 
     /** Runs at most one lookup at a time at one source, and leaves a delay after one that taught nothing. */
     private final class Lookup {
-    private boolean running;
+        private boolean running;
 
-    void startLookup(Supplier<CompletableFuture<List<SegmentInfo>>> lookup) {
-        if (running) {
-            return;
-        }
-        running = true;
-        Futures.handleOutcome(loop, lookup.get(), this::finishLookup, error -> {
-            if (error.isRetryable()) {
-                finishLookup(List.of());
-            } else {
-                abort(error);
+        void startLookup(Supplier<CompletableFuture<List<SegmentInfo>>> lookup) {
+            if (running) {
+                return;
             }
-        });
-    }
+            running = true;
+            Futures.handleOutcome(loop, lookup.get(), this::finishLookup, error -> {
+                if (error.isRetryable()) {
+                    finishLookup(List.of());
+                } else {
+                    abort(error);
+                }
+            });
+        }
 
-    private void finishLookup(List<SegmentInfo> learned) {
-        SegmentMap previousSegments = segments;
-        learnSegments(learned);
-        loop.schedule(segments == previousSegments ? LOOKUP_RETRY_DELAY_NANOS : 0, () -> {
-            running = false;
-            findMissingSuccessors();
-        });
-    }
+        private void finishLookup(List<SegmentInfo> learned) {
+            SegmentMap previousSegments = segments;
+            learnSegments(learned);
+            loop.schedule(segments == previousSegments ? LOOKUP_RETRY_DELAY_NANOS : 0, () -> {
+                running = false;
+                findMissingSuccessors();
+            });
+        }
     }
 
     private void checkDeliveryTimeout() {

@@ -1,8 +1,5 @@
 package io.tierstream.client.writer;
 
-import io.tierstream.protocol.message.Message.Failure;
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.client.WriterOptions;
@@ -11,6 +8,7 @@ import io.tierstream.client.fake.FakeCluster;
 import io.tierstream.client.fake.FakeSegment;
 import io.tierstream.client.fake.RecordingWriter;
 import io.tierstream.protocol.message.ControllerMessage.AllocateSessionEpoch;
+import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Routing;
 import io.tierstream.protocol.model.TierstreamException;
@@ -21,6 +19,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** The writer's share of the deduplication rules. */
 class ExactlyOnceTest {

@@ -397,7 +397,8 @@ public final class AppendService {
 
     /** Returns whether earlier sessions have stored every event of a batch whose session the segment does not know. */
     private boolean isStored(AcceptedBatch batch) {
-        if (!batch.session.getSession().callerSequences() || !batch.writer.getSession().callerSequences()) {
+        if (!batch.session.getSession().callerSequences()
+                || !batch.writer.getSession().callerSequences()) {
             return false;
         }
         int recordIndex = AppendBatch.getRecordsIndex(batch.buffer, batch.index);

@@ -1,9 +1,9 @@
 package io.tierstream.store.append;
 
-import java.util.HashMap;
-import java.util.Map;
 import io.tierstream.protocol.model.WriterSession;
 import io.tierstream.store.log.LoggedSession;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What a container knows of one writer handle of a connection. */

@@ -1,10 +1,10 @@
 package io.tierstream.store.state;
 
-import java.util.function.BiPredicate;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.WriterEntry;
 import io.tierstream.protocol.model.WriterSession;
 import java.util.List;
+import java.util.function.BiPredicate;
 
 /** A {@link WriterEntry} outside a slot, with the time of its last append on this process's monotonic clock. */
 record FrozenEntry(WriterSession session, KeyRange range, long lastSequence, long lastAppendMillis, int stamp) {

@@ -262,7 +262,8 @@ public final class SegmentWriter {
         long nextMillis = Long.MAX_VALUE;
         if (hasFlag(FROZEN_ENTRIES)) {
             WriterSession session = getSession();
-            absorbEntries(entry -> hasFlag(APPENDED) && (entry.session().epoch() == session.epoch() || !entry.appliesTo(session)));
+            absorbEntries(entry ->
+                    hasFlag(APPENDED) && (entry.session().epoch() == session.epoch() || !entry.appliesTo(session)));
             List<FrozenEntry> remainingEntries = new ArrayList<>();
             for (FrozenEntry entry : getOverflow().frozenEntries()) {
                 if (entry.getExpiryMillis() >= nowMillis) {
