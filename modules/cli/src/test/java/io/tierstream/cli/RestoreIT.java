@@ -126,7 +126,10 @@ class RestoreIT {
                     .isEqualTo(groupByKey(values));
             assertThat(history.readEvents(STREAM_NAME, ReaderOptions.DEFAULT.withFromTime(restoreTime)))
                     .hasSameSizeAs(newValues);
-            assertThat(commands.runFailingCommand(2, "restore")).contains("no other cluster's history");
+            assertThat(commands.runCommand("restore --json").parseJson().get("complete_before"))
+                    .isEqualTo(result.get("complete_before"));
+            assertThat(history.readEvents(STREAM_NAME, ReaderOptions.DEFAULT.withFromTime(restoreTime)))
+                    .hasSameSizeAs(newValues);
         }
     }
 

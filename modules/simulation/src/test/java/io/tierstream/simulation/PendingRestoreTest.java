@@ -73,6 +73,11 @@ class PendingRestoreTest {
     }
 
     @Test
+    void clusterCannotRestoreItsOwnHistory() {
+        assertThatThrownBy(scenario::restoreCluster).hasMessageContaining("no other cluster's history");
+    }
+
+    @Test
     void restoreKeepsNoTableOfTheNewCluster() {
         var update = new UpdateTable(
                 "early", TableMessage.ABSENT_VERSION, 3_600_000, List.of(new TableEntry("key", Bytes.ofUtf8("value"))));
@@ -105,6 +110,23 @@ class PendingRestoreTest {
 
         scenario.createStream("later", 1);
         assertHistoryRestored();
+    }
+
+    @Test
+    void repeatOfAFinishedRestoreReportsItsTimeAndChangesNothing() {
+        scenario.replaceCluster(3);
+        RestoreResult first = scenario.restoreCluster();
+        scenario.appendEvents(STREAM_NAME);
+        scenario.moveGroupToTail(STREAM_NAME);
+        scenario.createStream("later", 1);
+
+        RestoreResult repeat = scenario.restoreCluster();
+
+        assertThat(repeat.completeBefore()).isEqualTo(first.completeBefore());
+        assertThat(repeat.streams())
+                .containsExactly(new RestoreResult.RestoredStream(STREAM_NAME, first.completeBefore()));
+        assertThat(scenario.readEvents(STREAM_NAME)).hasSize(12);
+        assertThat(scenario.fetchGroupLag(STREAM_NAME)).isZero();
     }
 
     @Test

@@ -5,13 +5,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tierstream.client.GroupStart;
 import io.tierstream.client.ReaderOptions;
+import io.tierstream.client.StreamDescription;
 import io.tierstream.client.StreamUpdate;
 import io.tierstream.protocol.codec.RecordCodec;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Response;
 import io.tierstream.protocol.message.Message.Success;
+import io.tierstream.protocol.message.RestoreMessage.DiscardLineageMarks;
 import io.tierstream.protocol.message.RestoreMessage.ManifestStreams;
+import io.tierstream.protocol.message.RetentionMessage.ExpireStream;
 import io.tierstream.protocol.message.SegmentMessage.ActivateSegment;
 import io.tierstream.protocol.message.SegmentMessage.CreateSegments;
 import io.tierstream.protocol.message.SegmentMessage.SealSegment;
@@ -22,6 +25,7 @@ import io.tierstream.protocol.model.LineageMark;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.SegmentPosition;
 import io.tierstream.protocol.model.StreamConfig;
+import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.TierstreamException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -237,6 +241,62 @@ class RestoredStateTest {
 
         assertThatThrownBy(() -> scenario.readEvents(STREAM_NAME, ReaderOptions.DEFAULT.withFromCut(cut)))
                 .hasMessageContaining("expired");
+    }
+
+    /** Format version 2 let an application create a stream with a greater id before its namesake was restored. */
+    @Test
+    void keepsAStreamWhoseNameALaterDeletedStreamHad() {
+        scenario.createStream(STREAM_NAME, 1);
+        scenario.appendEvents(STREAM_NAME);
+        SegmentInfo first = fetchLayout().segments().getFirst();
+        var namesake = new StreamInfo(99, STREAM_NAME, StreamConfig.DEFAULT, 1);
+        var segment = new SegmentInfo(99, KeyRange.ALL, first.containerId());
+        callContainer(segment, new CreateSegments(namesake, List.of(segment), true), Success.class);
+        callContainer(segment, new ExpireStream(namesake.streamId(), null, 1), Success.class);
+        flushStream();
+
+        replaceAndRestoreCluster();
+
+        assertThat(scenario.readEvents(STREAM_NAME)).hasSize(6);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void totalsOmitTheEventsOfDiscardedSegments(boolean firstDiscardLost) {
+        scenario.createStream(STREAM_NAME, 1);
+        scenario.appendEvents(STREAM_NAME);
+        flushStream();
+        StreamDescription expected = scenario.awaitResult(scenario.getAdmin().describeStream(STREAM_NAME));
+        int parentContainerId = fetchLayout().segments().getFirst().containerId();
+        scenario.awaitResult(
+                scenario.getAdmin().scaleStream(STREAM_NAME, List.of(Bytes.ofUtf8("b"), Bytes.ofUtf8("c")), List.of()));
+        scenario.appendEvents(STREAM_NAME);
+        assertThat(fetchLayout().containerIds())
+                .filteredOn(containerId -> containerId != parentContainerId)
+                .isNotEmpty()
+                .allSatisfy(
+                        containerId -> scenario.flushContainer(expected.stream().streamId(), containerId));
+
+        for (int restoreCount = 0; restoreCount < 2; restoreCount++) {
+            scenario.replaceCluster(3);
+            scenario.getCluster()
+                    .getObjectStore()
+                    .setUploadRefusal(key -> firstDiscardLost
+                            && key.startsWith("manifest/")
+                            && !key.startsWith("manifest/container-" + parentContainerId + "/"));
+            scenario.interruptRestore(DiscardLineageMarks.class::isInstance);
+            scenario.restoreCluster();
+
+            StreamDescription restored =
+                    scenario.awaitResult(scenario.getAdmin().describeStream(STREAM_NAME));
+            assertThat(restored.eventCount()).isEqualTo(expected.eventCount());
+            assertThat(restored.appendedBytes()).isEqualTo(expected.appendedBytes());
+            for (int containerId : firstDiscardLost
+                    ? List.of(parentContainerId)
+                    : fetchLayout().containerIds()) {
+                scenario.flushContainer(expected.stream().streamId(), containerId);
+            }
+        }
     }
 
     private void replaceAndRestoreCluster() {

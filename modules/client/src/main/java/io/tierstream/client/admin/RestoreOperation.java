@@ -54,7 +54,7 @@ final class RestoreOperation {
     private static final int PARALLEL_STREAM_COUNT = 64;
 
     private final ClusterClient cluster;
-    private final Set<Long> existingStreamIds;
+    private final Map<Long, String> existingNamesById;
     private final Map<Integer, Long> timesByContainer = new TreeMap<>();
 
     /** Each stream's part in each container. Of two streams with one name, the later is restored first. */
@@ -68,8 +68,8 @@ final class RestoreOperation {
 
     /** {@code existingStreams} are those of the controller, which an interrupted restore has added. */
     RestoreOperation(ClusterClient cluster, List<StreamInfo> existingStreams) {
-        this.existingStreamIds =
-                existingStreams.stream().map(StreamInfo::streamId).collect(Collectors.toSet());
+        this.existingNamesById =
+                existingStreams.stream().collect(Collectors.toMap(StreamInfo::streamId, StreamInfo::name));
         this.cluster = cluster;
     }
 
@@ -81,16 +81,39 @@ final class RestoreOperation {
                 .thenCompose(claim -> {
                     generation = claim.generation();
                     manifestContainerIds = claim.manifestContainerIds();
-                    return beginRestore(manifestContainerIds.isEmpty() ? 0 : Collections.max(manifestContainerIds) + 1);
+                    return claim.finished() ? reportFinishedRestore() : runRemainingSteps();
                 })
-                .thenCompose(ignored -> cluster.callController(new GetClusterStatus(), ClusterStatus.class))
-                .thenCompose(status -> Futures.collectResults(status.view().containers().stream()
-                        .map(container -> listStreams(container.containerId(), 0))
-                        .toList()))
+                .thenApply(ignored -> createResult());
+    }
+
+    private CompletableFuture<Void> runRemainingSteps() {
+        return beginRestore(manifestContainerIds.isEmpty() ? 0 : Collections.max(manifestContainerIds) + 1)
+                .thenCompose(ignored -> listContainers(0))
                 .thenCompose(ignored -> restoreRemainingStreams())
                 .thenCompose(ignored -> cluster.callController(new FinishRestore(generation), Success.class))
                 .thenCompose(ignored -> cluster.callContainer(0, new FinishRestore(generation), Success.class))
-                .thenApply(ignored -> createResult());
+                .thenRun(() -> {});
+    }
+
+    /** The run that finished may have ended before it could report. Only the containers' times are fetched. */
+    private CompletableFuture<Void> reportFinishedRestore() {
+        return listContainers(Long.MAX_VALUE)
+                .thenRun(() -> existingNamesById.forEach((streamId, name) -> {
+                    if (Generations.getGeneration(streamId) < generation) {
+                        reportExistingStream(name);
+                    }
+                }));
+    }
+
+    private void reportExistingStream(String name) {
+        restoredStreams.put(name, new RestoredStream(name, convertTime(Collections.min(timesByContainer.values()))));
+    }
+
+    private CompletableFuture<?> listContainers(long afterStreamId) {
+        return cluster.callController(new GetClusterStatus(), ClusterStatus.class)
+                .thenCompose(status -> Futures.collectResults(status.view().containers().stream()
+                        .map(container -> listStreams(container.containerId(), afterStreamId))
+                        .toList()));
     }
 
     private CompletableFuture<Success> beginRestore(int containerCount) {
@@ -134,13 +157,13 @@ final class RestoreOperation {
                 .map(ManifestStream::stream)
                 .max(Comparator.comparingLong(StreamInfo::configVersion))
                 .orElseThrow();
-        if (!seenNames.add(stream.name()) || parts.values().stream().anyMatch(ManifestStream::deleted)) {
+        // A deleted stream does not take the name: in format version 2, it can have preceded the restore of its
+        // namesake.
+        if (parts.values().stream().anyMatch(ManifestStream::deleted) || !seenNames.add(stream.name())) {
             return dropStream(stream, parts.keySet());
         }
-        if (existingStreamIds.contains(stream.streamId())) {
-            restoredStreams.put(
-                    stream.name(),
-                    new RestoredStream(stream.name(), convertTime(Collections.min(timesByContainer.values()))));
+        if (existingNamesById.containsKey(stream.streamId())) {
+            reportExistingStream(stream.name());
             return CompletableFuture.completedFuture(null);
         }
         LineageMark start = findStart(
@@ -252,8 +275,11 @@ final class RestoreOperation {
 
     /** Segments of this generation exist if a request of an interrupted run has added the stream meanwhile. */
     private CompletableFuture<?> discardSegments(long streamId, Set<Integer> containerIds, FrontierSearch search) {
-        long firstId = search.getFrontier().stream()
-                .mapToLong(SegmentInfo::segmentId)
+        // A manifest can be older than an earlier restore, and still have what that one has discarded.
+        long firstId = Stream.concat(
+                        search.getEndPositions().stream(),
+                        search.getEarlierEndPositions().values().stream().flatMap(List::stream))
+                .mapToLong(SegmentPosition::getSegmentId)
                 .min()
                 .orElseThrow();
         List<Integer> ids = List.copyOf(containerIds);

@@ -20,9 +20,15 @@ public sealed interface RestoreMessage extends Message {
     @TypeId(210)
     record ClaimBucket(long requestToken, boolean restorePending) implements RestoreMessage {}
 
-    /** {@code manifestContainerIds} are the containers that have a manifest, in order. */
+    /**
+     * The restore that this cluster has begun.
+     *
+     * @param manifestContainerIds the containers that have a manifest, in order; empty if {@code finished}
+     * @param finished whether this cluster has finished the restore of {@code generation}, so that no step remains
+     */
     @TypeId(211)
-    record BucketClaimed(long generation, List<Integer> manifestContainerIds) implements RestoreMessage {}
+    record BucketClaimed(long generation, List<Integer> manifestContainerIds, boolean finished)
+            implements RestoreMessage {}
 
     /**
      * Makes the controller of an empty cluster enter a generation, in which each container starts from its manifest. A

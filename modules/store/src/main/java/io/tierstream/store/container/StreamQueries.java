@@ -38,7 +38,9 @@ final class StreamQueries {
 
     StreamTotals getTotals(long streamId) {
         StoredStream stream = state.findStream(streamId);
-        return stream == null ? new StreamTotals(0, 0, 0, 0) : stream.getTotals();
+        return stream == null
+                ? new StreamTotals(0, 0, 0, 0)
+                : state.getRetention().subtractDiscardedEvents(streamId, stream.getTotals());
     }
 
     SegmentList getUntieredSealedSegments(long streamId) {

@@ -36,6 +36,7 @@ final class BucketTakeover {
     private final ObjectStore objectStore;
     private final BucketClient bucket;
     private final String clusterId;
+    private final long generation;
 
     /** The latest attempt of each request. An operator's runs of a restore are few. */
     private final Map<RestoreMessage, CompletableFuture<Message>> attemptsByRequest = new HashMap<>();
@@ -48,6 +49,7 @@ final class BucketTakeover {
         this.objectStore = target.objectStore();
         this.bucket = new BucketClient(loop, objectStore, target.workers());
         this.clusterId = clusterId;
+        this.generation = Generations.getGeneration(target.keys().getOwnerEpoch());
     }
 
     CompletableFuture<Message> claimBucket(ClaimBucket request) {
@@ -84,7 +86,9 @@ final class BucketTakeover {
     /** Reads the manifests first, so that a bucket which cannot be restored stays with its owner. */
     private CompletableFuture<Message> claimBucket(BucketOwner owner, boolean restorePending) {
         boolean resumed = owner.clusterId().equals(clusterId);
-        if (owner.equals(BucketOwner.NONE) || owner.allowsChangesBy(clusterId)) {
+        if (generation > 0 && owner.equals(new BucketOwner(generation + 1, clusterId, false))) {
+            return CompletableFuture.completedFuture(new BucketClaimed(generation, List.of(), true));
+        } else if (owner.equals(BucketOwner.NONE) || owner.allowsChangesBy(clusterId)) {
             throw new TierstreamException(
                     ErrorCode.INVALID_ARGUMENT,
                     "bucket %s has no other cluster's history to restore; start a new cluster on the lost cluster's bucket, with restore.cluster-id"
@@ -106,7 +110,7 @@ final class BucketTakeover {
     private CompletableFuture<Message> completeClaim(BucketOwner claim, List<Integer> earlierIds) {
         return CatalogManifest.listContainerIds(bucket)
                 .thenCompose(listedIds -> checkContainers(Stream.concat(earlierIds.stream(), listedIds.stream())))
-                .thenApply(containerIds -> new BucketClaimed(claim.generation(), containerIds));
+                .thenApply(containerIds -> new BucketClaimed(claim.generation(), containerIds, false));
     }
 
     /** A copy that lacks its last owner records would make the restored cluster repeat a generation. */
@@ -155,8 +159,8 @@ final class BucketTakeover {
         }
     }
 
-    private CompletableFuture<Message> openBucket(BucketOwner owner, long generation) {
-        return (owner.equals(new BucketOwner(generation, clusterId, true))
+    private CompletableFuture<Message> openBucket(BucketOwner owner, long claimedGeneration) {
+        return (owner.equals(new BucketOwner(claimedGeneration, clusterId, true))
                         ? createOwner(owner, false)
                         : CompletableFuture.completedFuture(owner))
                 .thenApply(this::checkOwnership)

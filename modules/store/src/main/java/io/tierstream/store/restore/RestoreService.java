@@ -43,7 +43,9 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -99,7 +101,11 @@ public final class RestoreService {
                 yield CompletableFuture.completedFuture(new Success());
             }
             case LowerRestoreTime(long timeMicros) -> CompletableFuture.completedFuture(lowerRestoreTime(timeMicros));
-            case DiscardSegments discard -> CompletableFuture.completedFuture(discardSegments(discard));
+            case DiscardSegments discard ->
+                Tasks.mapInParallel(Objects.requireNonNullElse(discard.discardedIds(), List.of()), catalog::loadSegment)
+                        .thenApply(found -> discardSegments(
+                                discard,
+                                found.stream().flatMap(Optional::stream).toList()));
             case DiscardLineageMarks(long streamId, List<SegmentInfo> frontier) ->
                 new LineageArchive(objectStore)
                         .deleteMarksAfter(streamId, frontier)
@@ -178,7 +184,8 @@ public final class RestoreService {
         return new Success();
     }
 
-    private Success discardSegments(DiscardSegments request) {
+    /** {@code segments} are this container's among the discarded ones. */
+    private Success discardSegments(DiscardSegments request, List<Segment> segments) {
         long streamId = request.streamId();
         List<Long> discardedIds = request.discardedIds();
         long firstNewId =
@@ -186,9 +193,16 @@ public final class RestoreService {
         if (discardedIds == null) {
             retention.dropStream(streamId);
         } else if (!discardedIds.isEmpty() && state.findLiveStream(streamId) != null) {
+            Set<Long> earlierIds = Set.copyOf(state.getRetention().getDiscardedSegmentIds(streamId));
+            List<Segment> added = segments.stream()
+                    .filter(segment -> !earlierIds.contains(segment.getId()))
+                    .toList();
             context.writer()
-                    .appendRecord(new StoreRecord.RetentionChanged(
-                            new RetentionRecord.SegmentsDiscarded(streamId, discardedIds)));
+                    .appendRecord(new StoreRecord.RetentionChanged(new RetentionRecord.SegmentsDiscarded(
+                            streamId,
+                            discardedIds,
+                            added.stream().mapToLong(Segment::getEndOffset).sum(),
+                            added.stream().mapToLong(Segment::getAppendedBytes).sum())));
             context.writer()
                     .appendRecord(new StoreRecord.SegmentsRemoved(
                             streamId,

@@ -1,5 +1,6 @@
 package io.tierstream.store.state;
 
+import io.tierstream.protocol.codec.Since;
 import io.tierstream.protocol.codec.TypeId;
 import io.tierstream.protocol.model.LineageMark;
 import io.tierstream.protocol.model.SegmentInfo;
@@ -23,9 +24,17 @@ public sealed interface RetentionRecord {
     @TypeId(3)
     record SuccessorsReplaced(long streamId, long segmentId, List<SegmentInfo> successors) implements RetentionRecord {}
 
-    /** Notes the segments that a restore has left out, of which shared chunks may still hold rows. */
+    /**
+     * Notes the segments that a restore has left out, of which shared chunks may still hold rows.
+     *
+     * @param eventCount with {@code appendedBytes}, the totals of this container's segments that no earlier record names
+     */
     @TypeId(4)
-    record SegmentsDiscarded(long streamId, List<Long> segmentIds) implements RetentionRecord {}
+    record SegmentsDiscarded(
+            long streamId,
+            List<Long> segmentIds,
+            @Since(3) long eventCount,
+            @Since(3) long appendedBytes) implements RetentionRecord {}
 
     /** Lowers the time before which the last restore lacks no event. */
     @TypeId(5)

@@ -1,6 +1,8 @@
 package io.tierstream.store.state;
 
+import io.tierstream.protocol.codec.Since;
 import io.tierstream.protocol.message.RetentionMessage.StoredInterval;
+import io.tierstream.protocol.message.SegmentMessage.StreamTotals;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Generations;
 import io.tierstream.protocol.model.LineageMark;
@@ -38,7 +40,9 @@ public final class RetentionState {
             LineageMark start,
             SizeHistogram sizes,
             List<SuccessorsReplaced> replacements,
-            List<Long> discardedSegmentIds) {}
+            List<Long> discardedSegmentIds,
+            @Since(3) long discardedEventCount,
+            @Since(3) long discardedBytes) {}
 
     /**
      * Returns whether a segment that the container cannot find has been removed, and will never be created. A restore
@@ -73,6 +77,16 @@ public final class RetentionState {
         return getStream(streamId).discardedSegmentIds;
     }
 
+    /** Returns the totals of a stream's segments without the events of those that restores have discarded. */
+    public StreamTotals subtractDiscardedEvents(long streamId, StreamTotals totals) {
+        RetainedStream stream = getStream(streamId);
+        return new StreamTotals(
+                totals.eventCount() - stream.discardedEventCount,
+                totals.appendedBytes() - stream.discardedBytes,
+                totals.untieredBytes(),
+                totals.storedBytes());
+    }
+
     /** Returns the successors that a restore has given to a segment, if any. */
     public Optional<List<SegmentInfo>> findReplacedSuccessors(long streamId, long segmentId) {
         return getStream(streamId).replacements.reversed().stream()
@@ -91,7 +105,9 @@ public final class RetentionState {
                         start,
                         stream.sizes.removeBefore(start.timeMicros()),
                         stream.replacements,
-                        stream.discardedSegmentIds));
+                        stream.discardedSegmentIds,
+                        stream.discardedEventCount,
+                        stream.discardedBytes));
             }
             case RetentionRecord.RestoreTimeLowered(long timeMicros) ->
                 restorePoint =
@@ -104,9 +120,15 @@ public final class RetentionState {
                         stream.sizes,
                         Stream.concat(stream.replacements.stream(), Stream.of(replaced))
                                 .toList(),
-                        stream.discardedSegmentIds));
+                        stream.discardedSegmentIds,
+                        stream.discardedEventCount,
+                        stream.discardedBytes));
             }
-            case RetentionRecord.SegmentsDiscarded(long streamId, List<Long> segmentIds) -> {
+            case RetentionRecord.SegmentsDiscarded(
+                    long streamId,
+                    List<Long> segmentIds,
+                    long eventCount,
+                    long appendedBytes) -> {
                 RetainedStream stream = getStream(streamId);
                 putStream(new RetainedStream(
                         streamId,
@@ -115,7 +137,9 @@ public final class RetentionState {
                         stream.replacements,
                         Stream.concat(stream.discardedSegmentIds.stream(), segmentIds.stream())
                                 .distinct()
-                                .toList()));
+                                .toList(),
+                        stream.discardedEventCount + eventCount,
+                        stream.discardedBytes + appendedBytes));
             }
         }
     }
@@ -144,7 +168,9 @@ public final class RetentionState {
                     stream.start,
                     stream.sizes.addInterval(total),
                     stream.replacements,
-                    stream.discardedSegmentIds));
+                    stream.discardedSegmentIds,
+                    stream.discardedEventCount,
+                    stream.discardedBytes));
         }
     }
 
@@ -176,6 +202,8 @@ public final class RetentionState {
                         new LineageMark(Long.MIN_VALUE, List.of()),
                         new SizeHistogram(List.of()),
                         List.of(),
-                        List.of());
+                        List.of(),
+                        0,
+                        0);
     }
 }
