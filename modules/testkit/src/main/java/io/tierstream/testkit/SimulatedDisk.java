@@ -47,6 +47,7 @@ public final class SimulatedDisk {
 
     private record PendingWrite(String fileName, int position, ByteBuf buffer, Runnable onSynced) {}
 
+    private final SimulatedWorld world;
     private final RandomGenerator random;
     private Map<String, StoredFile> files = new TreeMap<>();
     private Latency latency = Latency.between(Duration.ofNanos(100_000), Duration.ofMillis(1));
@@ -54,8 +55,11 @@ public final class SimulatedDisk {
     private boolean failingSyncs;
     private boolean hung;
     private long readBytes;
+    private long spanReadNanos;
+    private long readsEndNanos;
 
     public SimulatedDisk(SimulatedWorld world) {
+        this.world = world;
         this.random = world.createRandom();
     }
 
@@ -74,6 +78,11 @@ public final class SimulatedDisk {
     /** Sets the duration of the operations that start from now on. */
     public void setLatency(Latency newLatency) {
         latency = newLatency;
+    }
+
+    /** Makes reads take {@code duration} for each span, one after the other, as under a limit on IOPS. */
+    public void setSpanReadDuration(Duration duration) {
+        spanReadNanos = duration.toNanos();
     }
 
     /**
@@ -264,7 +273,13 @@ public final class SimulatedDisk {
 
         @Override
         public void read(List<Span> spans, Consumer<ByteBuf> consumer) {
-            scheduleOperation(() -> {
+            long queuedNanos = 0;
+            if (spanReadNanos > 0) {
+                long nowNanos = world.getNanos();
+                readsEndNanos = Math.max(readsEndNanos, nowNanos) + spans.size() * spanReadNanos;
+                queuedNanos = readsEndNanos - nowNanos;
+            }
+            scheduleOperation(queuedNanos, () -> {
                 ByteBuf result =
                         allocateBuffer(spans.stream().mapToInt(Span::length).sum());
                 for (Span span : spans) {
@@ -333,8 +348,12 @@ public final class SimulatedDisk {
         }
 
         private void scheduleOperation(Runnable operation) {
+            scheduleOperation(0, operation);
+        }
+
+        private void scheduleOperation(long queuedNanos, Runnable operation) {
             int session = sessionCount;
-            Objects.requireNonNull(loop).schedule(latency.sampleNanos(random), () -> {
+            Objects.requireNonNull(loop).schedule(queuedNanos + latency.sampleNanos(random), () -> {
                 if (failed || session != sessionCount) {
                     return;
                 }

@@ -14,9 +14,6 @@ import java.util.List;
 final class SpanReader {
     private static final int WINDOW_BYTES = 1 << 20;
 
-    /** Reading a gap of this size costs about as much as another system call. */
-    private static final int MAX_GAP_BYTES = 64 << 10;
-
     private static final ThreadLocal<ByteBuffer> WINDOW = ThreadLocal.withInitial(
             () -> ByteBuffer.allocateDirect(WINDOW_BYTES + BLOCK_BYTES).alignedSlice(BLOCK_BYTES));
 
@@ -33,7 +30,7 @@ final class SpanReader {
         try {
             int groupStart = 0;
             for (int index = 1; index <= spans.size(); index++) {
-                if (index == spans.size() || !isNear(spans.get(index - 1), spans.get(index))) {
+                if (index == spans.size() || !spans.get(index).isCloseAfter(spans.get(index - 1))) {
                     readGroup(spans.subList(groupStart, index), result);
                     groupStart = index;
                 }
@@ -42,11 +39,6 @@ final class SpanReader {
         } finally {
             result.release();
         }
-    }
-
-    private static boolean isNear(Span previous, Span next) {
-        long gapBytes = next.position() - previous.position() - previous.length();
-        return previous.fileName().equals(next.fileName()) && gapBytes >= 0 && gapBytes <= MAX_GAP_BYTES;
     }
 
     private void readGroup(List<Span> group, ByteBuf result) throws IOException {

@@ -9,11 +9,14 @@ import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.model.Extent;
 import io.tierstream.protocol.model.NodeInfo.Role;
 import io.tierstream.protocol.runtime.Timer;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
@@ -41,8 +44,8 @@ final class EntryFetcher {
     }
 
     /**
-     * Asks each node at most once for a prefix of {@code range}. Unless the log closes first, {@code callback} runs once,
-     * later, with verified entries that it owns, or with null.
+     * Asks the nodes for a prefix of {@code range}, and those that failed again while another is still reading. Unless the log
+     * closes first, {@code callback} runs once, later, with verified entries that it owns, or with null.
      */
     void fetchEntries(Extent extent, IndexRange range, int maxBytes, Consumer<@Nullable Entries> callback) {
         new Fetch(extent, range, maxBytes, callback).askNextNode();
@@ -72,8 +75,13 @@ final class EntryFetcher {
         private final IndexRange range;
         private final int maxBytes;
         private final Consumer<@Nullable Entries> callback;
-        private final Iterator<Integer> nodeIds;
+        private final List<Integer> failedNodeIds = new ArrayList<>();
+        private Iterator<Integer> nodeIds;
         private @Nullable Timer hedgeTimer;
+
+        /** The nodes whose first request has not ended. Only they justify repeats, which could otherwise overlap forever. */
+        private final Set<Integer> untriedNodeIds;
+
         private int pendingCount;
         private boolean finished;
 
@@ -82,7 +90,9 @@ final class EntryFetcher {
             this.range = range;
             this.maxBytes = maxBytes;
             this.callback = callback;
-            this.nodeIds = rankNodes(extent).iterator();
+            List<Integer> rankedNodeIds = rankNodes(extent);
+            this.nodeIds = rankedNodeIds.iterator();
+            this.untriedNodeIds = new TreeSet<>(rankedNodeIds);
         }
 
         void askNextNode() {
@@ -90,6 +100,8 @@ final class EntryFetcher {
             if (!nodeIds.hasNext()) {
                 if (pendingCount == 0) {
                     hedgeTimer = context.schedule(0, () -> finish(null));
+                } else if (!failedNodeIds.isEmpty() && !untriedNodeIds.isEmpty()) {
+                    hedgeTimer = context.schedule(context.config.replicaTimeoutNanos(), this::askFailedNodes);
                 }
                 return;
             }
@@ -98,7 +110,8 @@ final class EntryFetcher {
             context.sendRequest(
                     nodeId,
                     new ReadEntries(context.createOrigin(nodeId), writerEpoch, range, maxBytes),
-                    this::handleResult);
+                    () -> !finished,
+                    result -> handleResult(nodeId, result));
             long delayNanos =
                     context.config.tickNanos() / 2 + HEDGE_NANOS_PER_BYTE * Math.min(maxBytes, MAX_HEDGE_BYTES);
             hedgeTimer = context.schedule(delayNanos, () -> {
@@ -107,7 +120,13 @@ final class EntryFetcher {
             });
         }
 
-        private void handleResult(Message result) {
+        private void askFailedNodes() {
+            nodeIds = List.copyOf(failedNodeIds).iterator();
+            failedNodeIds.clear();
+            askNextNode();
+        }
+
+        private void handleResult(int nodeId, Message result) {
             pendingCount--;
             if (!finished && result instanceof Entries entries && isValid(entries)) {
                 finish(entries);
@@ -121,6 +140,8 @@ final class EntryFetcher {
                 onTruncated.accept(start.index());
                 finish(null);
             } else {
+                untriedNodeIds.remove(nodeId);
+                failedNodeIds.add(nodeId);
                 askNextNode();
             }
         }

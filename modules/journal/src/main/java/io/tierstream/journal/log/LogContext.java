@@ -10,15 +10,15 @@ import io.tierstream.protocol.model.ClusterView.Member;
 import io.tierstream.protocol.model.ClusterView.NodeState;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.rpc.Backoff;
-import io.tierstream.protocol.rpc.RequestChannel;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.ScopedEventLoop;
-import io.tierstream.protocol.runtime.Service;
 import io.tierstream.protocol.runtime.Timer;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the parts of one {@link ReplicatedLog} share: identity, the latest view, and requests and timers whose callbacks
@@ -27,6 +27,8 @@ import java.util.function.Consumer;
 final class LogContext {
     private static final long INITIAL_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
+    private record Endpoint(int nodeId, Address address) {}
+
     final EventLoop loop;
     final JournalConfig config;
     final int localNodeId;
@@ -34,7 +36,7 @@ final class LogContext {
     final long ownerEpoch;
 
     private final Runnable onFenced;
-    private final Map<Address, RequestChannel> channels = new LinkedHashMap<>();
+    private final Map<Endpoint, ReplicaClient> clients = new LinkedHashMap<>();
     private final ScopedEventLoop timers;
     private ClusterView view;
     private boolean closed;
@@ -93,27 +95,41 @@ final class LogContext {
         return fenced;
     }
 
-    /** Sends one request to a replica. Unless the log closes first, {@code callback} runs once and owns the result. */
+    /**
+     * Sends one request to a replica, and waits as {@link ReplicaClient} decides. Unless the log closes first, {@code callback}
+     * runs once and owns the result.
+     */
     void sendRequest(int nodeId, Message request, Consumer<Message> callback) {
-        sendRequest(nodeId, request, callback, 0, Message::release);
+        sendRequest(nodeId, request, () -> true, callback);
     }
 
-    /** Like the other overload. After a {@code TIMEOUT}, {@code lateCallback} owns an outcome within {@code lateNanos} more. */
-    void sendRequest(
+    /** Like the other overload, but waits beyond the replica timeout only while {@code isNeeded}. */
+    void sendRequest(int nodeId, Message request, BooleanSupplier isNeeded, Consumer<Message> callback) {
+        ReplicaClient client = findClientOrRefuse(nodeId, request, callback);
+        if (client != null) {
+            client.sendRequest(request, isNeeded, skipIfFenced(callback));
+        }
+    }
+
+    /** Sends a request that fails at the replica timeout. Then {@code lateCallback} owns an outcome within {@code lateNanos} more. */
+    void sendAttempt(
             int nodeId, Message request, Consumer<Message> callback, long lateNanos, Consumer<Message> lateCallback) {
+        ReplicaClient client = findClientOrRefuse(nodeId, request, callback);
+        if (client != null) {
+            client.sendAttempt(request, skipIfFenced(callback), lateNanos, skipIfFenced(lateCallback));
+        }
+    }
+
+    private @Nullable ReplicaClient findClientOrRefuse(int nodeId, Message request, Consumer<Message> callback) {
         Member member = view.findMember(nodeId);
         if (closed || member == null) {
             request.release();
             schedule(0, () -> callback.accept(new Failure(ErrorCode.UNAVAILABLE, "nodeId=" + nodeId + " is unknown")));
-            return;
+            return null;
         }
-        channels.computeIfAbsent(member.node().address(), address -> new RequestChannel(loop, address, Service.JOURNAL))
-                .sendRequest(
-                        request,
-                        config.replicaTimeoutNanos(),
-                        skipIfFenced(callback),
-                        lateNanos,
-                        skipIfFenced(lateCallback));
+        return clients.computeIfAbsent(
+                new Endpoint(nodeId, member.node().address()),
+                endpoint -> new ReplicaClient(this, nodeId, endpoint.address));
     }
 
     private Consumer<Message> skipIfFenced(Consumer<Message> callback) {
@@ -144,6 +160,6 @@ final class LogContext {
     void close() {
         closed = true;
         timers.close();
-        channels.values().forEach(RequestChannel::close);
+        clients.values().forEach(ReplicaClient::close);
     }
 }

@@ -172,7 +172,7 @@ final class Recovery {
                     .map(Replica::incarnation)
                     .toList();
             long timeoutNanos = context.config.replicaTimeoutNanos();
-            context.sendRequest(
+            context.sendAttempt(
                     nodeId,
                     new Fence(context.createOrigin(nodeId), incarnations),
                     result -> {

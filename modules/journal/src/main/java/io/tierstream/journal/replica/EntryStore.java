@@ -32,6 +32,9 @@ final class EntryStore {
 
     private static final int MAX_READ_ENTRY_COUNT = 2048;
 
+    /** Bounds the I/O operations of one read, which cannot be cancelled once it has started. */
+    private static final int MAX_READ_SEEK_COUNT = 128;
+
     /** The reason for a write, which decides how much free space it must leave. */
     enum Purpose {
         APPEND,
@@ -193,13 +196,12 @@ final class EntryStore {
     void readEntries(ContainerEntries container, ReadEntries request, Consumer<Message> consumer) {
         long firstIndex = request.range().firstIndex();
         EpochEntries epoch = container.findEpoch(request.writerEpoch());
-        List<StoredEntry> entries = epoch == null ? List.of() : selectEntries(epoch, request);
+        List<Span> spans = new ArrayList<>();
+        List<StoredEntry> entries = epoch == null ? List.of() : selectEntries(epoch, request, spans);
         if (epoch == null || entries.isEmpty()) {
             consumer.accept(explainAbsence(container, request));
             return;
         }
-        List<Span> spans = new ArrayList<>();
-        entries.forEach(entry -> entry.addSpansTo(spans));
         List<EntryInfo> infos = entries.stream()
                 .map(entry -> new EntryInfo(entry.getEntryLength(), entry.checksum()))
                 .toList();
@@ -229,17 +231,23 @@ final class EntryStore {
         batchWriter.close();
     }
 
-    private static List<StoredEntry> selectEntries(EpochEntries epoch, ReadEntries request) {
+    /** Returns the entries that one read covers, and adds their bytes to {@code spans}. */
+    private static List<StoredEntry> selectEntries(EpochEntries epoch, ReadEntries request, List<Span> spans) {
         List<StoredEntry> entries = new ArrayList<>();
+        int seekCount = 0;
         long remainingBytes = Math.min(request.maxBytes(), MAX_READ_BYTES);
         for (long index = request.range().firstIndex(); index < request.range().endIndex(); index++) {
             StoredEntry entry = epoch.findIntactEntry(index);
             if (entry == null
                     || entries.size() == MAX_READ_ENTRY_COUNT
+                    || seekCount == MAX_READ_SEEK_COUNT
                     || (entry.getEntryLength() > remainingBytes && !entries.isEmpty())) {
                 break;
             }
             entries.add(entry);
+            int spanIndex = spans.size();
+            entry.addSpansTo(spans);
+            seekCount += spanIndex > 0 && spans.get(spanIndex).isCloseAfter(spans.get(spanIndex - 1)) ? 0 : 1;
             remainingBytes -= entry.getEntryLength();
         }
         return entries;

@@ -32,6 +32,7 @@ public final class JournalReplica {
     private final JournalConfig config;
     private final ServiceRegistry registry;
     private final Consumer<String> onOutOfService;
+    private final MonitoredDisk monitoredDisk;
     private final EntryStore store;
     private final ReplicaServer server;
     private final TruncationRequester truncationRequester;
@@ -70,10 +71,11 @@ public final class JournalReplica {
         this.config = config;
         this.registry = registry;
         this.onOutOfService = onOutOfService;
-        this.store = new EntryStore(loop, config, disk, this::handleStoreProgress);
-        this.server = new ReplicaServer(self, store, this::relayTruncation);
+        this.monitoredDisk = new MonitoredDisk(loop, disk);
+        this.store = new EntryStore(loop, config, monitoredDisk, this::handleStoreProgress);
+        this.server = new ReplicaServer(self, store, monitoredDisk, this::relayTruncation);
         this.truncationRequester = new TruncationRequester(loop, self.nodeId(), config, store);
-        new StoreLoader(disk, store.getEntryIndex(), this::handleLoaded, this::leaveService).start(loop);
+        new StoreLoader(monitoredDisk, store.getEntryIndex(), this::handleLoaded, this::leaveService).start(loop);
     }
 
     /** Returns the files that a replica with {@code config} uses first, with at most {@code maxDataBytes} of data files. */
@@ -96,6 +98,11 @@ public final class JournalReplica {
             view = newView;
             startIfReady();
         }
+    }
+
+    /** Returns for how long the disk has completed none of its pending writes. */
+    long getStalledNanos() {
+        return monitoredDisk.getStalledNanos();
     }
 
     boolean isServing() {

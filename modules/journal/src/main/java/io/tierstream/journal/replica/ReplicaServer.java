@@ -12,8 +12,10 @@ import io.tierstream.protocol.message.JournalMessage.Inventory;
 import io.tierstream.protocol.message.JournalMessage.LogStart;
 import io.tierstream.protocol.message.JournalMessage.OpenSession;
 import io.tierstream.protocol.message.JournalMessage.Origin;
+import io.tierstream.protocol.message.JournalMessage.ProbeReplica;
 import io.tierstream.protocol.message.JournalMessage.ReadEntries;
 import io.tierstream.protocol.message.JournalMessage.RelayTruncation;
+import io.tierstream.protocol.message.JournalMessage.ReplicaProgress;
 import io.tierstream.protocol.message.JournalMessage.ReserveSpace;
 import io.tierstream.protocol.message.JournalMessage.WriteEntries;
 import io.tierstream.protocol.message.Message;
@@ -39,14 +41,22 @@ import org.jspecify.annotations.Nullable;
 final class ReplicaServer {
     private final NodeInfo self;
     private final EntryStore store;
+    private final MonitoredDisk disk;
+    private final ReadQueue reads;
     private final BiConsumer<RelayTruncation, Consumer<Message>> truncationRelay;
     private final Set<Peer> peers = new LinkedHashSet<>();
     private final List<AppendSession> sessions = new ArrayList<>();
     private boolean closed;
 
-    ReplicaServer(NodeInfo self, EntryStore store, BiConsumer<RelayTruncation, Consumer<Message>> truncationRelay) {
+    ReplicaServer(
+            NodeInfo self,
+            EntryStore store,
+            MonitoredDisk disk,
+            BiConsumer<RelayTruncation, Consumer<Message>> truncationRelay) {
         this.self = self;
         this.store = store;
+        this.disk = disk;
+        this.reads = new ReadQueue(store);
         this.truncationRelay = truncationRelay;
     }
 
@@ -117,14 +127,18 @@ final class ReplicaServer {
     }
 
     /** Does not take ownership of {@code body}. */
-    private void handleRequest(Message body, Consumer<Message> respond) {
+    private void handleRequest(Connection connection, Message body, Consumer<Message> respond) {
         try {
             switch (body) {
                 case Fence fence -> {
                     ContainerEntries container = admitOwner(fence.origin());
                     store.syncFence(container, () -> respond.accept(createInventory(container, fence)));
                 }
-                case ReadEntries read -> store.readEntries(admitOwner(read.origin()), read, respond);
+                case ReadEntries read -> reads.addRead(connection, admitOwner(read.origin()), read, respond);
+                case ProbeReplica probe -> {
+                    admitOwner(probe.origin());
+                    respond.accept(new ReplicaProgress(disk.getStalledNanos()));
+                }
                 case WriteEntries write -> writeCopies(admitOwner(write.origin()), write, respond);
                 case RelayTruncation relay -> truncationRelay.accept(relay, respond);
                 default -> throw createUnexpectedMessageError(body);
@@ -211,6 +225,7 @@ final class ReplicaServer {
         void close() {
             connection.close();
             peers.remove(this);
+            reads.dropReads(connection);
             if (session != null) {
                 sessions.remove(session);
                 session.close();
@@ -233,7 +248,7 @@ final class ReplicaServer {
                 sessions.add(session);
                 store.syncFence(container, session::sendStatus);
             } else if (message instanceof Request(long requestId, Message body)) {
-                handleRequest(body, result -> connection.send(new Response(requestId, result)));
+                handleRequest(connection, body, result -> connection.send(new Response(requestId, result)));
             } else {
                 throw createUnexpectedMessageError(message);
             }

@@ -35,7 +35,6 @@ public final class ReplicaSupervisor {
     private final ProblemRegistry.Reporter problemReporter;
     private NodeInfo self;
     private Status status;
-    private MonitoredDisk monitoredDisk;
     private JournalReplica replica;
     private @Nullable ClusterView view;
     private @Nullable Timer retryTimer;
@@ -68,8 +67,7 @@ public final class ReplicaSupervisor {
         this.backoff = new Backoff(loop, MIN_RETRY_DELAY_NANOS, MAX_RETRY_DELAY_NANOS);
         this.status = new Status(self, "");
         this.failureNanos = loop.getNanos();
-        this.monitoredDisk = new MonitoredDisk(loop, disk);
-        this.replica = new JournalReplica(loop, self, config, monitoredDisk, registry, this::handleFailure);
+        this.replica = new JournalReplica(loop, self, config, disk, registry, this::handleFailure);
         this.pollTimer = loop.schedule(POLL_INTERVAL_NANOS, this::pollReplica);
     }
 
@@ -93,7 +91,7 @@ public final class ReplicaSupervisor {
         pollTimer = loop.schedule(POLL_INTERVAL_NANOS, this::pollReplica);
         if (replica.isServing()) {
             long timeoutNanos = config.replicaTimeoutNanos();
-            String problem = monitoredDisk.getStalledNanos() <= timeoutNanos
+            String problem = replica.getStalledNanos() <= timeoutNanos
                     ? ""
                     : "the journal's disk has completed no write for more than %d ms"
                             .formatted(timeoutNanos / 1_000_000);
@@ -113,8 +111,7 @@ public final class ReplicaSupervisor {
     private void reopenReplica() {
         retryTimer = null;
         self = self.withJournalIncarnation(loop.getRandom().nextLong(1, Long.MAX_VALUE));
-        monitoredDisk = new MonitoredDisk(loop, disk);
-        replica = new JournalReplica(loop, self, config, monitoredDisk, registry, this::handleFailure);
+        replica = new JournalReplica(loop, self, config, disk, registry, this::handleFailure);
         if (view != null) {
             replica.onViewChanged(view);
         }

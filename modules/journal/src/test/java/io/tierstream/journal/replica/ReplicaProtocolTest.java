@@ -5,18 +5,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
+import io.tierstream.journal.JournalConfig;
 import io.tierstream.journal.replica.ReplicaFixture.Session;
 import io.tierstream.protocol.codec.Checksums;
 import io.tierstream.protocol.message.JournalMessage.AppendEntry;
 import io.tierstream.protocol.message.JournalMessage.Entries;
 import io.tierstream.protocol.message.JournalMessage.EntryInfo;
 import io.tierstream.protocol.message.JournalMessage.Fence;
+import io.tierstream.protocol.message.JournalMessage.IndexRange;
 import io.tierstream.protocol.message.JournalMessage.LogStart;
 import io.tierstream.protocol.message.JournalMessage.Origin;
+import io.tierstream.protocol.message.JournalMessage.ReadEntries;
 import io.tierstream.protocol.message.JournalMessage.SessionStatus;
 import io.tierstream.protocol.message.JournalMessage.WriteEntries;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Failure;
+import io.tierstream.protocol.message.Message.Request;
 import io.tierstream.protocol.message.Message.Success;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.testkit.Latency;
@@ -193,6 +197,38 @@ class ReplicaProtocolTest {
         session.connection.send(new LogStart(1, 2));
         fixture.world.runFor(Duration.ofMillis(10));
         assertThat(fixture.readEntry(1, 1)).isEqualTo(new LogStart(1, 2));
+    }
+
+    @Test
+    void limitsTheScatteredEntriesOfOneRead() {
+        fixture.config = JournalConfig.createSmall(3, 32 << 20);
+        fixture.restart();
+        Session slow = fixture.openSession(0, 1);
+        Session busy = fixture.openSession(1, 1);
+        for (int index = 0; index < 150; index++) {
+            slow.syncEntries(index, index + 1, 10);
+            busy.syncEntries(index, index + 1, 70_000);
+        }
+
+        Message result =
+                fixture.sendRequest(new ReadEntries(fixture.createOrigin(1), 1, new IndexRange(0, 150), 1 << 20));
+
+        assertThat(((Entries) result).infos()).hasSize(128);
+    }
+
+    @Test
+    void dropsTheQueuedReadsOfAClosedConnection() {
+        session.syncEntries(0, 1, 100);
+        fixture.disk.setSpanReadDuration(Duration.ofMillis(100));
+        var read = new ReadEntries(fixture.createOrigin(1), 1, new IndexRange(0, 1), 1);
+        for (int requestId = 0; requestId < 1_000; requestId++) {
+            session.connection.send(new Request(requestId, read));
+        }
+        fixture.world.runFor(Duration.ofMillis(50));
+
+        session.connection.close();
+
+        assertThat(((Entries) fixture.readEntry(1, 0)).content()).isEqualTo(createContent(0, 100));
     }
 
     private Message writeCopy(boolean recovery) {

@@ -17,7 +17,16 @@ public interface Disk {
     record FileInfo(String name, long length) {}
 
     /** A byte range of a file, with no alignment requirement. */
-    record Span(String fileName, long position, int length) {}
+    record Span(String fileName, long position, int length) {
+        /** Reading a gap of this size costs about as much as another system call. */
+        private static final int MAX_GAP_BYTES = 64 << 10;
+
+        /** Returns whether this span follows {@code previous} closely enough that one system call reads both. */
+        public boolean isCloseAfter(Span previous) {
+            long gapBytes = position - previous.position - previous.length;
+            return fileName.equals(previous.fileName) && gapBytes >= 0 && gapBytes <= MAX_GAP_BYTES;
+        }
+    }
 
     /**
      * Makes the writes of earlier processes durable, except failed ones, and lists the files in name order. Called first, and

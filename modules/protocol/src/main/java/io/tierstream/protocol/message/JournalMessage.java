@@ -160,4 +160,12 @@ public sealed interface JournalMessage extends Message {
      */
     @TypeId(53)
     record RelayTruncation(String clusterId, int containerId, long index) implements JournalMessage {}
+
+    /** Asks whether a replica that is slow to answer still works. The result, which needs no I/O, is {@link ReplicaProgress}. */
+    @TypeId(54)
+    record ProbeReplica(Origin origin) implements JournalMessage {}
+
+    /** For how long the replica's disk has completed none of its pending writes. */
+    @TypeId(55)
+    record ReplicaProgress(long stalledNanos) implements JournalMessage {}
 }
