@@ -10,7 +10,8 @@ measurement times out, an earlier mark is taken, which only keeps more lineage.
 
 A reader with a key filter still fails if its segment is removed because events of other keys have expired. Avoiding that needs a start for each key range.
 
-**Test.** `CaughtUpPositionTest`. `RestoreTest.keepsAStreamThatWasTruncatedToASegmentNewerThanItsManifest` needed an event after its mark, for the start to pass it.
+**Test.** `CaughtUpPositionTest`; the seeded simulation accepts `DATA_EXPIRED` only from a read with an unread event that can have expired.
+`RestoreTest.keepsAStreamThatWasTruncatedToASegmentNewerThanItsManifest` needed an event after its mark, for the start to pass it.
 
 **Cost.** Empty segments stay until a later event expires. Each truncation of a stream with marks searches its indexes; without the object store
 a request takes 1 s longer, and retention by age 30 s.

@@ -1,5 +1,6 @@
 package io.tierstream.cli;
 
+import io.tierstream.client.EventReader;
 import io.tierstream.cli.output.StandardOutput;
 import io.tierstream.cli.read.GroupPrinter;
 import io.tierstream.client.Event;
@@ -95,6 +96,12 @@ final class ReadCommand implements Callable<Integer> {
     boolean follow;
 
     @Option(
+            names = "--untiered",
+            description = "Only the events that are not in the object store yet, which it does not need."
+                    + " It salvages a cluster that has lost its bucket.")
+    boolean untiered;
+
+    @Option(
             names = "--speed",
             paramLabel = "FACTOR",
             description = "Print at FACTOR times the pace of the append times or, with --event-from or --event-to,"
@@ -126,6 +133,9 @@ final class ReadCommand implements Callable<Integer> {
         }
         if (key != null && keyPrefix != null) {
             throw Converters.createUsageError("--key and --key-prefix exclude each other");
+        }
+        if (untiered && (groupName != null || savedCutFile != null)) {
+            throw Converters.createUsageError("--untiered excludes --group and --save-cut");
         }
         Converters.checkTimeOrder("--event-from", eventFromTime, "--event-to", eventToTime);
         GroupStart start = resolveStart();
@@ -161,7 +171,7 @@ final class ReadCommand implements Callable<Integer> {
     private void readStream(GroupStart start, EventPrinter printer) throws IOException {
         ReaderOptions options = createReaderOptions(start);
         try (TierstreamClient client = connection.connectClient();
-                ResumableReader reader = client.createReader(streamName, options)) {
+                EventReader reader = untiered ? client.createUntieredReader(streamName, options) : client.createReader(streamName, options)) {
             saveCut(reader);
             long savedNanos = System.nanoTime();
             while (!reader.isEndOfStream()) {
@@ -178,9 +188,9 @@ final class ReadCommand implements Callable<Integer> {
         }
     }
 
-    private void saveCut(ResumableReader reader) {
-        if (savedCutFile != null) {
-            CutFile.writeCut(savedCutFile, reader.getCut());
+    private void saveCut(EventReader reader) {
+        if (savedCutFile != null && reader instanceof ResumableReader resumable) {
+            CutFile.writeCut(savedCutFile, resumable.getCut());
         }
     }
 

@@ -89,6 +89,11 @@ final class NetworkClient implements TierstreamClient {
     }
 
     @Override
+    public EventReader createUntieredReader(String streamName, ReaderOptions options) {
+        return QueuedEventReader.openUntiered(selectReaderLoop(), decoders, streamName, options);
+    }
+
+    @Override
     public GroupReader joinReaderGroup(String streamName, String groupName, GroupOptions options) {
         return BlockingGroupReader.join(selectReaderLoop(), decoders, streamName, groupName, options);
     }

@@ -1,5 +1,7 @@
 package io.tierstream.client;
 
+import io.tierstream.client.reader.UntieredReader;
+import java.util.function.Supplier;
 import io.tierstream.client.cluster.Failures;
 import io.tierstream.client.reader.EventBatch;
 import io.tierstream.client.reader.StreamReader;
@@ -48,14 +50,28 @@ final class QueuedEventReader implements ResumableReader, StreamReader.Listener 
 
     static ResumableReader open(ClientLoop loop, Executor decoders, String streamName, ReaderOptions options) {
         var queue = new QueuedEventReader(loop);
+        return queue.startReader(() -> StreamReader.open(loop.getCluster(), decoders, streamName, options, queue)
+                .thenApply(reader -> {
+                    queue.streamReader = reader;
+                    return reader::close;
+                }));
+    }
+
+    /** Opens a reader without a cut. */
+    static EventReader openUntiered(ClientLoop loop, Executor decoders, String streamName, ReaderOptions options) {
+        var queue = new QueuedEventReader(loop);
+        return queue.startReader(() -> UntieredReader.open(loop.getCluster(), decoders, streamName, options, queue)
+                .thenApply(reader -> reader::close));
+    }
+
+    /** {@code opener} runs on the loop, and returns the action that closes what it has opened. */
+    private QueuedEventReader startReader(Supplier<CompletableFuture<Runnable>> opener) {
         return loop.runOperation(
-                () -> StreamReader.open(loop.getCluster(), decoders, streamName, options, queue)
-                        .thenApply(reader -> {
-                            queue.streamReader = reader;
-                            queue.termination.thenRun(reader::close);
-                            loop.registerResource(queue::abort, queue.termination);
-                            return queue;
-                        }),
+                () -> opener.get().thenApply(closeAction -> {
+                    termination.thenRun(closeAction);
+                    loop.registerResource(this::abort, termination);
+                    return this;
+                }),
                 QueuedEventReader::close);
     }
 

@@ -36,6 +36,12 @@ public interface TierstreamClient extends AutoCloseable {
     /** Opens a reader, and blocks until its start and end are resolved. */
     ResumableReader createReader(String streamName, ReaderOptions options);
 
+    /**
+     * Opens a reader of the events that are not in the object store yet, which it does not need. It salvages the journals of a
+     * cluster that has lost its bucket. Of {@code options}, only the selection by key and time and the buffer size may be set.
+     */
+    EventReader createUntieredReader(String streamName, ReaderOptions options);
+
     /** Joins a reader group with {@link GroupOptions#DEFAULT}. */
     default GroupReader joinReaderGroup(String streamName, String groupName) {
         return joinReaderGroup(streamName, groupName, GroupOptions.DEFAULT);

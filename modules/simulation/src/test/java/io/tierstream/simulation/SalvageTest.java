@@ -1,5 +1,10 @@
 package io.tierstream.simulation;
 
+import io.tierstream.client.reader.UntieredReader;
+import io.tierstream.client.cluster.ClusterClient;
+import io.tierstream.client.Event;
+import java.util.List;
+import io.tierstream.testkit.SimulatedProcess;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.client.ReaderOptions;
@@ -47,7 +52,7 @@ class SalvageTest {
         scenario.appendEvents(STREAM_NAME);
 
         startSalvage(0);
-        scenario.world.runFor(Duration.ofSeconds(120));
+        scenario.world.runFor(Duration.ofMinutes(2));
 
         assertThat(scenario.readEvents(STREAM_NAME, ReaderOptions.DEFAULT.withFromTime(outageTime)))
                 .hasSize(EVENTS_PER_APPEND);
@@ -68,6 +73,41 @@ class SalvageTest {
 
         assertThat(scenario.readEvents(STREAM_NAME, ReaderOptions.DEFAULT.withFromTime(outageTime)))
                 .hasSize(EVENTS_PER_APPEND);
+    }
+
+    @Test
+    void seekNeedsNoObjectThatTheRestoredClusterHasDeleted() {
+        Instant outageTime = startOutage();
+        scenario.appendEvents(STREAM_NAME);
+
+        startSalvage(20);
+
+        assertThat(scenario.readEvents(STREAM_NAME, ReaderOptions.DEFAULT.withFromTime(outageTime)))
+                .hasSize(EVENTS_PER_APPEND);
+    }
+
+    @Test
+    void untieredReadReturnsEveryUntieredEventInKeyOrderWithoutTheOldObjects() {
+        Instant outageTime = startOutage();
+        for (int count = 0; count < 5; count++) {
+            scenario.appendEvents(STREAM_NAME);
+            scenario.scaleStream(STREAM_NAME);
+        }
+        List<Event> expected = scenario.readEvents(STREAM_NAME, ReaderOptions.DEFAULT.withFromTime(outageTime));
+
+        startSalvage(20);
+        scenario.getCluster().getObjectStore().removeObjects(key -> !key.startsWith("owner/"));
+
+        SimulatedProcess process = scenario.world.startProcess("operator");
+        var client = new ClusterClient(
+                process.createEventLoop(), scenario.getCluster().getAddresses(), Duration.ofSeconds(30));
+        List<Event> events = ScriptedCluster.collectEvents(
+                scenario.world,
+                client,
+                listener -> UntieredReader.open(client, process.getWorkers(), STREAM_NAME, ReaderOptions.DEFAULT, listener)
+                        .thenApply(reader -> reader::close));
+        assertThat(events).hasSize(5 * EVENTS_PER_APPEND);
+        assertThat(RestoreScenario.groupByKey(events)).isEqualTo(RestoreScenario.groupByKey(expected));
     }
 
     private Instant startOutage() {

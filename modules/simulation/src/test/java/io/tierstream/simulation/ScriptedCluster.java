@@ -1,5 +1,6 @@
 package io.tierstream.simulation;
 
+import java.util.function.Function;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.client.Event;
@@ -98,10 +99,21 @@ public final class ScriptedCluster {
 
     static List<Event> readEvents(
             SimulatedWorld world, ClusterClient client, Executor workers, String name, ReaderOptions options) {
+        return collectEvents(
+                world,
+                client,
+                listener -> StreamReader.open(client, workers, name, options, listener)
+                        .thenApply(reader -> reader::close));
+    }
+
+    /** Runs the reader that {@code opener} starts to its end. The result of {@code opener} closes it. */
+    static List<Event> collectEvents(
+            SimulatedWorld world,
+            ClusterClient client,
+            Function<StreamReader.Listener, CompletableFuture<Runnable>> opener) {
         List<Event> events = new ArrayList<>();
         var result = new CompletableFuture<List<Event>>();
-        CompletableFuture<StreamReader> reader =
-                StreamReader.open(client, workers, name, options, new StreamReader.Listener() {
+        CompletableFuture<Runnable> reader = opener.apply(new StreamReader.Listener() {
                     @Override
                     public void onEvents(EventBatch batch) {
                         events.addAll(batch.events());
@@ -119,7 +131,7 @@ public final class ScriptedCluster {
                     }
                 });
         world.runUntil(() -> result.isDone() || reader.isCompletedExceptionally(), Duration.ofSeconds(60));
-        reader.join().close();
+        reader.join().run();
         return result.join();
     }
 

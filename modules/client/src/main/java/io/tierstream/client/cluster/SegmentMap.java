@@ -44,6 +44,11 @@ public final class SegmentMap {
                 intervals.keySet().toArray(Bytes[]::new), intervals.values().toArray(SegmentInfo[]::new), startWords);
     }
 
+    /** Creates the map of {@code segments}, which cover the key space and may overlap. */
+    public static SegmentMap ofOverlapping(List<SegmentInfo> segments) {
+        return of(List.of(new SegmentInfo(Long.MIN_VALUE, KeyRange.ALL, 0))).overlaySegments(segments);
+    }
+
     public int getIntervalCount() {
         return segments.length;
     }

@@ -1,5 +1,7 @@
 package io.tierstream.client.cluster;
 
+import io.tierstream.protocol.model.SegmentInfo;
+import java.util.List;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.message.RetentionMessage.FindLineageMark;
 import io.tierstream.protocol.message.RetentionMessage.FoundLineageMark;
@@ -17,8 +19,8 @@ public final class StreamStarts {
     private StreamStarts() {}
 
     /**
-     * Returns segments from which every event at or after {@code fromMicros} is reached within a few epochs. The reader must
-     * also skip the events before the result's {@code startTimeMicros}.
+     * Returns segments from which every event at or after {@code fromMicros} is reached within a few epochs. They can overlap,
+     * as those of a cut do. The reader must also skip the events before the result's {@code startTimeMicros}.
      */
     public static CompletableFuture<Layout> resolve(ClusterClient cluster, String streamName, long fromMicros) {
         return cluster.fetchCurrentLayout(streamName, true).thenCompose(start -> seekTime(cluster, start, fromMicros));
@@ -26,20 +28,31 @@ public final class StreamStarts {
 
     /** Like {@link #resolve}, given the layout at the stream's start. */
     public static CompletableFuture<Layout> seekTime(ClusterClient cluster, Layout start, long fromMicros) {
-        if (fromMicros <= start.startTimeMicros() || start.epoch() < LineageMark.INTERVAL_EPOCHS) {
+        if (fromMicros <= start.startTimeMicros() || start.epoch() == 0) {
             return CompletableFuture.completedFuture(start);
         }
-        var request = new FindLineageMark(start.stream().streamId(), fromMicros);
-        return cluster.callContainer(start.homeContainerId(), request, FoundLineageMark.class)
-                .thenApply(found -> new Layout(
+        return JournalSeek.findSegments(cluster, start.stream(), fromMicros)
+                .thenCompose(found -> found.map(CompletableFuture::completedFuture)
+                        .orElseGet(() -> findMarkedSegments(cluster, start, fromMicros)))
+                .thenApply(segments -> new Layout(
                         start.stream(),
                         start.epoch(),
-                        new LineageMark(start.startTimeMicros(), start.segments())
-                                .selectLater(found.mark())
-                                .segments(),
+                        segments,
                         start.containerIds(),
                         start.homeContainerId(),
                         start.startTimeMicros()));
+    }
+
+    private static CompletableFuture<List<SegmentInfo>> findMarkedSegments(
+            ClusterClient cluster, Layout start, long fromMicros) {
+        if (start.epoch() < LineageMark.INTERVAL_EPOCHS) {
+            return CompletableFuture.completedFuture(start.segments());
+        }
+        var request = new FindLineageMark(start.stream().streamId(), fromMicros);
+        return cluster.callContainer(start.homeContainerId(), request, FoundLineageMark.class)
+                .thenApply(found -> new LineageMark(start.startTimeMicros(), start.segments())
+                        .selectLater(found.mark())
+                        .segments());
     }
 
     /**

@@ -92,7 +92,7 @@ public final class StreamReader {
         return startLayout.thenCompose(layout -> {
             var filter = new EventFilter(
                     options, layout.stream().config().routing(), fromStart ? layout.startTimeMicros() : Long.MIN_VALUE);
-            SegmentMap segments = SegmentMap.of(layout.segments());
+            SegmentMap segments = SegmentMap.ofOverlapping(layout.segments());
             BiFunction<GroupStart.Cut, @Nullable StreamCut, StreamReader> startReader = (start, tail) -> {
                 var reader =
                         new StreamReader(cluster, layout.stream(), workers, filter, options, segments, start, listener);

@@ -339,7 +339,7 @@ public final class RetentionManager {
     }
 
     /**
-     * Finds the latest mark that an event before {@code timeMicros} follows, if any. The ancestors of a later one must stay,
+     * Finds the latest mark that an unexpired event before {@code timeMicros} follows, if any. The ancestors of a later one must stay,
      * because a reader that has read every expired event can have its position in them.
      */
     private void findStartMark(
@@ -350,7 +350,7 @@ public final class RetentionManager {
         }
         meter.measureStream(stream, timeMicros, measureTimeoutNanos, result -> {
             long lastExpiredMicros = result.total().lastEarlierMicros();
-            if (lastExpiredMicros == Long.MIN_VALUE) {
+            if (lastExpiredMicros < Math.max(stream.getStart().timeMicros(), 0)) {
                 callback.accept(null);
                 return;
             }

@@ -183,6 +183,20 @@ public sealed interface SegmentMessage extends Message {
     @TypeId(97)
     record SegmentList(List<SegmentInfo> segments) implements SegmentMessage {}
 
+    /**
+     * Asks for the stream's segments that are active, or have untiered events at or after {@code fromMicros}. It needs no
+     * object store. The result is {@link JournalSegments}.
+     */
+    @TypeId(587)
+    record GetJournalSegments(long streamId, long fromMicros) implements SegmentMessage {}
+
+    /** No tiered, unexpired event of the stream in this container has an append time after {@code lastTieredMicros}. */
+    @TypeId(588)
+    record JournalSegments(List<JournalSegment> segments, long lastTieredMicros) implements SegmentMessage {}
+
+    /** A segment whose events from {@code tieredEndOffset} on are only in the journal. */
+    record JournalSegment(SegmentInfo segment, long tieredEndOffset) {}
+
     /** Starts to tier every event of the stream that this container has accepted. The result is {@link FlushStarted}. */
     @TypeId(82)
     record FlushStream(long streamId) implements SegmentMessage {}

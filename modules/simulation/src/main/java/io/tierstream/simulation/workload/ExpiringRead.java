@@ -80,7 +80,11 @@ final class ExpiringRead implements StreamReader.Listener {
     @Override
     public void onFailure(TierstreamException error) {
         client.loop().execute(() -> {
-            stream.checkError("a read", error);
+            stream.checkError(
+                    "a read",
+                    error,
+                    number -> number > lastNumbersByKey.getOrDefault(number % ExpiringStream.KEY_COUNT, -1),
+                    reader == null ? minStartMicros : reader.getCut().fromMicros());
             coverage.incrementCounter("retention.readError." + error.getCode());
             completion.complete(null);
         });

@@ -1,5 +1,7 @@
 package io.tierstream.simulation.workload;
 
+import java.util.stream.IntStream;
+import java.util.function.IntPredicate;
 import io.tierstream.client.Event;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.TierstreamException;
@@ -57,11 +59,20 @@ final class ExpiringStream {
                 : requestedStartMicros;
     }
 
-    /** Accepts an error that faults, a truncation or the deletion explain. */
+    /** Accepts an error that faults or the deletion explain. */
     void checkError(String operation, TierstreamException error) {
+        checkError(operation, error, _ -> false, Long.MIN_VALUE);
+    }
+
+    /** Also accepts {@code DATA_EXPIRED} if an unread event at or after {@code fromMicros} can have expired. */
+    void checkError(String operation, TierstreamException error, IntPredicate isUnread, long fromMicros) {
         boolean explained = switch (error.getCode()) {
             case STREAM_NOT_FOUND -> deletionRequested;
-            case DATA_EXPIRED -> deletionRequested || getMaxStartMicros() != Long.MIN_VALUE;
+            case DATA_EXPIRED ->
+                deletionRequested
+                        || IntStream.range(0, sentCount)
+                                .filter(isUnread)
+                                .anyMatch(number -> mayHaveExpired(number, fromMicros));
             default -> error.isRetryable();
         };
         if (!explained) {
@@ -69,5 +80,11 @@ final class ExpiringStream {
                     Violation.Kind.UNEXPECTED_ERROR,
                     "%s of %s failed with %s: %s".formatted(operation, info, error.getCode(), error.getMessage()));
         }
+    }
+
+    /** An event that no reader has seen can have any append time. */
+    private boolean mayHaveExpired(int number, long fromMicros) {
+        long timeMicros = appendTimesByNumber.getOrDefault(number, fromMicros);
+        return timeMicros >= fromMicros && timeMicros < getMaxStartMicros();
     }
 }

@@ -1,5 +1,6 @@
 package io.tierstream.store.container;
 
+import io.tierstream.protocol.message.SegmentMessage.GetJournalSegments;
 import io.tierstream.protocol.message.GroupMessage.GroupRequest;
 import io.tierstream.protocol.message.IcebergMessage;
 import io.tierstream.protocol.message.Message;
@@ -281,7 +282,7 @@ final class ContainerServices {
     /** Returns whether a request adds nothing to the log, and is therefore served even when the journal is full. */
     private boolean isReadOnly(Message body) {
         return switch (body) {
-            case GetSegmentTails _, GetStreamTotals _, GetUntieredSealedSegments _ -> true;
+            case GetSegmentTails _, GetStreamTotals _, GetUntieredSealedSegments _, GetJournalSegments _ -> true;
             case GetTailsAfterTime request ->
                 request.timeMicros() <= context.state().getMinAppendTimeMicros();
             default -> false;
@@ -309,6 +310,7 @@ final class ContainerServices {
                 yield queries.getTails(request.segmentIds());
             }
             case GetUntieredSealedSegments request -> queries.getUntieredSealedSegments(request.streamId());
+            case GetJournalSegments request -> queries.getJournalSegments(request.streamId(), request.fromMicros());
             case GetStreamTotals request -> queries.getTotals(request.streamId());
             case TableMessage request ->
                 new TableService(context, restorePending.getAsBoolean()).executeRequest(request);

@@ -1,5 +1,8 @@
 package io.tierstream.store.container;
 
+import io.tierstream.protocol.message.RetentionMessage.StoredInterval;
+import io.tierstream.protocol.message.SegmentMessage.JournalSegments;
+import io.tierstream.protocol.message.SegmentMessage.JournalSegment;
 import io.tierstream.protocol.message.SegmentMessage.SegmentList;
 import io.tierstream.protocol.message.SegmentMessage.SegmentTail;
 import io.tierstream.protocol.message.SegmentMessage.SegmentTails;
@@ -50,6 +53,22 @@ final class StreamQueries {
                         && !segment.getRuns().isEmpty())
                 .map(Segment::getInfo)
                 .toList());
+    }
+
+    JournalSegments getJournalSegments(long streamId, long fromMicros) {
+        List<JournalSegment> segments = Stream.ofNullable(state.findLiveStream(streamId))
+                .flatMap(stream -> stream.getUnfinishedSegments().stream())
+                .filter(segment -> segment.getStatus() == Segment.Status.ACTIVE
+                        || (!segment.getRuns().isEmpty() && segment.getLastAppendTimeMicros() >= fromMicros))
+                .map(segment -> new JournalSegment(
+                        segment.getInfo(),
+                        segment.getTieredPrefix().endOffset()))
+                .toList();
+        long lastTieredMicros = state.getRetention().getIntervals(streamId).stream()
+                .mapToLong(StoredInterval::lastMicros)
+                .max()
+                .orElse(Long.MIN_VALUE);
+        return new JournalSegments(segments, lastTieredMicros);
     }
 
     /** Returns the index that follows the last window with an event of the stream, or 0. */
