@@ -1,5 +1,6 @@
 package io.tierstream.simulation;
 
+import io.tierstream.client.ReaderOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.client.Event;
@@ -60,6 +61,24 @@ class RetentionLimitTest {
         assertThat(describeStream().startTime()).isNotNull();
         assertThat(Objects.requireNonNull(describeStream().startTime()))
                 .isBetween(firstTime.plusSeconds(10), scenario.getWallTime().minus(retention));
+    }
+
+    @Test
+    void ageLimitKeepsUntieredEventsUntilTheyAreTiered() {
+        setLimits(20_000, 0);
+        appendWindows(1);
+        scenario.setObjectStoreOutage(true);
+        ReaderOptions untieredEvents = ReaderOptions.DEFAULT.withFromTime(scenario.getWallTime());
+        scenario.appendEvents(STREAM_NAME);
+        scenario.world.runFor(Duration.ofSeconds(10));
+        setLimits(5000, 0);
+
+        scenario.world.runFor(Duration.ofSeconds(40));
+        assertThat(scenario.readEvents(STREAM_NAME, untieredEvents)).hasSize(6);
+
+        scenario.setObjectStoreOutage(false);
+        scenario.world.runFor(Duration.ofSeconds(40));
+        assertThat(scenario.readEvents(STREAM_NAME)).isEmpty();
     }
 
     /** Tiers {@code windowCount} windows with one event in each segment, and waits for their compaction. */

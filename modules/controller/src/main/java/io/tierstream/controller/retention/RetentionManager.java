@@ -205,7 +205,7 @@ public final class RetentionManager {
         }
     }
 
-    /** A missing report only makes a stream look smaller, so that more of it is kept. */
+    /** No limit passes an untiered event, so a stream needs the reports of all its containers. */
     private void applyPolicies(Collection<Message> results) {
         Map<Long, List<StreamUsage>> usagesByStream = new TreeMap<>();
         for (Message result : results) {
@@ -219,21 +219,24 @@ public final class RetentionManager {
         ClockState trustedClock = clock.isTrusted() ? state.getClock() : null;
         usagesByStream.forEach((streamId, usages) -> {
             StreamState stream = state.getStreams().findStream(streamId);
-            if (stream != null) {
+            if (stream != null && usages.size() == stream.getContainerIds().size()) {
                 long nowMicros = Math.min(clusterTimeMicros, getMinAppendTime(stream));
+                long maxStartMicros = usages.stream()
+                        .mapToLong(StreamUsage::minUntieredMicros)
+                        .reduce(nowMicros, Math::min);
                 List<StoredInterval> intervals = usages.stream()
                         .flatMap(usage -> usage.intervals().stream())
                         .toList();
                 if (trustedClock != null) {
                     applyLimit(
                             stream,
-                            computeStartByAge(stream, trustedClock, nowMicros, intervals),
+                            Math.min(computeStartByAge(stream, trustedClock, nowMicros, intervals), maxStartMicros),
                             stream.getInfo(),
                             advancingByAge);
                 }
                 applySizeLimit(
                         stream,
-                        nowMicros,
+                        maxStartMicros,
                         intervals,
                         usages.stream().mapToLong(StreamUsage::storedBytes).sum());
             }
@@ -241,14 +244,14 @@ public final class RetentionManager {
     }
 
     /** The intervals only propose times. A time becomes the start once the indexes have enough bytes after it. */
-    private void applySizeLimit(StreamState stream, long nowMicros, List<StoredInterval> intervals, long storedBytes) {
+    private void applySizeLimit(StreamState stream, long maxStartMicros, List<StoredInterval> intervals, long storedBytes) {
         StreamInfo info = stream.getInfo();
         long limitBytes = info.config().retentionBytes();
         if (limitBytes == 0 || storedBytes <= limitBytes) {
             return;
         }
         var input = new SizeBoundSearch.Input(
-                RetentionPolicy.listSizeCandidates(limitBytes, stream.getStart().timeMicros(), nowMicros, intervals),
+                RetentionPolicy.listSizeCandidates(limitBytes, stream.getStart().timeMicros(), maxStartMicros, intervals),
                 storedBytes,
                 limitBytes);
         SizeBoundSearch previous = sizeSearchesByStream.get(info.streamId());

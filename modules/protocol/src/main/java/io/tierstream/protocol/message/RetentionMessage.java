@@ -36,7 +36,7 @@ public sealed interface RetentionMessage extends Message {
     @TypeId(202)
     record GetRetentionReport(long minAppendTimeMicros, List<Long> streamIds) implements RetentionMessage {}
 
-    /** The requested streams of which the container holds unexpired, tiered events. */
+    /** The container's part of every requested stream, or of none until it has verified the bucket. */
     @TypeId(203)
     record RetentionReport(List<StreamUsage> streams) implements RetentionMessage {}
 
@@ -45,8 +45,9 @@ public sealed interface RetentionMessage extends Message {
      *
      * @param intervals start with the oldest. Without a size limit they are merged into one.
      * @param storedBytes the present size of the slices in the index
+     * @param minUntieredMicros no untiered event has an earlier append time; {@link Long#MAX_VALUE} if there is none
      */
-    record StreamUsage(long streamId, List<StoredInterval> intervals, long storedBytes) {}
+    record StreamUsage(long streamId, List<StoredInterval> intervals, long storedBytes, long minUntieredMicros) {}
 
     /** Asks a container about a stream's events on either side of a time. The result is {@link StreamMeasurement}. */
     @TypeId(583)

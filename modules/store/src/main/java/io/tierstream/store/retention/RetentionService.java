@@ -107,21 +107,10 @@ public final class RetentionService {
         if (request.minAppendTimeMicros() > context.state().getMinAppendTimeMicros()) {
             context.writer().appendRecord(new AppendTimeAdvanced(request.minAppendTimeMicros()));
         }
-        List<StreamUsage> usages = new ArrayList<>();
-        for (long streamId : catalog.awaitOpened().isDone() ? request.streamIds() : List.<Long>of()) {
-            StoredStream stream = context.state().findLiveStream(streamId);
-            List<StoredInterval> intervals = stream == null ? List.of() : retention.getIntervals(streamId);
-            if (stream != null && !intervals.isEmpty()) {
-                usages.add(new StreamUsage(
-                        streamId,
-                        stream.getInfo().config().retentionBytes() > 0
-                                ? intervals
-                                : intervals.stream().reduce(StoredInterval::mergeWith).stream()
-                                        .toList(),
-                        stream.getSliceTotals().storedBytes()));
-            }
-        }
-        return new RetentionReport(usages);
+        return new RetentionReport(
+                catalog.awaitOpened().isDone()
+                        ? request.streamIds().stream().map(this::createUsage).toList()
+                        : List.of());
     }
 
     public void expireStream(ExpireStream request) {
@@ -146,6 +135,26 @@ public final class RetentionService {
             stream.getUnfinishedSegments().forEach(segment -> readService.onSegmentSealed(segment.getId()));
             context.writer().appendRecord(new StoreRecord.StreamDropped(streamId));
         }
+    }
+
+    private StreamUsage createUsage(long streamId) {
+        StoredStream stream = context.state().findLiveStream(streamId);
+        if (stream == null) {
+            return new StreamUsage(streamId, List.of(), 0, Long.MAX_VALUE);
+        }
+        List<StoredInterval> intervals = retention.getIntervals(streamId);
+        return new StreamUsage(
+                streamId,
+                stream.getInfo().config().retentionBytes() > 0
+                        ? intervals
+                        : intervals.stream().reduce(StoredInterval::mergeWith).stream()
+                                .toList(),
+                stream.getSliceTotals().storedBytes(),
+                stream.getUnfinishedSegments().stream()
+                        .flatMap(segment -> segment.getRuns().stream().limit(1))
+                        .mapToLong(run -> run.getWindow().getMinAppendTimeMicros())
+                        .min()
+                        .orElse(Long.MAX_VALUE));
     }
 
     private void appendRecord(RetentionRecord record) {
