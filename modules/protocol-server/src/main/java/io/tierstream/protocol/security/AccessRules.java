@@ -67,6 +67,7 @@ public final class AccessRules {
             SegmentMessage.SegmentTails.class,
             SegmentMessage.StreamTotals.class,
             SegmentMessage.SegmentList.class,
+            SegmentMessage.JournalSegments.class,
             SegmentMessage.FlushStarted.class,
             SegmentMessage.WriteCheckpoint.class,
             SegmentMessage.ChunkUrls.class,
@@ -167,6 +168,9 @@ public final class AccessRules {
         allow(SegmentMessage.GetTailsAfterTime.class, (message, access) -> checkReads(access, message.segmentIds()));
         allow(
                 SegmentMessage.GetUntieredSealedSegments.class,
+                (message, access) -> access.checkStreamId(READ, message.streamId()));
+        allow(
+                SegmentMessage.GetJournalSegments.class,
                 (message, access) -> access.checkStreamId(READ, message.streamId()));
         allow(
                 SegmentMessage.GetStreamTotals.class,
