@@ -1,8 +1,8 @@
 package io.tierstream.cli;
 
 import io.tierstream.protocol.model.Bytes;
+import io.tierstream.text.TimeArgument;
 import io.tierstream.text.TimeParser;
-import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -10,11 +10,11 @@ import picocli.CommandLine.Option;
 final class ChunkSelectionOptions {
     @Option(names = "--from", paramLabel = "TIME", description = "Inclusive: " + TimeParser.FORMS + ".")
     @Nullable
-    Instant fromTime;
+    TimeArgument fromTime;
 
     @Option(names = "--to", paramLabel = "TIME", description = "Exclusive.")
     @Nullable
-    Instant toTime;
+    TimeArgument toTime;
 
     @Option(names = "--key-prefix", paramLabel = "PREFIX", description = "Only keys with this prefix.")
     Bytes keyPrefix = Bytes.EMPTY;

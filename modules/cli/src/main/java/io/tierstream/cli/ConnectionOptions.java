@@ -8,8 +8,10 @@ import io.tierstream.client.TierstreamClient;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.text.TimeArgument;
 import io.tierstream.text.Units;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -50,6 +52,8 @@ final class ConnectionOptions {
     /** Changes while a command that runs for long makes progress. */
     volatile LongSupplier progressCounter = () -> 0;
 
+    private @Nullable Instant clusterTime;
+
     @Nullable
     Credentials findCredentials() {
         return credentialOptions.findCredentials(localCredentials);
@@ -89,6 +93,19 @@ final class ConnectionOptions {
         try (TierstreamClient client = connectClient()) {
             return request.apply(client.getAdmin());
         }
+    }
+
+    /** Returns the cluster time of the first call, so that all relative times of a command have the same present. */
+    Instant getClusterTime() {
+        if (clusterTime == null) {
+            clusterTime = callAdmin(Admin::getClusterTime);
+        }
+        return clusterTime;
+    }
+
+    @Nullable
+    Instant resolveTime(@Nullable TimeArgument argument) {
+        return argument == null ? null : argument.resolveTime(this::getClusterTime);
     }
 
     /** Returns the validated value of the option or the environment variable, or null if neither is set. */

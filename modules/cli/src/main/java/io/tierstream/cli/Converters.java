@@ -3,9 +3,9 @@ package io.tierstream.cli;
 import io.tierstream.client.GroupStart;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.text.TimeArgument;
 import io.tierstream.text.TimeParser;
 import io.tierstream.text.Units;
-import java.time.Clock;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.Locale;
@@ -42,16 +42,16 @@ final class Converters {
         return text;
     }
 
-    static Instant convertTime(String text) {
+    static TimeArgument convertTime(String text) {
         return convertText(text, createTimeParser()::parseTime);
     }
 
     static TimeParser createTimeParser() {
-        return new TimeParser(Clock.system(ZoneId.systemDefault()));
+        return new TimeParser(ZoneId.systemDefault());
     }
 
     /** Converts {@code start}, {@code tail}, a cut or a time, or throws a usage error that names {@code optionName}. */
-    static GroupStart convertStart(String optionName, String text) {
+    static GroupStart convertStart(String optionName, String text, ConnectionOptions connection) {
         if (GroupStart.Cut.hasTextPrefix(text.strip())) {
             return GroupStart.Cut.decodeText(text.strip());
         }
@@ -59,7 +59,7 @@ final class Converters {
             return switch (text.strip().toLowerCase(Locale.ROOT)) {
                 case "start" -> GroupStart.Boundary.START;
                 case "tail" -> GroupStart.Boundary.TAIL;
-                default -> new GroupStart.Time(convertTime(text));
+                default -> new GroupStart.Time(convertTime(text).resolveTime(connection::getClusterTime));
             };
         } catch (TypeConversionException exception) {
             throw createUsageError(
@@ -75,13 +75,24 @@ final class Converters {
         }
     }
 
-    static void checkTimeOrder(@Nullable Instant fromTime, @Nullable Instant toTime) {
-        checkTimeOrder("--from", fromTime, "--to", toTime);
+    static void checkTimeOrder(@Nullable TimeArgument from, @Nullable TimeArgument to, ConnectionOptions connection) {
+        checkTimeOrder("--from", from, "--to", to, connection);
     }
 
+    /** Connects only to compare a relative time with an absolute one. */
     static void checkTimeOrder(
-            String fromOptionName, @Nullable Instant fromTime, String toOptionName, @Nullable Instant toTime) {
-        if (fromTime != null && toTime != null && fromTime.isAfter(toTime)) {
+            String fromOptionName,
+            @Nullable TimeArgument from,
+            String toOptionName,
+            @Nullable TimeArgument to,
+            ConnectionOptions connection) {
+        if (from == null || to == null) {
+            return;
+        }
+        Instant now = from.getClass() == to.getClass() ? Instant.now() : connection.getClusterTime();
+        Instant fromTime = from.resolveTime(() -> now);
+        Instant toTime = to.resolveTime(() -> now);
+        if (fromTime.isAfter(toTime)) {
             throw createUsageError(
                     "%s=%s must not be after %s=%s".formatted(fromOptionName, fromTime, toOptionName, toTime));
         }

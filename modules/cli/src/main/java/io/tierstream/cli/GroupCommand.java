@@ -104,7 +104,7 @@ final class GroupCommand {
             throw Converters.createUsageError("pass exactly one of --to and --cut");
         }
         GroupStart start = position != null
-                ? Converters.convertStart("--to", position)
+                ? Converters.convertStart("--to", position, connection)
                 : CutFile.readCut(Objects.requireNonNull(cutFile));
         GroupDescription description = connection.callAdmin(admin -> {
             admin.resetGroup(streamName, groupName, start);

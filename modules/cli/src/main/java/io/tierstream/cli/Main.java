@@ -6,6 +6,7 @@ import io.tierstream.cli.output.StandardOutput;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.text.TimeArgument;
 import io.tierstream.text.Units;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -14,7 +15,6 @@ import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -120,7 +120,7 @@ public final class Main {
                 .registerConverter(String.class, Converters::checkEncoding)
                 .registerConverter(Bytes.class, text -> Bytes.ofUtf8(Converters.checkEncoding(text)))
                 .registerConverter(Duration.class, text -> Converters.convertText(text, Units::parseDuration))
-                .registerConverter(Instant.class, Converters::convertTime)
+                .registerConverter(TimeArgument.class, Converters::convertTime)
                 .setParameterExceptionHandler(Main::handleUsageError)
                 .setExecutionExceptionHandler(Main::handleFailure);
     }

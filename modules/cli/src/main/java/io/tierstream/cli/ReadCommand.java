@@ -1,9 +1,9 @@
 package io.tierstream.cli;
 
-import io.tierstream.client.EventReader;
 import io.tierstream.cli.output.StandardOutput;
 import io.tierstream.cli.read.GroupPrinter;
 import io.tierstream.client.Event;
+import io.tierstream.client.EventReader;
 import io.tierstream.client.GroupOptions;
 import io.tierstream.client.GroupStart;
 import io.tierstream.client.ReaderOptions;
@@ -11,6 +11,7 @@ import io.tierstream.client.ResumableReader;
 import io.tierstream.client.TierstreamClient;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.text.EventPrinter;
+import io.tierstream.text.TimeArgument;
 import io.tierstream.text.TimeParser;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -71,18 +72,18 @@ final class ReadCommand implements Callable<Integer> {
 
     @Option(names = "--to", paramLabel = "TIME", description = "The exclusive end.")
     @Nullable
-    Instant toTime;
+    TimeArgument toTime;
 
     @Option(
             names = "--event-from",
             paramLabel = "TIME",
             description = "Only events whose event time is TIME or later, whenever they were appended.")
     @Nullable
-    Instant eventFromTime;
+    TimeArgument eventFromTime;
 
     @Option(names = "--event-to", paramLabel = "TIME", description = "Only events whose event time is before TIME.")
     @Nullable
-    Instant eventToTime;
+    TimeArgument eventToTime;
 
     @Option(names = "--key-prefix", paramLabel = "PREFIX", description = "Only keys that start with PREFIX.")
     @Nullable
@@ -137,7 +138,7 @@ final class ReadCommand implements Callable<Integer> {
         if (untiered && (groupName != null || savedCutFile != null)) {
             throw Converters.createUsageError("--untiered excludes --group and --save-cut");
         }
-        Converters.checkTimeOrder("--event-from", eventFromTime, "--event-to", eventToTime);
+        Converters.checkTimeOrder("--event-from", eventFromTime, "--event-to", eventToTime, connection);
         GroupStart start = resolveStart();
         var output = new StandardOutput();
         connection.progressCounter = output::getWriteCount;
@@ -163,15 +164,20 @@ final class ReadCommand implements Callable<Integer> {
         }
         GroupStart start = cutFile != null
                 ? CutFile.readCut(cutFile)
-                : Converters.convertStart("--from", Objects.requireNonNullElse(startPosition, "start"));
-        Converters.checkTimeOrder(start instanceof GroupStart.Time(Instant time) ? time : null, toTime);
+                : Converters.convertStart("--from", Objects.requireNonNullElse(startPosition, "start"), connection);
+        Converters.checkTimeOrder(
+                start instanceof GroupStart.Time(Instant time) ? new TimeArgument.Absolute(time) : null,
+                toTime,
+                connection);
         return start;
     }
 
     private void readStream(GroupStart start, EventPrinter printer) throws IOException {
         ReaderOptions options = createReaderOptions(start);
         try (TierstreamClient client = connection.connectClient();
-                EventReader reader = untiered ? client.createUntieredReader(streamName, options) : client.createReader(streamName, options)) {
+                EventReader reader = untiered
+                        ? client.createUntieredReader(streamName, options)
+                        : client.createReader(streamName, options)) {
             saveCut(reader);
             long savedNanos = System.nanoTime();
             while (!reader.isEndOfStream()) {
@@ -218,8 +224,8 @@ final class ReadCommand implements Callable<Integer> {
             case GroupStart.Boundary boundary ->
                 boundary == GroupStart.Boundary.TAIL ? ReaderOptions.DEFAULT.withFromTail() : ReaderOptions.DEFAULT;
         };
-        options = toTime == null ? options : options.withToTime(toTime);
-        options = options.withEventTimes(eventFromTime, eventToTime);
+        options = toTime == null ? options : options.withToTime(toTime.resolveTime(connection::getClusterTime));
+        options = options.withEventTimes(connection.resolveTime(eventFromTime), connection.resolveTime(eventToTime));
         options = speed == null ? options : options.withSpeed(speed);
         options = key == null ? options : options.withKey(key);
         return (keyPrefix == null ? options : options.withKeyPrefix(keyPrefix)).withFollow(follow);

@@ -11,6 +11,7 @@ import io.tierstream.protocol.model.Routing;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.text.JsonReports;
+import io.tierstream.text.TimeArgument;
 import io.tierstream.text.TimeParser;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -130,12 +131,18 @@ final class StreamCommand {
                             required = true,
                             paramLabel = "TIME",
                             description = "Exclusive: " + TimeParser.FORMS + ".")
-                    Instant beforeTime,
+                    TimeArgument before,
             @Mixin ConnectionOptions connection) {
         try (TierstreamClient client = connection.connectClient(REMOVAL_TIMEOUT)) {
-            client.getAdmin().truncateStream(name, beforeTime);
+            Instant beforeTime = switch (before) {
+                case TimeArgument.Relative(Duration age) -> client.getAdmin().truncateStream(name, age);
+                case TimeArgument.Absolute(Instant time) -> {
+                    client.getAdmin().truncateStream(name, time);
+                    yield time;
+                }
+            };
+            System.out.printf("Truncated stream %s before %s.%n", name, beforeTime);
         }
-        System.out.printf("Truncated stream %s before %s.%n", name, beforeTime);
     }
 
     @Command(
@@ -237,10 +244,11 @@ final class StreamCommand {
             @Parameters(paramLabel = "NAME", description = NAME_HELP) String name,
             @Mixin ChunkSelectionOptions selection,
             @Mixin ConnectionOptions connection) {
-        Converters.checkTimeOrder(selection.fromTime, selection.toTime);
+        Converters.checkTimeOrder(selection.fromTime, selection.toTime, connection);
+        Instant fromTime = connection.resolveTime(selection.fromTime);
+        Instant toTime = connection.resolveTime(selection.toTime);
         connection
-                .callAdmin(
-                        admin -> admin.listChunkUrls(name, selection.keyPrefix, selection.fromTime, selection.toTime))
+                .callAdmin(admin -> admin.listChunkUrls(name, selection.keyPrefix, fromTime, toTime))
                 .forEach(System.out::println);
     }
 
@@ -258,11 +266,13 @@ final class StreamCommand {
                     @Nullable
                     Path directory,
             @Mixin ConnectionOptions connection) {
-        Converters.checkTimeOrder(selection.fromTime, selection.toTime);
+        Converters.checkTimeOrder(selection.fromTime, selection.toTime, connection);
+        Instant fromTime = connection.resolveTime(selection.fromTime);
+        Instant toTime = connection.resolveTime(selection.toTime);
         String urlPrefix =
                 directory == null ? "s3://" : directory.toAbsolutePath().normalize() + "/";
-        String statement = connection.callAdmin(admin ->
-                admin.createSqlView(name, selection.keyPrefix, selection.fromTime, selection.toTime, urlPrefix));
+        String statement = connection.callAdmin(
+                admin -> admin.createSqlView(name, selection.keyPrefix, fromTime, toTime, urlPrefix));
         System.out.println(statement);
     }
 

@@ -9,6 +9,7 @@ import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.Token;
 import io.tierstream.protocol.model.TokenInfo;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,15 @@ public interface Admin {
      * the change, so while the object store is down it takes effect but throws {@code TIMEOUT}.
      */
     void truncateStream(String name, Instant beforeTime);
+
+    /**
+     * Like {@link #truncateStream(String, Instant)}, for the events that are older than {@code age}, whatever the caller's
+     * clock shows. As in retention, clock steps and downtimes of all nodes add no age. Returns the time that it has used.
+     */
+    Instant truncateStream(String name, Duration age);
+
+    /** Returns the present time by the clock that stamps appends. */
+    Instant getClusterTime();
 
     /**
      * Deletes a stream with its events and reader groups. Its writers and readers fail with {@code STREAM_NOT_FOUND}, also

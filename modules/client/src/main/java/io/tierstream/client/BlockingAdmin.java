@@ -17,6 +17,7 @@ import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.Token;
 import io.tierstream.protocol.model.TokenInfo;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -47,6 +48,16 @@ final class BlockingAdmin implements Admin {
     @Override
     public void truncateStream(String name, Instant beforeTime) {
         loop.runOperation(() -> operations.truncateStream(name, beforeTime));
+    }
+
+    @Override
+    public Instant truncateStream(String name, Duration age) {
+        return loop.runOperation(() -> operations.truncateStream(name, age));
+    }
+
+    @Override
+    public Instant getClusterTime() {
+        return loop.runOperation(() -> operations.fetchClusterTime(Duration.ZERO));
     }
 
     @Override

@@ -1,10 +1,9 @@
 package io.tierstream.client;
 
-import io.tierstream.client.reader.UntieredReader;
-import java.util.function.Supplier;
 import io.tierstream.client.cluster.Failures;
 import io.tierstream.client.reader.EventBatch;
 import io.tierstream.client.reader.StreamReader;
+import io.tierstream.client.reader.UntieredReader;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
 import java.time.Duration;
@@ -18,6 +17,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -20,6 +20,7 @@ import io.tierstream.controller.state.Proposer;
 import io.tierstream.controller.state.StreamState;
 import io.tierstream.controller.state.Validation;
 import io.tierstream.protocol.message.ClockMessage.ConfirmClocks;
+import io.tierstream.protocol.message.ClockMessage.GetClusterTime;
 import io.tierstream.protocol.message.ClockMessage.ReportClock;
 import io.tierstream.protocol.message.ControllerMessage.AllocateSessionEpoch;
 import io.tierstream.protocol.message.ControllerMessage.ChangeVoters;
@@ -181,6 +182,7 @@ final class Leader {
                         Replies.continueOnSuccess(
                                 reply, () -> streamRequests.awaitExpiry(streamId, Long.MIN_VALUE, reply)));
             case ReportClock report -> reply.accept(clock.handleReport(report));
+            case GetClusterTime(long ageMicros) -> answerAfterBarrier(reply, () -> clock.readTime(ageMicros));
             case ConfirmClocks(long timeMicros) -> clock.confirmClocks(timeMicros, reply);
             case CreateToken create ->
                 proposer.submitCommand(

@@ -18,6 +18,9 @@ import io.tierstream.protocol.model.Routing;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.rpc.ChangeGuard;
 import io.tierstream.text.JsonReports;
+import io.tierstream.text.TimeArgument;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -69,7 +72,7 @@ final class AdminHandler implements RequestHandler {
         return switch (route) {
             case DESCRIBE_CLUSTER ->
                 new AdminOperations(cluster).getClusterStatus().thenApply(ClusterReports::describeCluster);
-            case GET_CLUSTER_LOAD -> ClusterReports.fetchLoad(cluster);
+            case GET_CLUSTER_LOAD -> ClusterReports.fetchLoad(cluster, parameters::getClusterTime);
             case LIST_STREAMS ->
                 cluster.callController(
                                 new ListStreams(requireNonNullElse(parameters.findText("after"), "")), Streams.class)
@@ -105,8 +108,10 @@ final class AdminHandler implements RequestHandler {
             }
             case FLUSH_STREAM -> describeSuccess(admin.flushTable(name));
             case TRUNCATE_STREAM ->
-                describeSuccess(admin.truncateStream(
-                        name, parseBody(List.of("before")).getValue("before", Parameters::parseTime)));
+                switch (parseBody(List.of("before")).getValue("before", Parameters::parseTime)) {
+                    case TimeArgument.Absolute(Instant time) -> describeSuccess(admin.truncateStream(name, time));
+                    case TimeArgument.Relative(Duration age) -> describeSuccess(admin.truncateStream(name, age));
+                };
             case LIST_FILES ->
                 admin.listChunkUrls(
                                 name,
@@ -114,7 +119,8 @@ final class AdminHandler implements RequestHandler {
                                 parameters.findTime("from"),
                                 parameters.findTime("to"))
                         .thenApply(urls -> Map.of("files", urls));
-            case LIST_SEGMENTS -> LineageReport.fetchLineage(cluster, name, parameters.findTime("from"));
+            case LIST_SEGMENTS ->
+                LineageReport.fetchLineage(cluster, name, parameters.findTime("from"), parameters::getClusterTime);
             case LIST_GROUPS -> GroupListing.fetchGroups(cluster, groups, name, parameters.getFlag("lag"));
             case DESCRIBE_GROUP ->
                 groups.describeGroup(name, parameters.getPathVariable("group")).thenApply(JsonReports::describeGroup);
@@ -122,7 +128,7 @@ final class AdminHandler implements RequestHandler {
                 describeSuccess(groups.resetGroup(
                         name,
                         parameters.getPathVariable("group"),
-                        parseBody(List.of("from")).getValue("from", Parameters::parseStart)));
+                        parseBody(List.of("from")).getValue("from", parameters::parseStart)));
             case DELETE_GROUP -> describeSuccess(groups.deleteGroup(name, parameters.getPathVariable("group")));
             default -> throw new IllegalStateException("route=%s has no handler".formatted(route));
         };
@@ -162,7 +168,7 @@ final class AdminHandler implements RequestHandler {
         });
     }
 
-    private static CompletableFuture<Map<String, Object>> describeSuccess(CompletableFuture<Void> result) {
+    private static CompletableFuture<Map<String, Object>> describeSuccess(CompletableFuture<?> result) {
         return result.thenApply(_ -> Map.of());
     }
 }

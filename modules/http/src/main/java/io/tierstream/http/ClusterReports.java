@@ -3,6 +3,7 @@ package io.tierstream.http;
 import io.tierstream.client.admin.AdminOperations;
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.cluster.Futures;
+import io.tierstream.client.cluster.TimeBounds;
 import io.tierstream.protocol.message.ControllerMessage.ClusterStatus;
 import io.tierstream.protocol.message.MetricsMessage.ContainerMetrics;
 import io.tierstream.protocol.message.MetricsMessage.GetContainerMetrics;
@@ -13,12 +14,14 @@ import io.tierstream.protocol.model.NodeInfo;
 import io.tierstream.text.EventPrinter;
 import io.tierstream.text.JsonReports;
 import io.tierstream.text.JsonText;
+import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -53,14 +56,16 @@ final class ClusterReports {
     }
 
     /** Returns the counters of the containers that answer in time. A client derives rates from two results. */
-    static CompletableFuture<Map<String, Object>> fetchLoad(ClusterClient cluster) {
+    static CompletableFuture<Map<String, Object>> fetchLoad(ClusterClient cluster, Supplier<Instant> clusterClock) {
         return new AdminOperations(cluster)
                 .getClusterStatus()
                 .thenCompose(status -> Futures.collectResults(status.view().containers().stream()
                         .map(ownership -> fetchContainerLoad(cluster, ownership.containerId()))
                         .toList()))
                 .thenApply(results -> Map.of(
-                        "time", EventPrinter.formatTime(cluster.getLoop().getWallTimeMicros()),
+                        "time",
+                                EventPrinter.formatTime(
+                                        TimeBounds.of(clusterClock.get(), null).fromMicros()),
                         "commit_bounds_us", ContainerMetrics.COMMIT_BOUNDS_MICROS,
                         "containers", results.stream().flatMap(Optional::stream).toList()));
     }

@@ -18,6 +18,7 @@ import java.util.function.Function;
 public final class HttpListener {
     private final List<HttpLoop> loops = new ArrayList<>();
     private final NodeMonitor monitor;
+    private final Router router;
 
     /**
      * Binds the port.
@@ -36,13 +37,18 @@ public final class HttpListener {
             loops.add(new HttpLoop(config, loopFactory.apply("http-" + index), workers, readMemory));
         }
         monitor = new NodeMonitor(config.self(), loops.getFirst().getEventLoop(), workers);
-        var router = new Router(config, security, monitor);
+        router = new Router(config, security, monitor);
         server.listenEdge(
                 config.listenHost(),
                 config.port(),
                 loops.stream().map(HttpLoop::getEventLoop).toList(),
                 (channel, loopIndex) ->
                         new HttpConnection(loops.get(loopIndex), channel, router).install(security.getTlsContext()));
+    }
+
+    /** Sets the cluster time minus the monotonic time, with which relative times are resolved. */
+    public void setClusterTimeOffset(long offsetMicros) {
+        router.setClusterTimeOffset(offsetMicros);
     }
 
     public void onViewChanged(ClusterView view) {

@@ -11,6 +11,7 @@ import io.tierstream.text.JsonReports;
 import java.time.Instant;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The segments of a stream from a time to its tail, with their successors, load and tier. */
@@ -20,12 +21,14 @@ final class LineageReport {
     private LineageReport() {}
 
     static CompletableFuture<Map<String, Object>> fetchLineage(
-            ClusterClient cluster, String streamName, @Nullable Instant fromTime) {
+            ClusterClient cluster, String streamName, @Nullable Instant fromTime, Supplier<Instant> clusterClock) {
         return StreamStarts.resolve(
                         cluster, streamName, TimeBounds.of(fromTime, null).fromMicros())
                 .thenCompose(layout -> LineageWalk.collectTails(cluster, layout.segments(), MAX_SEGMENT_COUNT))
                 .thenApply(walk -> Map.of(
-                        "time", EventPrinter.formatTime(cluster.getLoop().getWallTimeMicros()),
+                        "time",
+                                EventPrinter.formatTime(
+                                        TimeBounds.of(clusterClock.get(), null).fromMicros()),
                         "complete", walk.isComplete(),
                         "segments",
                                 walk.getTails().stream()

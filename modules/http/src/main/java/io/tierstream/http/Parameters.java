@@ -10,27 +10,35 @@ import io.tierstream.protocol.model.Limits;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.text.EventTimeField;
 import io.tierstream.text.JsonText;
+import io.tierstream.text.TimeArgument;
 import io.tierstream.text.TimeParser;
 import java.net.URLEncoder;
 import java.nio.charset.CharacterCodingException;
-import java.time.Clock;
 import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The path variables and query parameters of a request. Every error names the parameter. */
 final class Parameters {
     /** A time without an offset is UTC, so that all nodes agree. */
-    private static final TimeParser TIME_PARSER = new TimeParser(Clock.systemUTC());
+    private static final TimeParser TIME_PARSER = new TimeParser(ZoneOffset.UTC);
 
     private final Map<String, String> values;
+    private final Supplier<Instant> clusterClock;
 
     /** {@code query} has one character for each byte, whether or not the client percent-encoded it. */
-    Parameters(Route route, Map<String, String> pathVariables, Map<String, List<String>> query) {
+    Parameters(
+            Route route,
+            Map<String, String> pathVariables,
+            Map<String, List<String>> query,
+            Supplier<Instant> clusterClock) {
+        this.clusterClock = clusterClock;
         values = new HashMap<>(pathVariables);
         query.forEach((name, texts) -> {
             if (!route.getQueryNames().contains(name)) {
@@ -84,7 +92,7 @@ final class Parameters {
 
     @Nullable
     Instant findTime(String name) {
-        return findValue(name, Parameters::parseTime);
+        return findValue(name, this::resolveTime);
     }
 
     @Nullable
@@ -118,19 +126,28 @@ final class Parameters {
         }
     }
 
-    static Instant parseTime(String text) {
+    static TimeArgument parseTime(String text) {
         return TIME_PARSER.parseTime(text);
     }
 
+    /** Returns the node's estimate of the cluster time, or throws {@code UNAVAILABLE} until it has one. */
+    Instant getClusterTime() {
+        return clusterClock.get();
+    }
+
+    private Instant resolveTime(String text) {
+        return parseTime(text).resolveTime(clusterClock);
+    }
+
     /** Parses {@code start}, {@code tail}, a cut or a time. */
-    static GroupStart parseStart(String text) {
+    GroupStart parseStart(String text) {
         if (GroupStart.Cut.hasTextPrefix(text)) {
             return parseCut(text);
         }
         return switch (text.toLowerCase(Locale.ROOT)) {
             case "start" -> GroupStart.Boundary.START;
             case "tail" -> GroupStart.Boundary.TAIL;
-            default -> new GroupStart.Time(parseTime(text));
+            default -> new GroupStart.Time(resolveTime(text));
         };
     }
 

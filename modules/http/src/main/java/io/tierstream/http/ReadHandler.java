@@ -152,7 +152,7 @@ final class ReadHandler implements RequestHandler, StreamReader.Listener {
     private static ReaderOptions parseOptions(Parameters parameters, GroupStart.@Nullable Cut bodyCut) {
         GroupStart start = bodyCut != null
                 ? bodyCut
-                : requireNonNullElse(parameters.findValue("from", Parameters::parseStart), GroupStart.Boundary.START);
+                : requireNonNullElse(parameters.findValue("from", parameters::parseStart), GroupStart.Boundary.START);
         ReaderOptions defaults = ReaderOptions.DEFAULT.withFollow(parameters.getFlag("follow"));
         ReaderOptions options = switch (start) {
             case GroupStart.Boundary boundary ->

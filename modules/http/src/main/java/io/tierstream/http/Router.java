@@ -8,8 +8,14 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.tierstream.protocol.message.ClockMessage;
+import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Right;
+import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.security.EdgeSecurity;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -24,10 +30,17 @@ final class Router {
     private final NodeMonitor monitor;
     private final @Nullable OriginGuard originGuard;
 
+    /** The cluster time minus the monotonic time; null until the node has learned it. */
+    private volatile @Nullable Long clusterOffsetMicros;
+
     Router(HttpConfig config, EdgeSecurity security, NodeMonitor monitor) {
         this.security = security;
         this.monitor = monitor;
         this.originGuard = security.getTlsContext() == null ? new OriginGuard(config) : null;
+    }
+
+    void setClusterTimeOffset(long offsetMicros) {
+        clusterOffsetMicros = offsetMicros;
     }
 
     void dispatchRequest(HttpRequest request, Exchange exchange) {
@@ -44,7 +57,10 @@ final class Router {
             }
             if (route.getMethod().equals(request.method().name())) {
                 admitRequest(route, request.headers(), exchange);
-                startHandler(route, new Parameters(route, variables, uri.parameters()), exchange);
+                startHandler(
+                        route,
+                        new Parameters(route, variables, uri.parameters(), () -> getClusterTime(exchange)),
+                        exchange);
                 return;
             }
             allowedMethods.add(route.getMethod());
@@ -57,6 +73,17 @@ final class Router {
                     HttpResponseStatus.METHOD_NOT_ALLOWED,
                     "method=%s is not one of %s".formatted(request.method(), allowedMethods));
         }
+    }
+
+    private Instant getClusterTime(Exchange exchange) {
+        Long offsetMicros = clusterOffsetMicros;
+        if (offsetMicros == null) {
+            throw new TierstreamException(ErrorCode.UNAVAILABLE, "the node has not learned the cluster time yet");
+        }
+        EventLoop loop = exchange.getLoop().getEventLoop();
+        return Instant.EPOCH.plus(
+                ClockMessage.selectTime(loop.getWallTimeMicros(), offsetMicros + loop.getNanos() / 1000),
+                ChronoUnit.MICROS);
     }
 
     private void admitRequest(Route route, HttpHeaders headers, Exchange exchange) {

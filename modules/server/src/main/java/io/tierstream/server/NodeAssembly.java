@@ -81,6 +81,9 @@ public final class NodeAssembly {
         /** A newer view has arrived. */
         default void onViewChanged(ClusterView view) {}
 
+        /** The node has a new estimate of the cluster time minus the monotonic time. */
+        default void onClusterTimeSampled(long offsetMicros) {}
+
         /** The journal replica cannot write or, if {@code problem} is empty, works again. The other roles continue. */
         default void onJournalProblemChanged(String problem) {}
 
@@ -248,6 +251,7 @@ public final class NodeAssembly {
 
     /** The store gets no view, and so opens no container, until its clock has been checked against the cluster time. */
     private void applyClusterTime(long offsetMicros) {
+        listener.onClusterTimeSampled(offsetMicros);
         if (store != null) {
             store.setClusterTimeOffset(offsetMicros);
             ClusterView view = requireNonNull(agent).getView();

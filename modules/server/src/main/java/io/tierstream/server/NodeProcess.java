@@ -445,6 +445,13 @@ public final class NodeProcess implements AutoCloseable {
         }
 
         @Override
+        public void onClusterTimeSampled(long offsetMicros) {
+            if (httpListener != null) {
+                httpListener.setClusterTimeOffset(offsetMicros);
+            }
+        }
+
+        @Override
         public void onRefused(TierstreamException cause) {
             fatalErrorHandler.accept(new NodeRefusedException(cause));
         }

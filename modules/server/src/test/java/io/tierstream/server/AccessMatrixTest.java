@@ -87,6 +87,7 @@ class AccessMatrixTest {
             "GetTailsAfterTime",
             "GetStreamTotals",
             "GetUntieredSealedSegments",
+            "GetJournalSegments",
             "ListChunks",
             "GetTableVersion",
             "FindLineageMark",

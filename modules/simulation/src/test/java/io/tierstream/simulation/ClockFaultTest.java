@@ -9,13 +9,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.tierstream.client.Event;
+import io.tierstream.client.ReaderOptions;
+import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.Problem;
 import io.tierstream.protocol.model.ProblemCode;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.simulation.cluster.SimulatedNode;
+import io.tierstream.testkit.SimulatedProcess;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -156,6 +160,45 @@ class ClockFaultTest {
 
         assertThat(script.readEvents()).hasSize(32 * KEYS.size());
         assertThat(listProblemCodes()).isEmpty();
+    }
+
+    @Test
+    void truncatesByAgeWhateverTheCallersClockShows() {
+        appendForSeconds(2);
+        script.world.runFor(Duration.ofSeconds(30));
+        appendForSeconds(3);
+        script.adminProcess.jumpWallClock(Duration.ofSeconds(19));
+
+        script.awaitResult(script.admin.truncateStream(STREAM_NAME, Duration.ofSeconds(20)));
+
+        assertThat(script.readEvents()).hasSize(3 * KEYS.size());
+    }
+
+    @Test
+    void truncationByAgeDoesNotCountTheStepOfARestartWithFastClocks() {
+        appendForSeconds(2);
+        restartNodes(nodes.subList(0, 2), CLOCK_ERROR);
+        restartNodes(nodes.subList(2, 3), Duration.ZERO);
+        appendForSeconds(10);
+
+        script.awaitResult(script.admin.truncateStream(STREAM_NAME, Duration.ofMinutes(30)));
+
+        assertThat(script.readEvents()).hasSize(12 * KEYS.size());
+    }
+
+    @Test
+    void followerWithASlowClockEndsWhenTheClusterTimeReachesItsEnd() {
+        appendForSeconds(2);
+        SimulatedProcess process = script.world.startProcess("follower");
+        process.jumpWallClock(CLOCK_ERROR.negated());
+        var client =
+                new ClusterClient(process.createEventLoop(), script.cluster.getAddresses(), Duration.ofSeconds(30));
+        Instant endTime =
+                script.awaitResult(script.admin.fetchClusterTime(Duration.ZERO)).plusSeconds(5);
+        ReaderOptions options = ReaderOptions.DEFAULT.withFollow(true).withToTime(endTime);
+
+        assertThat(ScriptedCluster.readEvents(script.world, client, process.getWorkers(), STREAM_NAME, options))
+                .hasSize(2 * KEYS.size());
     }
 
     /** This is indistinguishable from a downtime of 5 hours, which append times must follow. */

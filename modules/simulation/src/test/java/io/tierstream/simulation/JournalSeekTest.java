@@ -51,7 +51,10 @@ class JournalSeekTest {
             Map<String, List<Long>> numbersByKey = RestoreScenario.groupByKey(events);
             assertThat(numbersByKey.values())
                     .hasSize(6)
-                    .allSatisfy(numbers -> assertThat(numbers).hasSize(expectedCount).isSorted().doesNotHaveDuplicates());
+                    .allSatisfy(numbers -> assertThat(numbers)
+                            .hasSize(expectedCount)
+                            .isSorted()
+                            .doesNotHaveDuplicates());
         }
     }
 }

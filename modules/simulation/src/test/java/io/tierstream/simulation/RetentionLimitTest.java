@@ -1,9 +1,9 @@
 package io.tierstream.simulation;
 
-import io.tierstream.client.ReaderOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.client.Event;
+import io.tierstream.client.ReaderOptions;
 import io.tierstream.client.StreamDescription;
 import io.tierstream.client.StreamUpdate;
 import java.time.Duration;

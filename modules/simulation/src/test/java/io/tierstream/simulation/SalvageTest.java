@@ -1,18 +1,18 @@
 package io.tierstream.simulation;
 
-import io.tierstream.client.reader.UntieredReader;
-import io.tierstream.client.cluster.ClusterClient;
-import io.tierstream.client.Event;
-import java.util.List;
-import io.tierstream.testkit.SimulatedProcess;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierstream.client.Event;
 import io.tierstream.client.ReaderOptions;
 import io.tierstream.client.StreamUpdate;
+import io.tierstream.client.cluster.ClusterClient;
+import io.tierstream.client.reader.UntieredReader;
 import io.tierstream.protocol.model.LineageMark;
 import io.tierstream.simulation.cluster.SimulatedCluster;
+import io.tierstream.testkit.SimulatedProcess;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -104,7 +104,8 @@ class SalvageTest {
         List<Event> events = ScriptedCluster.collectEvents(
                 scenario.world,
                 client,
-                listener -> UntieredReader.open(client, process.getWorkers(), STREAM_NAME, ReaderOptions.DEFAULT, listener)
+                listener -> UntieredReader.open(
+                                client, process.getWorkers(), STREAM_NAME, ReaderOptions.DEFAULT, listener)
                         .thenApply(reader -> reader::close));
         assertThat(events).hasSize(5 * EVENTS_PER_APPEND);
         assertThat(RestoreScenario.groupByKey(events)).isEqualTo(RestoreScenario.groupByKey(expected));

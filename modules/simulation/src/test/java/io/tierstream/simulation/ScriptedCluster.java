@@ -1,6 +1,5 @@
 package io.tierstream.simulation;
 
-import java.util.function.Function;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.client.Event;
@@ -30,6 +29,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** A simulated cluster with production timing, in which nodes 1 to 3 are voters, with one stream and one writer. */
@@ -114,22 +114,22 @@ public final class ScriptedCluster {
         List<Event> events = new ArrayList<>();
         var result = new CompletableFuture<List<Event>>();
         CompletableFuture<Runnable> reader = opener.apply(new StreamReader.Listener() {
-                    @Override
-                    public void onEvents(EventBatch batch) {
-                        events.addAll(batch.events());
-                        client.getLoop().execute(batch.releaseAction());
-                    }
+            @Override
+            public void onEvents(EventBatch batch) {
+                events.addAll(batch.events());
+                client.getLoop().execute(batch.releaseAction());
+            }
 
-                    @Override
-                    public void onEnd() {
-                        result.complete(events);
-                    }
+            @Override
+            public void onEnd() {
+                result.complete(events);
+            }
 
-                    @Override
-                    public void onFailure(TierstreamException error) {
-                        result.completeExceptionally(error);
-                    }
-                });
+            @Override
+            public void onFailure(TierstreamException error) {
+                result.completeExceptionally(error);
+            }
+        });
         world.runUntil(() -> result.isDone() || reader.isCompletedExceptionally(), Duration.ofSeconds(60));
         reader.join().run();
         return result.join();

@@ -1,6 +1,5 @@
 package io.tierstream.text;
 
-import java.time.Clock;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
@@ -38,22 +37,26 @@ public final class TimeParser {
             .toFormatter(Locale.ROOT)
             .withResolverStyle(ResolverStyle.STRICT);
 
-    private final Clock clock;
+    private final ZoneId localZone;
 
-    /** Creates a parser whose present and local time zone are those of {@code clock}. */
-    public TimeParser(Clock clock) {
-        this.clock = clock;
+    /** Creates a parser for which a time without an offset is in {@code localZone}. */
+    public TimeParser(ZoneId localZone) {
+        this.localZone = localZone;
     }
 
     /** Throws {@link IllegalArgumentException} with a message that quotes {@code text}. */
-    public Instant parseTime(String text) {
+    public TimeArgument parseTime(String text) {
         String time = text.strip();
         if (time.equalsIgnoreCase("now")) {
-            return clock.instant();
+            return new TimeArgument.Relative(Duration.ZERO);
         }
         try {
             Matcher matcher = DURATION_AGO.matcher(time);
-            return matcher.matches() ? clock.instant().minus(parseDuration(matcher.group(1))) : parseTimestamp(time);
+            TimeArgument argument = matcher.matches()
+                    ? new TimeArgument.Relative(parseDuration(matcher.group(1)))
+                    : new TimeArgument.Absolute(parseTimestamp(time));
+            argument.resolveTime(() -> Instant.EPOCH); // Throws for a duration beyond the range of times.
+            return argument;
         } catch (DateTimeException | ArithmeticException exception) {
             String detail = exception.getCause() == null
                     ? ""
@@ -71,7 +74,7 @@ public final class TimeParser {
         // ISO 8601 allows a comma before the fraction, and RFC 3339 a space in place of the T.
         TemporalAccessor fields = ISO_8601.parse(text.replace(',', '.').replaceFirst(" (?=[0-9])", "T"));
         LocalTime time = fields.query(TemporalQueries.localTime());
-        ZoneId zone = Objects.requireNonNullElse(fields.query(TemporalQueries.zone()), clock.getZone());
+        ZoneId zone = Objects.requireNonNullElse(fields.query(TemporalQueries.zone()), localZone);
         if (time == null) {
             return LocalDate.from(fields).atStartOfDay(zone).toInstant();
         }

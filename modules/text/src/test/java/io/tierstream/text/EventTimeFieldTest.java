@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
-import java.time.Clock;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.temporal.ChronoUnit;
@@ -46,7 +45,7 @@ class EventTimeFieldTest {
     }
 
     private static LineEvent parseLine(String json, EventTimeField.Unit unit) throws IOException {
-        var timeParser = new TimeParser(Clock.system(ZoneId.of("America/Denver")));
+        var timeParser = new TimeParser(ZoneId.of("America/Denver"));
         var field = new EventTimeField("meta.time", unit, timeParser, "--field", "--unit");
         String line = "{\"meta\":{\"id\":1,\"time\":%s}}".formatted(json);
         return new LineParser(null, "meta.id", null, field).parseLine(new Line(7, line.getBytes(UTF_8)));

@@ -3,7 +3,6 @@ package io.tierstream.text;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
-import java.time.Clock;
 import java.time.Instant;
 import java.time.ZoneId;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -11,8 +10,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TimeParserTest {
-    private final TimeParser parser =
-            new TimeParser(Clock.fixed(Instant.parse("2027-01-07T12:00:00Z"), ZoneId.of("America/Denver")));
+    private static final Instant NOW = Instant.parse("2027-01-07T12:00:00Z");
+
+    private final TimeParser parser = new TimeParser(ZoneId.of("America/Denver"));
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
@@ -40,7 +40,7 @@ class TimeParserTest {
             PT1H30M                         | 2027-01-07T10:30:00Z
             """)
     void parsesTimestampsAndDurationsAgo(String text, Instant expected) {
-        assertThat(parser.parseTime(text)).isEqualTo(expected);
+        assertThat(parser.parseTime(text).resolveTime(() -> NOW)).isEqualTo(expected);
     }
 
     @ParameterizedTest

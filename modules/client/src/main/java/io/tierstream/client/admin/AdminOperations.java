@@ -9,7 +9,9 @@ import io.tierstream.client.cluster.Failures;
 import io.tierstream.client.cluster.Futures;
 import io.tierstream.client.cluster.StreamStarts;
 import io.tierstream.client.cluster.TimeBounds;
+import io.tierstream.protocol.message.ClockMessage.ClusterTimeReading;
 import io.tierstream.protocol.message.ClockMessage.ConfirmClocks;
+import io.tierstream.protocol.message.ClockMessage.GetClusterTime;
 import io.tierstream.protocol.message.ControllerMessage.ChangeVoters;
 import io.tierstream.protocol.message.ControllerMessage.ClusterStatus;
 import io.tierstream.protocol.message.ControllerMessage.ConfigureStream;
@@ -47,6 +49,7 @@ import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.rpc.ChangeGuard;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -54,6 +57,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The non-blocking form of {@link Admin}, which documents the operations. Confined to its cluster client's loop. */
@@ -115,6 +119,18 @@ public final class AdminOperations {
         return getLayoutForChange(name)
                 .thenCompose(layout -> removeEvents(
                         layout, new TruncateStream(name, layout.stream().streamId(), beforeMicros)));
+    }
+
+    /** Returns the time before which it has truncated. */
+    public CompletableFuture<Instant> truncateStream(String name, Duration age) {
+        return fetchClusterTime(age)
+                .thenCompose(time -> truncateStream(name, time).thenApply(ignored -> time));
+    }
+
+    /** See {@link GetClusterTime}. */
+    public CompletableFuture<Instant> fetchClusterTime(Duration age) {
+        return cluster.callController(new GetClusterTime(TimeUnit.MICROSECONDS.convert(age)), ClusterTimeReading.class)
+                .thenApply(reading -> Instant.EPOCH.plus(reading.timeMicros(), ChronoUnit.MICROS));
     }
 
     public CompletableFuture<Void> deleteStream(String name) {

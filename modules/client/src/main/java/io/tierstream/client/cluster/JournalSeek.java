@@ -43,7 +43,8 @@ final class JournalSeek {
         Futures.handleOutcome(
                 cluster.getLoop(),
                 cluster.fetchCurrentLayout(stream.name(), false)
-                        .thenCompose(latest -> seek.collectSegments(StreamStarts.checkSameStream(stream, latest), fromMicros)),
+                        .thenCompose(latest ->
+                                seek.collectSegments(StreamStarts.checkSameStream(stream, latest), fromMicros)),
                 ignored -> seek.result.complete(
                         Optional.of(new SegmentFrontier(KeyRange.ALL, List.copyOf(seek.segments)).getSegments())),
                 error -> seek.result.complete(Optional.empty()));

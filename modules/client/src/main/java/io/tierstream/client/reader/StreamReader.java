@@ -7,6 +7,8 @@ import io.tierstream.client.cluster.Futures;
 import io.tierstream.client.cluster.SegmentMap;
 import io.tierstream.client.cluster.StreamStarts;
 import io.tierstream.client.cluster.TimeBounds;
+import io.tierstream.protocol.message.ClockMessage.ClusterTimeReading;
+import io.tierstream.protocol.message.ClockMessage.GetClusterTime;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.model.SegmentFrontier;
 import io.tierstream.protocol.model.SegmentInfo;
@@ -41,6 +43,9 @@ public final class StreamReader {
 
     /** Covers all keys, and is where the search for the end time starts. It follows the reader, since old segments expire. */
     private SegmentMap knownSegments;
+
+    /** How far the client's clock is known to be behind the cluster time. */
+    private long clockLagMicros;
 
     private boolean closed;
 
@@ -141,6 +146,21 @@ public final class StreamReader {
                 .forEach(segment -> segments.startSegment(segment, offsets.getOrDefault(segment.segmentId(), 0L)));
         if (endCut == null && filter.getTimes().toMicros() != Long.MAX_VALUE) {
             awaitEndTime();
+            measureClockLag();
+        }
+    }
+
+    private void measureClockLag() {
+        if (!closed && loop.getWallTimeMicros() < filter.getTimes().toMicros()) {
+            Futures.handleOutcome(
+                    loop,
+                    cluster.callController(new GetClusterTime(0), ClusterTimeReading.class),
+                    reading -> clockLagMicros = Math.max(reading.timeMicros() - loop.getWallTimeMicros(), 0),
+                    error -> {
+                        if (error.isRetryable()) {
+                            measureClockLag();
+                        }
+                    });
         }
     }
 
@@ -159,7 +179,7 @@ public final class StreamReader {
         if (closed) {
             return;
         }
-        if (loop.getWallTimeMicros() < filter.getTimes().toMicros()) {
+        if (loop.getWallTimeMicros() + clockLagMicros < filter.getTimes().toMicros()) {
             loop.schedule(END_TIME_CHECK_INTERVAL_NANOS, this::awaitEndTime);
             return;
         }

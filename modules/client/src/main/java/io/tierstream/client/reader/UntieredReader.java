@@ -51,7 +51,8 @@ public final class UntieredReader {
             StreamReader.Listener listener) {
         if (options.fromTail() || options.fromCut() != null || options.follow() || options.speed() != null) {
             throw new TierstreamException(
-                    ErrorCode.INVALID_ARGUMENT, "a read of untiered events excludes fromTail, fromCut, follow and speed");
+                    ErrorCode.INVALID_ARGUMENT,
+                    "a read of untiered events excludes fromTail, fromCut, follow and speed");
         }
         return cluster.fetchCurrentLayout(streamName, false).thenCompose(layout -> {
             var filter = new EventFilter(options, layout.stream().config().routing(), layout.startTimeMicros());

@@ -8,6 +8,7 @@ import io.tierstream.client.fake.ClientFixture;
 import io.tierstream.client.fake.FakeCluster;
 import io.tierstream.client.fake.FakeSegment;
 import io.tierstream.client.fake.RecordingReader;
+import io.tierstream.protocol.message.ClockMessage.ClusterTimeReading;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.Routing;
@@ -181,6 +182,7 @@ class ReaderOrderTest {
 
     @Test
     void endsAFollowerOnIdleSegmentsOnlyWhenTheStoresHavePassedItsEndTime() {
+        cluster.controllerScript = request -> new ClusterTimeReading(cluster.appendTimeMicros);
         cluster.createStream("m");
         Instant now = Instant.ofEpochMilli(fixture.client.getLoop().getWallTimeMicros() / 1000);
         RecordingReader reader = fixture.openReader(FOLLOW.withToTime(now.plusSeconds(5)));

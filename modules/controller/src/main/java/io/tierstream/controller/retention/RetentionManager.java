@@ -244,14 +244,16 @@ public final class RetentionManager {
     }
 
     /** The intervals only propose times. A time becomes the start once the indexes have enough bytes after it. */
-    private void applySizeLimit(StreamState stream, long maxStartMicros, List<StoredInterval> intervals, long storedBytes) {
+    private void applySizeLimit(
+            StreamState stream, long maxStartMicros, List<StoredInterval> intervals, long storedBytes) {
         StreamInfo info = stream.getInfo();
         long limitBytes = info.config().retentionBytes();
         if (limitBytes == 0 || storedBytes <= limitBytes) {
             return;
         }
         var input = new SizeBoundSearch.Input(
-                RetentionPolicy.listSizeCandidates(limitBytes, stream.getStart().timeMicros(), maxStartMicros, intervals),
+                RetentionPolicy.listSizeCandidates(
+                        limitBytes, stream.getStart().timeMicros(), maxStartMicros, intervals),
                 storedBytes,
                 limitBytes);
         SizeBoundSearch previous = sizeSearchesByStream.get(info.streamId());

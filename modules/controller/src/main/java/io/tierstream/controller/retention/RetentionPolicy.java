@@ -47,8 +47,8 @@ final class RetentionPolicy {
     /** Returns the times, in ascending order, of which a size limit can make one the new start time. */
     static List<Long> listSizeCandidates(
             long limitBytes, long startMicros, long maxStartMicros, List<StoredInterval> intervals) {
-        long estimateMicros =
-                computeStartTime(StreamConfig.DEFAULT.withRetention(0, limitBytes), startMicros, maxStartMicros, intervals);
+        long estimateMicros = computeStartTime(
+                StreamConfig.DEFAULT.withRetention(0, limitBytes), startMicros, maxStartMicros, intervals);
         return intervals.stream()
                 .map(interval -> Math.min(interval.lastMicros() + 1, estimateMicros))
                 .filter(timeMicros -> timeMicros > Math.max(startMicros, 0))

@@ -1,7 +1,5 @@
 package io.tierstream.simulation.workload;
 
-import java.util.stream.IntStream;
-import java.util.function.IntPredicate;
 import io.tierstream.client.Event;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.TierstreamException;
@@ -13,6 +11,8 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /** What is known of one stream that is truncated and deleted. Events are numbered in the order in which they are sent. */
 final class ExpiringStream {

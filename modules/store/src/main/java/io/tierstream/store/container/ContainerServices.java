@@ -1,6 +1,5 @@
 package io.tierstream.store.container;
 
-import io.tierstream.protocol.message.SegmentMessage.GetJournalSegments;
 import io.tierstream.protocol.message.GroupMessage.GroupRequest;
 import io.tierstream.protocol.message.IcebergMessage;
 import io.tierstream.protocol.message.Message;
@@ -20,6 +19,7 @@ import io.tierstream.protocol.message.SegmentMessage.CreateSegments;
 import io.tierstream.protocol.message.SegmentMessage.FlushStarted;
 import io.tierstream.protocol.message.SegmentMessage.FlushStream;
 import io.tierstream.protocol.message.SegmentMessage.GetHandoffPage;
+import io.tierstream.protocol.message.SegmentMessage.GetJournalSegments;
 import io.tierstream.protocol.message.SegmentMessage.GetLoad;
 import io.tierstream.protocol.message.SegmentMessage.GetSegmentTails;
 import io.tierstream.protocol.message.SegmentMessage.GetStreamTotals;

@@ -1,8 +1,8 @@
 package io.tierstream.store.container;
 
 import io.tierstream.protocol.message.RetentionMessage.StoredInterval;
-import io.tierstream.protocol.message.SegmentMessage.JournalSegments;
 import io.tierstream.protocol.message.SegmentMessage.JournalSegment;
+import io.tierstream.protocol.message.SegmentMessage.JournalSegments;
 import io.tierstream.protocol.message.SegmentMessage.SegmentList;
 import io.tierstream.protocol.message.SegmentMessage.SegmentTail;
 import io.tierstream.protocol.message.SegmentMessage.SegmentTails;
@@ -61,8 +61,7 @@ final class StreamQueries {
                 .filter(segment -> segment.getStatus() == Segment.Status.ACTIVE
                         || (!segment.getRuns().isEmpty() && segment.getLastAppendTimeMicros() >= fromMicros))
                 .map(segment -> new JournalSegment(
-                        segment.getInfo(),
-                        segment.getTieredPrefix().endOffset()))
+                        segment.getInfo(), segment.getTieredPrefix().endOffset()))
                 .toList();
         long lastTieredMicros = state.getRetention().getIntervals(streamId).stream()
                 .mapToLong(StoredInterval::lastMicros)

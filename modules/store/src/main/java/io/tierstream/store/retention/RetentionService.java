@@ -32,7 +32,6 @@ import io.tierstream.store.state.StoreRecord;
 import io.tierstream.store.state.StoreRecord.AppendTimeAdvanced;
 import io.tierstream.store.state.StoredStream;
 import io.tierstream.store.tiering.TieringTarget;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
