@@ -3,6 +3,7 @@ package io.tierstream.controller;
 import io.tierstream.controller.config.ControllerConfig;
 import io.tierstream.controller.membership.FailureDetector;
 import io.tierstream.controller.membership.ProbationTracker;
+import io.tierstream.controller.membership.RollbackGuard;
 import io.tierstream.controller.scaling.OperationDriver;
 import io.tierstream.controller.state.Command;
 import io.tierstream.controller.state.MetadataFormat;
@@ -75,10 +76,18 @@ public final class Controller {
     private final Set<Integer> votersDeclaredLost = new HashSet<>();
     private ClusterView latestView;
     private @Nullable Leader leader;
+
+    /** Not null while the log has elected this voter. {@link #leader} starts once the guard permits it. */
+    private @Nullable RollbackGuard guard;
+
     private int leaderNodeId = ConsensusLog.NO_LEADER;
     private long leaderChangeNanos;
     private long nextSuspicionNanos;
     private boolean leaderAlive;
+
+    /** Whether this voter has taken a declaration of loss that no leadership has recorded yet. */
+    private boolean lossAccepted;
+
     private boolean closed;
 
     /** Opens the log and starts to serve {@code Service.CONTROLLER}. */
@@ -116,6 +125,7 @@ public final class Controller {
 
     public void close() {
         closed = true;
+        guard = null;
         endLeadership();
         server.close();
         containers.close();
@@ -139,7 +149,42 @@ public final class Controller {
         }
     }
 
+    /** A declared loss includes that of recent changes, so it overrides the guard. */
+    private void refreshLeadership() {
+        if (guard == null) {
+            return;
+        }
+        if (leader != null && !lossAccepted && !guard.getRollback().isEmpty()) {
+            setLeader(ConsensusLog.NO_LEADER);
+        } else if (leader == null && (lossAccepted || guard.isStateConfirmed())) {
+            setLeader(agent.getNodeId());
+            LOG.info("nodeId={} leads the controller", leaderNodeId);
+            leader = new Leader(loop, config, leaderNodeId, state, detector, probation, log, containers);
+            leader.submitCommand(new Command.BeginLeadership(loop.getRandom().nextLong(), lossAccepted), result -> {
+                if (lossAccepted && result instanceof Success) {
+                    lossAccepted = false;
+                    guard = new RollbackGuard(state, detector);
+                }
+            });
+            leader.reconcileView();
+            state.getStreams().getOperations().forEach(driver::startPhase);
+        }
+    }
+
+    private void setLeader(int newLeaderNodeId) {
+        endLeadership();
+        leaderNodeId = newLeaderNodeId;
+        leaderAlive = false;
+        leaderChangeNanos = detector.getClockNanos();
+        distributeView();
+    }
+
+    private String getRollback() {
+        return guard == null ? "" : guard.getRollback();
+    }
+
     private void reconcileView() {
+        refreshLeadership();
         if (leader != null) {
             leader.reconcileView();
         } else if (leaderNodeId != ConsensusLog.NO_LEADER) {
@@ -249,7 +294,8 @@ public final class Controller {
                 && ((!initial && leader != null) || isQuorumLost())
                 && (leader != null
                         || (leaderNodeId == ConsensusLog.NO_LEADER
-                                && log.getAwaitedCondition().isEmpty()))) {
+                                && log.getAwaitedCondition().isEmpty()
+                                && getRollback().isEmpty()))) {
             StreamState stream = state.getStreams().findStream(name);
             if (stream == null) {
                 return null;
@@ -274,7 +320,8 @@ public final class Controller {
     private Message answerWithoutLeadership(Message request) {
         boolean quorumLost = isQuorumLost();
         if (quorumLost && request instanceof GetClusterStatus && !isStandby()) {
-            String awaited = String.join("; ", detector.getAwaitedConditions());
+            String awaited =
+                    getRollback().isEmpty() ? String.join("; ", detector.getAwaitedConditions()) : getRollback();
             if (awaited.isEmpty()) {
                 awaited = "the controller has no leader; a majority of the voters %s must run and reach each other"
                         .formatted(getVoterIds());
@@ -287,6 +334,7 @@ public final class Controller {
                 && state.getRequests().findOutcome(requestToken) == null) {
             // The redirect makes the client repeat the request on each voter, and then on the elected leader.
             votersDeclaredLost.add(nodeId);
+            lossAccepted = true;
             log.declareVoterLost(nodeId);
         }
         return createRedirect();
@@ -328,7 +376,15 @@ public final class Controller {
         @Override
         public void onMessage(Connection connection, Message message) {
             detector.advanceClock(loop.getNanos());
-            if (message instanceof Heartbeat heartbeat && detector.recordHeartbeat(connection, heartbeat)) {
+            if (!(message instanceof Heartbeat heartbeat)) {
+                return;
+            }
+            boolean changed = detector.recordHeartbeat(connection, heartbeat);
+            if (guard != null && leader != null) {
+                guard.exchangePositions(connection, heartbeat);
+                refreshLeadership();
+            }
+            if (changed) {
                 distributeView();
                 reconcileView();
             }
@@ -357,17 +413,10 @@ public final class Controller {
 
         @Override
         public void onLeaderChanged(int newLeaderNodeId) {
-            endLeadership();
-            leaderNodeId = newLeaderNodeId;
-            leaderAlive = false;
-            leaderChangeNanos = detector.getClockNanos();
-            distributeView();
-            if (newLeaderNodeId == agent.getNodeId()) {
-                LOG.info("nodeId={} leads the controller", newLeaderNodeId);
-                leader = new Leader(loop, config, newLeaderNodeId, state, detector, probation, log, containers);
-                leader.reconcileView();
-                state.getStreams().getOperations().forEach(driver::startPhase);
-            }
+            boolean elected = newLeaderNodeId == agent.getNodeId();
+            guard = elected ? new RollbackGuard(state, detector) : null;
+            setLeader(elected ? ConsensusLog.NO_LEADER : newLeaderNodeId);
+            refreshLeadership();
         }
 
         @Override

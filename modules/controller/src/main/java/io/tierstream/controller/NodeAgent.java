@@ -6,6 +6,7 @@ import io.tierstream.protocol.message.ControllerMessage.GetView;
 import io.tierstream.protocol.message.ControllerMessage.Heartbeat;
 import io.tierstream.protocol.message.ControllerMessage.Probation;
 import io.tierstream.protocol.message.ControllerMessage.Redirect;
+import io.tierstream.protocol.message.ControllerMessage.StatePosition;
 import io.tierstream.protocol.message.ControllerMessage.View;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Failure;
@@ -57,6 +58,7 @@ public final class NodeAgent {
     private @Nullable Address raftAddress;
     private List<Problem> problems = List.of();
     private List<Probation> probations = List.of();
+    private @Nullable StatePosition statePosition;
     private boolean draining;
     private boolean warmingUp;
     private @Nullable Runnable drainCallback;
@@ -69,6 +71,9 @@ public final class NodeAgent {
          * {@code clusterId} from the first one, and passes it to the agent after a restart.
          */
         void onViewChanged(ClusterView view);
+
+        /** The node saves {@code position}, and passes it to {@link NodeAgent#acceptPosition} after a restart. */
+        default void onPositionChanged(StatePosition position) {}
 
         /** Polled for each heartbeat. */
         List<ContainerStatus> getContainerStatuses();
@@ -113,6 +118,15 @@ public final class NodeAgent {
     /** Returns the latest view, or null before the first. */
     public @Nullable ClusterView getView() {
         return view;
+    }
+
+    /** Reports {@code position} from now on, unless a later one is known. Returns whether it does. */
+    public boolean acceptPosition(StatePosition position) {
+        boolean later = position.isAfter(statePosition);
+        if (later) {
+            statePosition = position;
+        }
+        return later;
     }
 
     /** While {@code warmingUp}, the controller moves no container to this node for the sake of balance. */
@@ -304,7 +318,8 @@ public final class NodeAgent {
                     problems,
                     work,
                     ++unansweredCount <= MAX_UNANSWERED_HEARTBEATS,
-                    probations));
+                    probations,
+                    statePosition));
             sentStatuses = statuses;
         }
 
@@ -326,6 +341,8 @@ public final class NodeAgent {
             }
             if (message instanceof View(ClusterView newView)) {
                 acceptView(newView, address);
+            } else if (message instanceof StatePosition position && acceptPosition(position)) {
+                listener.onPositionChanged(position);
             } else if (message instanceof Failure failure && !failure.code().isRetryable()) {
                 close();
                 listener.onRefused(failure.toException());

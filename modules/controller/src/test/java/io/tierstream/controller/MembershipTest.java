@@ -354,6 +354,18 @@ class MembershipTest {
         cluster.clientLoop
                 .connect(cluster.getLeader().info.address(), Service.CONTROLLER, new RecordingHandler())
                 .send(new Heartbeat(
-                        ended, "", 0, false, false, "", null, List.of(), List.of(), WorkReport.IDLE, true, List.of()));
+                        ended,
+                        "",
+                        0,
+                        false,
+                        false,
+                        "",
+                        null,
+                        List.of(),
+                        List.of(),
+                        WorkReport.IDLE,
+                        true,
+                        List.of(),
+                        null));
     }
 }

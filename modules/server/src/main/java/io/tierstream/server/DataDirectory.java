@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * lock      empty; locked while a node runs
  * identity  format.version, node.id and, once the node has joined, cluster.id and the voters; replaced atomically
  * tokens    the token table that a secured node last learned
+ * position  the latest position of the controller's state that the node has seen
  * journal/  the journal replica
  * raft/     a voter's log and snapshots
  * </pre>
@@ -95,6 +96,10 @@ final class DataDirectory implements AutoCloseable {
                 .getUsableSpace();
         long reservedBytes = new SpaceReserve(getRaftPath()).getReservedBytes();
         return journalBytes + Math.max(0, usableBytes + reservedBytes - HEADROOM_BYTES);
+    }
+
+    Path getPositionPath() {
+        return path.resolve("position");
     }
 
     Path getRaftPath() {

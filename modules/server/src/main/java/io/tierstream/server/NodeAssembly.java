@@ -9,6 +9,7 @@ import io.tierstream.controller.clock.ClockSynchronizer;
 import io.tierstream.controller.config.ControllerConfig.Voter;
 import io.tierstream.journal.log.ReplicatedLogFactory;
 import io.tierstream.journal.replica.ReplicaSupervisor;
+import io.tierstream.protocol.message.ControllerMessage.StatePosition;
 import io.tierstream.protocol.message.SecurityMessage.TokenTableCopy;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ClusterView;
@@ -27,6 +28,7 @@ import io.tierstream.store.HistoryService;
 import io.tierstream.store.SegmentStore;
 import io.tierstream.store.restore.BucketGuard;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
@@ -74,6 +76,14 @@ public final class NodeAssembly {
 
         /** The committed voters, which a later start should ask too, since its settings may name only removed ones. */
         default void onVotersChanged(List<Voter> voters) {}
+
+        /** Returns the last position that {@link #onPositionChanged} has saved, or null. Called once, at the start. */
+        default @Nullable StatePosition loadPosition() {
+            return null;
+        }
+
+        /** By this position, a later start shows whether the controller's log has been rolled back. */
+        default void onPositionChanged(StatePosition position) {}
 
         /** Precedes the first view on a store node. {@code bucketByEpoch} is {@link BucketGuard#openBucket}. */
         default void onBucketOpened(LongFunction<ObjectStore> bucketByEpoch) {}
@@ -210,6 +220,7 @@ public final class NodeAssembly {
                 resources.registry(),
                 new AgentListener());
         agent = nodeAgent;
+        Optional.ofNullable(listener.loadPosition()).ifPresent(nodeAgent::acceptPosition);
         clock = new ClockSynchronizer(
                 controlLoop, spec.self().nodeId(), spec.controller().getVoterAddresses(), this::applyClusterTime);
         clock.start(spec.clusterId());
@@ -354,6 +365,11 @@ public final class NodeAssembly {
             return store == null || objectStoreMonitor == null
                     ? WorkReport.IDLE
                     : new WorkReport(store.getCommits(), objectStoreMonitor.getReads(), objectStoreMonitor.getWrites());
+        }
+
+        @Override
+        public void onPositionChanged(StatePosition position) {
+            listener.onPositionChanged(position);
         }
 
         @Override

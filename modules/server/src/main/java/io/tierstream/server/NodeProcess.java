@@ -16,6 +16,7 @@ import io.tierstream.journal.disk.FileDisk;
 import io.tierstream.journal.replica.JournalReplica;
 import io.tierstream.kafka.KafkaConfig;
 import io.tierstream.kafka.KafkaListener;
+import io.tierstream.protocol.message.ControllerMessage.StatePosition;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.NodeInfo;
@@ -80,6 +81,7 @@ public final class NodeProcess implements AutoCloseable {
     private final DataDirectory dataDirectory;
     private final ExecutorService workers;
     private final RetryingWriter identityWriter;
+    private final PositionWriter positionWriter;
     private final NodeSecurity security;
     private final NodeAssembly assembly;
     private @Nullable KafkaListener kafkaListener;
@@ -96,6 +98,7 @@ public final class NodeProcess implements AutoCloseable {
         this.dataDirectory = resources.addResource(
                 DataDirectory.open(config.getValue(Settings.DATA_DIRECTORY), config.getValue(Settings.NODE_ID)));
         this.identityWriter = resources.addResource(new RetryingWriter());
+        this.positionWriter = resources.addResource(new PositionWriter(dataDirectory.getPositionPath()));
         this.security = new NodeSecurity(config);
         this.workers = resources.addResource(createWorkers());
         NodeSpec spec = NodeSpec.of(
@@ -424,6 +427,16 @@ public final class NodeProcess implements AutoCloseable {
         @Override
         public void onVotersChanged(List<ControllerConfig.Voter> voters) {
             identityWriter.submitWrite(() -> dataDirectory.saveVoters(voters));
+        }
+
+        @Override
+        public @Nullable StatePosition loadPosition() {
+            return positionWriter.getInitialPosition();
+        }
+
+        @Override
+        public void onPositionChanged(StatePosition position) {
+            positionWriter.submitPosition(position);
         }
 
         @Override

@@ -40,6 +40,7 @@ final class RecordSamples {
             "kafka.ProducerProgress$Progress",
             "kafka.ProducerProgress$Reservations",
             "kafka.ProducerProgress$OvertakenBatches",
+            "protocol.message.ControllerMessage$StatePosition",
             "protocol.message.SecurityMessage$TokenTableCopy",
             "protocol.model.LineageMark",
             "store.catalog.CatalogManifest",

@@ -11,15 +11,15 @@ import org.apache.ratis.util.AtomicFileOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /** A small file that ends with the CRC32C of its content, and is replaced atomically. Its methods block. */
-record ChecksummedFile(Path path) {
+public record ChecksummedFile(Path path) {
     /** Returns null if the file is missing or corrupt. */
-    byte @Nullable [] readContent() throws IOException {
+    public byte @Nullable [] readContent() throws IOException {
         byte[] stored = Files.exists(path) ? Files.readAllBytes(path) : new byte[0];
         byte[] content = Arrays.copyOf(stored, Math.max(0, stored.length - Integer.BYTES));
         return Arrays.equals(stored, appendChecksum(content)) ? content : null;
     }
 
-    void writeContent(byte[] content) throws IOException {
+    public void writeContent(byte[] content) throws IOException {
         try (OutputStream output = new AtomicFileOutputStream(path.toFile())) {
             output.write(appendChecksum(content));
         }

@@ -148,4 +148,8 @@ public sealed interface Command {
 
     @TypeId(35)
     record StageLayout(StageLayoutPart part) implements Command {}
+
+    /** The first command of a leader. {@code lossAccepted} says that an operator has declared a voter's log lost. */
+    @TypeId(40)
+    record BeginLeadership(long leadershipId, boolean lossAccepted) implements Command {}
 }

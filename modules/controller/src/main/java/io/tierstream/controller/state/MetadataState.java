@@ -2,6 +2,7 @@ package io.tierstream.controller.state;
 
 import io.tierstream.protocol.codec.Since;
 import io.tierstream.protocol.message.ControllerMessage.SessionEpoch;
+import io.tierstream.protocol.message.ControllerMessage.StatePosition;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.Message.Success;
@@ -36,6 +37,7 @@ public final class MetadataState {
     private @Nullable ClockState clock;
     private RequestHistory requests = new RequestHistory(List.of());
     private StagedLayouts stagedLayouts = new StagedLayouts(List.of());
+    private LeadershipHistory leaderships = new LeadershipHistory(List.of());
 
     /** Receives changes while a command is applied, once the state is consistent. Not called for a snapshot. */
     public interface Observer {
@@ -55,7 +57,8 @@ public final class MetadataState {
             TokenTable tokens,
             @Since(2) @Nullable ClockState clock,
             @Since(2) List<RequestHistory.Outcome> requests,
-            @Since(3) List<StageLayoutPart> stagedParts) {}
+            @Since(3) List<StageLayoutPart> stagedParts,
+            @Since(3) List<StatePosition> leaderships) {}
 
     public MetadataState(List<Address> voters, Observer observer) {
         this.voters = voters;
@@ -87,17 +90,26 @@ public final class MetadataState {
         return requests;
     }
 
+    /** The result is valid until {@link #restoreSnapshot}. */
+    public LeadershipHistory getLeaderships() {
+        return leaderships;
+    }
+
     /** Returns null until a leader has set the cluster time. */
     public @Nullable ClockState getClock() {
         return clock;
     }
 
-    /** Applies {@code command} and returns its result. After a {@code Failure}, only the request history can have changed. */
+    /** Applies {@code command} and returns its result. After a {@code Failure}, only the two histories can have changed. */
     public Message applyCommand(Command command) {
         int containerCount = getView().containers().size();
+        if (!(command instanceof Command.Barrier)) {
+            leaderships.countChange();
+        }
         try {
             switch (command) {
                 case Command.Barrier _ -> {}
+                case Command.BeginLeadership begin -> leaderships.beginLeadership(begin);
                 case Command.UpdateCluster update -> cluster.updateCluster(update, streams.isUnused());
                 case Command.MarkNodeLost(int nodeId) -> cluster.markNodeLost(nodeId, streams.isUnused());
                 case Command.SetDraining(int nodeId, boolean draining) -> cluster.setDraining(nodeId, draining);
@@ -148,7 +160,8 @@ public final class MetadataState {
                 tokens,
                 clock,
                 requests.captureSnapshot(),
-                stagedLayouts.captureSnapshot());
+                stagedLayouts.captureSnapshot(),
+                leaderships.captureSnapshot());
         return () -> MetadataFormat.encode(Snapshot.class, snapshot);
     }
 
@@ -161,6 +174,7 @@ public final class MetadataState {
         clock = snapshot.clock;
         requests = new RequestHistory(snapshot.requests);
         stagedLayouts = new StagedLayouts(snapshot.stagedParts);
+        leaderships = new LeadershipHistory(snapshot.leaderships);
     }
 
     /** A repeat of a successful command answers from the present state. */

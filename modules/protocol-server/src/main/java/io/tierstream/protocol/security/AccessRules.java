@@ -92,6 +92,7 @@ public final class AccessRules {
             GroupMessage.ProgressResult.class,
             GroupMessage.Assignment.class,
             ControllerMessage.Redirect.class,
+            ControllerMessage.StatePosition.class,
             ControllerMessage.Heartbeat.class,
             ControllerMessage.View.class,
             ControllerMessage.ClusterStatus.class,

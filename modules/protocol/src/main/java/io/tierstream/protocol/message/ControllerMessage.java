@@ -50,6 +50,7 @@ public sealed interface ControllerMessage extends Message {
      * @param problems those that the components of the node have raised
      * @param receiving false while the acknowledgements of this voter are overdue; such a heartbeat does not count
      * @param probations those that the node's voter knows of
+     * @param statePosition the latest that the node has received, also before a restart
      */
     @TypeId(101)
     record Heartbeat(
@@ -64,8 +65,25 @@ public sealed interface ControllerMessage extends Message {
             List<Problem> problems,
             WorkReport work,
             boolean receiving,
-            List<Probation> probations)
+            List<Probation> probations,
+            @Nullable StatePosition statePosition)
             implements ControllerMessage {}
+
+    /**
+     * How far the controller's state has come. The leader sends it in reply to a heartbeat with an earlier one.
+     *
+     * @param sequence increases with each leadership
+     * @param leadershipId a random value, which tells a leadership from one with its sequence after a rollback
+     * @param changeCount the commands that the leadership has applied
+     */
+    @TypeId(188)
+    record StatePosition(long sequence, long leadershipId, long changeCount) implements ControllerMessage {
+        public boolean isAfter(@Nullable StatePosition other) {
+            return other == null
+                    || sequence > other.sequence
+                    || (sequence == other.sequence && changeCount > other.changeCount);
+        }
+    }
 
     /**
      * A store that must own no containers.

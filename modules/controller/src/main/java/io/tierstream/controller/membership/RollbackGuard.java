@@ -1,0 +1,79 @@
+package io.tierstream.controller.membership;
+
+import io.tierstream.controller.state.MetadataState;
+import io.tierstream.protocol.message.ControllerMessage.Heartbeat;
+import io.tierstream.protocol.message.ControllerMessage.StatePosition;
+import io.tierstream.protocol.model.ClusterView;
+import io.tierstream.protocol.model.ClusterView.Member;
+import io.tierstream.protocol.runtime.Connection;
+import java.util.List;
+
+/**
+ * Keeps an elected voter from acting on a state that is older than one which a node has seen. Such a voter has either been
+ * replaced, or runs on an old copy of its disk like a majority of the voters, which Raft cannot detect. It would then reuse ids
+ * and apply replaced retention settings. One instance serves one election. Confined to its event loop.
+ */
+public final class RollbackGuard {
+    private final MetadataState state;
+    private final FailureDetector detector;
+    private String rollback = "";
+
+    public RollbackGuard(MetadataState state, FailureDetector detector) {
+        this.state = state;
+        this.detector = detector;
+    }
+
+    /** Returns the evidence of a rollback with the operator's options, or an empty string. */
+    public String getRollback() {
+        return rollback;
+    }
+
+    /** Returns whether no node contradicts the state. A voter that has just started first waits for the other nodes. */
+    public boolean isStateConfirmed() {
+        findRollback();
+        ClusterView view = state.getView();
+        List<Member> witnesses = view.members().stream()
+                .filter(member -> member.isRunning()
+                        && !view.voterIds().contains(member.node().nodeId()))
+                .toList();
+        long heardCount = witnesses.stream()
+                .filter(member -> detector.isAlive(view, member.node().nodeId()))
+                .count();
+        return rollback.isEmpty() && (2 * heardCount >= witnesses.size() || !detector.isAwaitingNodes(view));
+    }
+
+    /** Checks a node's position, and sends it the present one unless it contradicts the state. */
+    public void exchangePositions(Connection connection, Heartbeat heartbeat) {
+        StatePosition position = state.getLeaderships().getPosition();
+        if (!isKnown(heartbeat)) {
+            findRollback();
+        } else if (rollback.isEmpty()
+                && heartbeat.clusterId().equals(state.getView().clusterId())
+                && position != null
+                && position.isAfter(heartbeat.statePosition())) {
+            connection.send(position);
+        }
+    }
+
+    /** Only one process counts for each node id, so that a copy of a running cluster does not stop the original. */
+    private void findRollback() {
+        for (NodeSession session : detector.selectLiveSessions(state.getView()).values()) {
+            if (rollback.isEmpty() && !isKnown(session.heartbeat)) {
+                rollback =
+                        ("the controller's log is an old copy: nodeId=%d has seen %s, but the log ends at %s. Start the voters from"
+                                        + " their newer data directories, or restore a new cluster")
+                                .formatted(
+                                        session.getNode().nodeId(),
+                                        session.heartbeat.statePosition(),
+                                        state.getLeaderships().getPosition());
+            }
+        }
+    }
+
+    private boolean isKnown(Heartbeat heartbeat) {
+        StatePosition position = heartbeat.statePosition();
+        return position == null
+                || !heartbeat.clusterId().equals(state.getView().clusterId())
+                || state.getLeaderships().containsPosition(position);
+    }
+}

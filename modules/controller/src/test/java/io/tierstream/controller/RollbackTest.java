@@ -1,0 +1,87 @@
+package io.tierstream.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierstream.protocol.message.ControllerMessage.ClusterStatus;
+import io.tierstream.protocol.message.ControllerMessage.DeclareNodeLost;
+import io.tierstream.protocol.message.ControllerMessage.GetClusterStatus;
+import io.tierstream.protocol.message.ControllerMessage.GetLayout;
+import io.tierstream.protocol.message.ControllerMessage.Redirect;
+import io.tierstream.protocol.message.Message.Success;
+import io.tierstream.protocol.model.ClusterView;
+import io.tierstream.protocol.model.ClusterView.NodeState;
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** All voters start from old copies of their logs, beside a node that has seen the later state. */
+class RollbackTest {
+    private final TestCluster cluster = TestCluster.startCluster(1);
+    private TestNode witness;
+    private Runnable rollBack;
+
+    @BeforeEach
+    void changeStateAfterACopy() {
+        witness = cluster.startNode(4);
+        cluster.waitForState(witness, NodeState.UP);
+        cluster.createStream("fleet");
+        rollBack = cluster.consensus.backUpStorage();
+        cluster.createStream("payroll");
+        cluster.world.runFor(Duration.ofSeconds(1));
+    }
+
+    @Test
+    void votersWithCurrentLogsLead() {
+        restartVoters(() -> {});
+
+        assertThat(cluster.getLayout("payroll").stream().name()).isEqualTo("payroll");
+    }
+
+    @Test
+    void votersWithOldLogsAnswerNothingFromThem() {
+        restartVoters(rollBack);
+
+        assertRollbackIsReported();
+    }
+
+    @Test
+    void nodeThatReturnsAfterTheOldLogHasGrownEndsTheLeadership() {
+        witness.process.pause();
+        restartVoters(rollBack);
+        for (int index = 0; index < 20; index++) {
+            cluster.createStream("scratch-" + index);
+        }
+        witness.process.resume();
+        cluster.world.runFor(Duration.ofSeconds(10));
+
+        assertRollbackIsReported();
+    }
+
+    @Test
+    void declaredLossLetsTheOldLogLeadAlsoAfterARestart() {
+        restartVoters(rollBack);
+        int electedId = cluster.consensus.getLeaderId();
+        assertThat(cluster.callController(new DeclareNodeLost(cluster.createToken(), electedId)))
+                .isEqualTo(new Success());
+        restartVoters(() -> {});
+
+        assertThat(cluster.createStream("scratch").stream().name()).isEqualTo("scratch");
+    }
+
+    private void assertRollbackIsReported() {
+        var status = (ClusterStatus) cluster.callController(new GetClusterStatus());
+        assertThat(status.leaderNodeId()).isEqualTo(ClusterView.NO_NODE);
+        assertThat(status.awaited()).contains("old copy", "nodeId=4");
+        for (int voterId : TestCluster.VOTER_IDS) {
+            assertThat(cluster.callNode(cluster.nodes.get(voterId), new GetLayout("fleet", false)))
+                    .isInstanceOf(Redirect.class);
+        }
+    }
+
+    private void restartVoters(Runnable diskChange) {
+        TestCluster.VOTER_IDS.forEach(id -> cluster.nodes.get(id).process.kill());
+        diskChange.run();
+        TestCluster.VOTER_IDS.forEach(cluster::startNode);
+        cluster.world.runFor(Duration.ofSeconds(10));
+    }
+}
