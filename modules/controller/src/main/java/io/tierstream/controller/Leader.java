@@ -122,7 +122,7 @@ final class Leader {
                 new MovePreparer(containers),
                 loop.getRandom());
         this.voters = new VoterManager(state.getCluster(), detector, proposer, log);
-        this.stops = new StopPermits(state.getCluster(), detector);
+        this.stops = new StopPermits(state.getCluster(), detector, voters);
         var placement = new Placement(state);
         this.streamRequests = new StreamRequests(state.getStreams(), state.getRequests(), placement, proposer);
         this.clock = new ClusterClock(loop, config, state, proposer);
@@ -322,7 +322,7 @@ final class Leader {
                     "the leader nodeId=%d cannot commit; a majority of the voters must sync their logs"
                             .formatted(nodeId)));
         } else {
-            answerAfterBarrier(reply, () -> statusBuilder.buildAsLeader(nodeId));
+            answerAfterBarrier(reply, () -> statusBuilder.buildAsLeader(nodeId, voters.listUnavailableVoters()));
         }
     }
 

@@ -25,6 +25,7 @@ import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.Service;
 import io.tierstream.protocol.runtime.ServiceRegistry;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -59,6 +60,7 @@ public final class NodeAgent {
     private List<Problem> problems = List.of();
     private List<Probation> probations = List.of();
     private @Nullable StatePosition statePosition;
+    private List<Address> savedVoterAddresses = List.of();
     private boolean draining;
     private boolean warmingUp;
     private @Nullable Runnable drainCallback;
@@ -118,6 +120,14 @@ public final class NodeAgent {
     /** Returns the latest view, or null before the first. */
     public @Nullable ClusterView getView() {
         return view;
+    }
+
+    /** Also asks the voters that the node has saved, whose addresses may differ from the configured ones. */
+    public void addSavedVoters(List<Address> addresses) {
+        savedVoterAddresses = addresses;
+        addresses.stream()
+                .filter(address -> !config.getVoterAddresses().contains(address))
+                .forEach(address -> links.add(new VoterLink(address)));
     }
 
     /** Reports {@code position} from now on, unless a later one is known. Returns whether it does. */
@@ -238,6 +248,20 @@ public final class NodeAgent {
         addresses.forEach(address -> links.add(new VoterLink(address)));
     }
 
+    /** The settings can still name a removed voter, whose address another cluster may use by now. */
+    private void handleRefusal(Address source, Failure refusal) {
+        List<Address> voters = view != null ? view.voters() : savedVoterAddresses;
+        boolean votersKnown = view != null || !Collections.disjoint(voters, config.getVoterAddresses());
+        if (votersKnown && !voters.contains(source)) {
+            LOG.warn("Ignoring address={}, which is not among the voters {}: {}", source, voters, refusal.message());
+            links.stream().filter(link -> link.address.equals(source)).forEach(VoterLink::disconnect);
+            links.removeIf(link -> link.address.equals(source));
+        } else {
+            close();
+            listener.onRefused(refusal.toException());
+        }
+    }
+
     private void completeDrain() {
         Runnable callback = drainCallback;
         if (callback != null && view != null && isDrained(view)) {
@@ -344,8 +368,7 @@ public final class NodeAgent {
             } else if (message instanceof StatePosition position && acceptPosition(position)) {
                 listener.onPositionChanged(position);
             } else if (message instanceof Failure failure && !failure.code().isRetryable()) {
-                close();
-                listener.onRefused(failure.toException());
+                handleRefusal(address, failure);
             }
         }
 

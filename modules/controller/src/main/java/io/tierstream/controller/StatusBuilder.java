@@ -22,11 +22,12 @@ import java.util.stream.Collectors;
 
 /** Builds the status of the cluster from one voter's state and heartbeats. */
 record StatusBuilder(ClusterState cluster, FailureDetector detector, ProbationTracker probation) {
-    ClusterStatus buildAsLeader(int leaderNodeId) {
+    ClusterStatus buildAsLeader(int leaderNodeId, List<Problem> voterProblems) {
         List<ContainerStatus> statuses = new ArrayList<>(detector.getContainerStatuses(cluster.getView()));
         statuses.addAll(new UnreachableContainers(cluster, detector).createStatuses());
         statuses.sort(Comparator.comparingInt(ContainerStatus::containerId));
         List<Problem> problems = listNodeProblems();
+        problems.addAll(voterProblems);
         problems.addAll(listContainerProblems(statuses));
         int extentCount = cluster.countUnderReplicatedExtents();
         if (extentCount > 0) {

@@ -2,6 +2,8 @@ package io.tierstream.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierstream.controller.config.ControllerConfig;
+import io.tierstream.controller.config.ControllerConfig.Voter;
 import io.tierstream.protocol.message.ControllerMessage.ClusterStatus;
 import io.tierstream.protocol.message.ControllerMessage.DeclareNodeLost;
 import io.tierstream.protocol.message.ControllerMessage.GetClusterStatus;
@@ -295,6 +297,32 @@ class MembershipTest {
         assertThat(node.refusal).hasMessageContaining("nodeId=4 belongs to clusterId=other");
         assertThat(node.views).isEmpty();
         assertThat(cluster.getView().findMember(4)).isNull();
+    }
+
+    @Test
+    void ignoresTheRefusalOfAnotherClusterAtTheAddressOfARemovedVoter() {
+        var voters = List.of(
+                new Voter(
+                        cluster.getLeader().info.nodeId(),
+                        cluster.getLeader().info.address()),
+                new Voter(8, TestCluster.getAddress(8)));
+        var node = new TestNode(cluster, ControllerConfig.createDefault(voters), 4, TestCluster.getAddress(4), "other");
+        node.agent.addSavedVoters(List.of(TestCluster.getAddress(8), TestCluster.getAddress(9)));
+        cluster.world.runFor(Duration.ofSeconds(5));
+
+        assertThat(node.refusal).isNull();
+        assertThat(cluster.getView().findMember(4)).isNull();
+    }
+
+    @Test
+    void joinsThroughSavedAddressesThatTheSettingsLack() {
+        var config = ControllerConfig.createDefault(List.of(new Voter(1, TestCluster.getAddress(9))));
+        var node = new TestNode(
+                cluster, config, 4, TestCluster.getAddress(4), cluster.getView().clusterId());
+        node.agent.addSavedVoters(cluster.config.getVoterAddresses());
+
+        cluster.waitForState(node, NodeState.UP);
+        assertThat(node.views).isNotEmpty();
     }
 
     @Test

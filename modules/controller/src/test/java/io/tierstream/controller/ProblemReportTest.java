@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import io.tierstream.protocol.message.ControllerMessage.ClusterStatus;
 import io.tierstream.protocol.message.ControllerMessage.GetClusterStatus;
+import io.tierstream.protocol.message.ControllerMessage.GetStopCondition;
 import io.tierstream.protocol.model.ClusterView;
+import io.tierstream.protocol.model.ClusterView.NodeState;
 import io.tierstream.protocol.model.Problem;
 import io.tierstream.protocol.model.ProblemCode;
 import io.tierstream.protocol.runtime.ProblemRegistry.Reporter;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** The problems in the cluster status. All durations are virtual time. */
@@ -42,6 +45,23 @@ class ProblemReportTest {
         cluster.startNode(node.info.nodeId());
         cluster.awaitBalancedOwnership();
         assertThat(fetchLaterStatus().isHealthy()).isTrue();
+    }
+
+    @Test
+    void voterWithoutTheControllerRoleIsReportedAndDoesNotCountForAStop() {
+        int voterId = cluster.getFollower().info.nodeId();
+        List<Integer> otherIds =
+                TestCluster.VOTER_IDS.stream().filter(id -> id != voterId).toList();
+        cluster.nodes.get(voterId).process.kill();
+        cluster.waitForState(cluster.startNodeWithVoters(voterId, otherIds.toArray(Integer[]::new)), NodeState.UP);
+        cluster.world.runFor(Duration.ofSeconds(10));
+
+        assertThat(fetchLaterStatus().problems())
+                .extracting(Problem::code, Problem::nodeId)
+                .containsExactly(tuple(ProblemCode.VOTER_UNAVAILABLE, voterId));
+        assertThat(cluster.callController(new GetStopCondition(otherIds.getFirst()))
+                        .toString())
+                .contains("quorum needs this node");
     }
 
     @Test

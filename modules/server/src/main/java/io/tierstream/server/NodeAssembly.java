@@ -77,6 +77,11 @@ public final class NodeAssembly {
         /** The committed voters, which a later start should ask too, since its settings may name only removed ones. */
         default void onVotersChanged(List<Voter> voters) {}
 
+        /** Returns the voters that {@link #onVotersChanged} has saved. Called once, at the start. */
+        default List<Voter> loadVoters() {
+            return List.of();
+        }
+
         /** Returns the last position that {@link #onPositionChanged} has saved, or null. Called once, at the start. */
         default @Nullable StatePosition loadPosition() {
             return null;
@@ -220,6 +225,8 @@ public final class NodeAssembly {
                 resources.registry(),
                 new AgentListener());
         agent = nodeAgent;
+        nodeAgent.addSavedVoters(
+                listener.loadVoters().stream().map(Voter::address).toList());
         Optional.ofNullable(listener.loadPosition()).ifPresent(nodeAgent::acceptPosition);
         clock = new ClockSynchronizer(
                 controlLoop, spec.self().nodeId(), spec.controller().getVoterAddresses(), this::applyClusterTime);

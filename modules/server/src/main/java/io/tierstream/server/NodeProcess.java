@@ -430,6 +430,11 @@ public final class NodeProcess implements AutoCloseable {
         }
 
         @Override
+        public List<ControllerConfig.Voter> loadVoters() {
+            return dataDirectory.getVoters();
+        }
+
+        @Override
         public @Nullable StatePosition loadPosition() {
             return positionWriter.getInitialPosition();
         }

@@ -15,10 +15,12 @@ import java.util.stream.Collectors;
 public final class StopPermits {
     private final ClusterState cluster;
     private final FailureDetector detector;
+    private final VoterManager voters;
     private final Set<Long> requestingIncarnations = new HashSet<>();
     private final Set<Long> permittedIncarnations = new HashSet<>();
 
-    public StopPermits(ClusterState cluster, FailureDetector detector) {
+    public StopPermits(ClusterState cluster, FailureDetector detector, VoterManager voters) {
+        this.voters = voters;
         this.cluster = cluster;
         this.detector = detector;
     }
@@ -44,7 +46,9 @@ public final class StopPermits {
         boolean clusterStopping = running.stream()
                 .allMatch(member -> requestingIncarnations.contains(getIncarnation(member))
                         || stoppingIds.contains(member.node().nodeId()));
-        String awaited = clusterStopping ? "" : cluster.describeStopCondition(nodeId, stoppingIds);
+        String awaited = clusterStopping
+                ? ""
+                : cluster.describeStopCondition(nodeId, stoppingIds, voters.getUnavailableVoterIds());
         if (awaited.isEmpty()) {
             permittedIncarnations.add(getIncarnation(requester));
         }

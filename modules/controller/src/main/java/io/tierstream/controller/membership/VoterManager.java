@@ -10,7 +10,11 @@ import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.Message.Success;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.ClusterView;
+import io.tierstream.protocol.model.ClusterView.Member;
 import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.NodeInfo.Role;
+import io.tierstream.protocol.model.Problem;
+import io.tierstream.protocol.model.ProblemCode;
 import io.tierstream.protocol.model.RaftVoter;
 import io.tierstream.protocol.runtime.ConsensusLog;
 import java.util.ArrayList;
@@ -18,7 +22,9 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /**
  * Changes the voters of the consensus log, and copies the committed ones into the view, for one leadership. It keeps no
@@ -53,6 +59,34 @@ public final class VoterManager {
         }
     }
 
+    /** Returns a problem for each voter whose node runs, but takes no part in the consensus. */
+    public List<Problem> listUnavailableVoters() {
+        ClusterView view = cluster.getView();
+        List<Integer> silentIds = log.getSilentVoterIds();
+        List<Problem> problems = new ArrayList<>();
+        for (int voterId : view.voterIds()) {
+            Member member = view.findMember(voterId);
+            if (member == null || !member.isRunning()) {
+                continue;
+            }
+            if (!member.node().roles().contains(Role.CONTROLLER)) {
+                problems.add(
+                        new Problem(
+                                ProblemCode.VOTER_UNAVAILABLE,
+                                voterId,
+                                "the voter runs without the controller role; restart it with its own entry in controller.voters"));
+            } else if (silentIds.contains(voterId)) {
+                problems.add(new Problem(
+                        ProblemCode.VOTER_UNAVAILABLE, voterId, "the voter's Raft port does not answer the leader"));
+            }
+        }
+        return problems;
+    }
+
+    Set<Integer> getUnavailableVoterIds() {
+        return listUnavailableVoters().stream().map(Problem::nodeId).collect(Collectors.toSet());
+    }
+
     /** Starts the change, unless it is complete or in progress. Throws when it is invalid or would lose the quorum. */
     public Message changeVoters(ChangeVoters request) {
         if (!Collections.disjoint(request.addedIds(), request.removedIds())) {
@@ -64,6 +98,7 @@ public final class VoterManager {
             Map<Integer, NodeSession> sessions = detector.selectLiveSessions(cluster.getView());
             List<RaftVoter> newVoters = planVoters(voters, request, sessions);
             if (!newVoters.equals(voters)) {
+                sessions.keySet().removeAll(getUnavailableVoterIds());
                 checkChange(voters, newVoters, sessions);
                 log.changeVoters(voters, newVoters);
             } else if (getIds(voters).equals(cluster.getView().voterIds())) {

@@ -58,6 +58,7 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
     static final RaftGroupId GROUP_ID =
             RaftGroupId.valueOf(UUID.nameUUIDFromBytes("tierstream-controller".getBytes(StandardCharsets.UTF_8)));
     private static final long POLL_INTERVAL_MILLIS = 25;
+    private static final long MAX_SILENCE_MILLIS = 3000;
     private static final long IDLE_THREAD_SECONDS = 10;
     private static final long WORKER_STOP_TIMEOUT_SECONDS = 5;
 
@@ -480,6 +481,18 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
         @Override
         public long getUnsyncedIndex() {
             return unsyncedIndex;
+        }
+
+        @Override
+        public List<Integer> getSilentVoterIds() {
+            RaftServer.Division division = openDivision;
+            if (division == null || !division.getInfo().isLeader()) {
+                return List.of();
+            }
+            return division.getInfo().getRoleInfoProto().getLeaderInfo().getFollowerInfoList().stream()
+                    .filter(follower -> follower.getLastRpcElapsedTimeMs() > MAX_SILENCE_MILLIS)
+                    .map(follower -> Integer.parseInt(follower.getId().getId().toStringUtf8()))
+                    .toList();
         }
 
         @Override

@@ -146,8 +146,8 @@ public final class ClusterState {
     }
 
     /** Returns which quorum would be lost if a node stopped beside {@code stoppingIds}, or an empty string. */
-    public String describeStopCondition(int nodeId, Set<Integer> stoppingIds) {
-        return new StopRules(view, extentsByContainer, stoppingIds).describeCondition(nodeId);
+    public String describeStopCondition(int nodeId, Set<Integer> stoppingIds, Set<Integer> unavailableVoterIds) {
+        return new StopRules(view, extentsByContainer, stoppingIds).describeCondition(nodeId, unavailableVoterIds);
     }
 
     /** Returns whether an operator has requested the drain of a node. */

@@ -23,10 +23,11 @@ final class StopRules {
         this.extentsByContainer = extentsByContainer;
     }
 
-    String describeCondition(int nodeId) {
+    String describeCondition(int nodeId, Set<Integer> unavailableVoterIds) {
         List<Integer> voterIds = view.voterIds();
-        List<Integer> absentIds =
-                voterIds.stream().filter(id -> id != nodeId && !isRunning(id)).toList();
+        List<Integer> absentIds = voterIds.stream()
+                .filter(id -> id != nodeId && (!isRunning(id) || unavailableVoterIds.contains(id)))
+                .toList();
         if (voterIds.contains(nodeId)
                 && voterIds.size() >= MIN_TOLERANT_SIZE
                 && voterIds.size() - 1 - absentIds.size() <= voterIds.size() / 2) {

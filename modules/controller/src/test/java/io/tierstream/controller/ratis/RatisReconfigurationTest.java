@@ -2,7 +2,9 @@ package io.tierstream.controller.ratis;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierstream.protocol.model.RaftVoter;
 import io.tierstream.protocol.runtime.ConsensusLog;
+import io.tierstream.testkit.ExpectedFailure;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -11,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.apache.ratis.util.FileUtils;
@@ -117,6 +120,55 @@ class RatisReconfigurationTest {
         cluster.changeVoters(List.of(1, 2, 3));
         cluster.commitEntries("b");
         cluster.waitUntil("the former leader applies the entry", () -> leader.entries.contains("b"));
+    }
+
+    @Test
+    void leaderNamesAVoterThatDoesNotAnswerUntilItDoes() throws IOException {
+        int followerId = cluster.getOtherIds(cluster.awaitLeader().nodeId).getFirst();
+        cluster.stopVoters(followerId);
+        cluster.waitUntil(
+                "the voter is silent",
+                () -> cluster.awaitLeader().log.getSilentVoterIds().equals(List.of(followerId)));
+
+        cluster.startVoters(followerId);
+        cluster.waitUntil(
+                "no voter is silent",
+                () -> cluster.awaitLeader().log.getSilentVoterIds().isEmpty());
+    }
+
+    /** Without the two other kept voters, the joint configuration reaches only the removed ones, and cannot commit. */
+    @Test
+    @ExpectedFailure(bug = "voter-change-leader-kill", message = "no leader among the four running voters")
+    void votersElectALeaderAfterItsLossDuringAChange() throws IOException {
+        cluster.close();
+        cluster = new RatisCluster(directory.resolve("five"), 5);
+        cluster.startVoters(1, 2, 3, 4, 5);
+        cluster.commitEntries("a");
+        cluster.awaitEntries(List.of("a"));
+        cluster.stopVoters(4, 5);
+        var leaderId = new AtomicInteger();
+        cluster.waitUntil("the running voters have the joint configuration", () -> {
+            RatisCluster.Voter leader = cluster.findLeader();
+            if (leader != null) {
+                leaderId.set(leader.nodeId);
+                leader.runOnLoop(log -> {
+                    List<RaftVoter> voters = log.getVoters();
+                    if (voters != null) {
+                        log.changeVoters(voters, List.of(voters.get(leader.nodeId - 1), voters.get(3), voters.get(4)));
+                    }
+                });
+            }
+            return IntStream.of(1, 2, 3).allMatch(id -> cluster.getVoter(id).log.getVoters() == null);
+        });
+
+        cluster.stopVoters(leaderId.get());
+        cluster.startVoters(4, 5);
+        cluster.getOtherIds(leaderId.get())
+                .forEach(id -> cluster.getVoter(id).runOnLoop(log -> log.declareVoterLost(leaderId.get())));
+
+        assertThat(cluster.tryWaitUntil(() -> cluster.findLeader() != null, ELECTION_WINDOW.multipliedBy(3)))
+                .as("no leader among the four running voters")
+                .isTrue();
     }
 
     @Test

@@ -31,6 +31,11 @@ public interface ConsensusLog {
     /** Returns what keeps this restarted voter from catching up and how an operator resolves it, or an empty string. */
     String getAwaitedCondition();
 
+    /** Returns the voters that have not answered this leader for some seconds, or none if this voter does not lead. */
+    default List<Integer> getSilentVoterIds() {
+        return List.of();
+    }
+
     /** Returns the index of the oldest entry that this voter's disk has not synced yet, or {@link #NO_ENTRY}. */
     default long getUnsyncedIndex() {
         return NO_ENTRY;
