@@ -280,6 +280,77 @@ class BucketSafetyTest {
     }
 
     @Test
+    void runningClusterKeepsTheHistoryOfAnOldCopyOfItsBucket() {
+        RestoreScenario scenario = createHistory(1);
+        SimulatedObjectStore bucket = scenario.getCluster().getObjectStore();
+        Map<String, List<Long>> expected = readHistory(scenario);
+        String clusterId = scenario.fetchClusterId();
+        var backup = new SimulatedObjectStore(scenario.world);
+        backup.copyObjects(bucket);
+        extendHistory(scenario);
+        scenario.world.runFor(OBSERVATION_TIME);
+
+        bucket.removeObjects(_ -> true);
+        bucket.copyObjects(backup);
+        for (int count = 0; count < 30; count++) {
+            scenario.appendEvents(STREAM_NAME);
+            scenario.world.runFor(Duration.ofSeconds(3));
+        }
+
+        assertThat(bucket.getKeys())
+                .containsAll(backup.getKeys().stream()
+                        .filter(key -> key.startsWith("data/"))
+                        .toList());
+        assertThat(describeProblems(scenario)).contains("BUCKET_INCOMPLETE");
+        restoreHistory(scenario, clusterId, expected);
+    }
+
+    @Test
+    void newerDirectoriesRunAfterARollbackWasDetected() {
+        var scenario = new RestoreScenario(1, Duration.ofMinutes(10), 3);
+        scenario.createStream(STREAM_NAME, 6);
+        extendHistory(scenario);
+        SimulatedCluster cluster = scenario.getCluster();
+        Runnable rollBack = cluster.backUpStorage();
+        scenario.appendEvents(STREAM_NAME);
+        Layout layout = scenario.awaitResult(scenario.getAdmin().getLayout(STREAM_NAME));
+        scenario.flushContainer(
+                layout.stream().streamId(), layout.segments().getFirst().containerId());
+        Map<String, List<Long>> expected = readHistory(scenario);
+        scenario.stopCluster();
+        Runnable rollForward = cluster.backUpStorage();
+        rollBack.run();
+        scenario.startCluster(cluster);
+        scenario.world.runFor(Duration.ofSeconds(10));
+        assertThat(describeProblems(scenario)).contains("BUCKET_DIVERGED");
+        scenario.stopCluster();
+
+        rollForward.run();
+        scenario.startCluster(cluster);
+        scenario.world.runFor(Duration.ofSeconds(20));
+
+        assertThat(describeProblems(scenario)).isEmpty();
+        assertThat(readHistory(scenario)).isEqualTo(expected);
+    }
+
+    @Test
+    void rollbackToBeforeARestoreIsDetected() {
+        RestoreScenario scenario = createHistory(1);
+        scenario.startNewCluster(3, scenario.fetchClusterId());
+        scenario.waitUntilReady();
+        Runnable rollBack = scenario.getCluster().backUpStorage();
+        scenario.restoreCluster();
+        extendHistory(scenario);
+        scenario.stopCluster();
+
+        rollBack.run();
+        scenario.startCluster(scenario.getCluster());
+        scenario.world.runFor(Duration.ofSeconds(20));
+
+        assertThat(describeProblems(scenario)).contains("BUCKET_DIVERGED");
+    }
+
+    @Test
     void restoreRefusesACopyThatLacksTheOwnerRecordsOfAnEarlierRestore() {
         RestoreScenario scenario = createHistory(1);
         String firstId = scenario.fetchClusterId();

@@ -143,6 +143,9 @@ abstract class StoreFixture {
         }
 
         @Override
+        public void setWithdrawable(String manifestKey, boolean withdrawable) {}
+
+        @Override
         public boolean isStartingUp() {
             return false;
         }

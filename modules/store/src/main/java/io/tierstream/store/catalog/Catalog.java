@@ -206,7 +206,7 @@ public final class Catalog {
 
     /** Completes when the bucket has a manifest with the present or a later tiered state. */
     public CompletableFuture<Void> awaitCurrentManifest() {
-        return garbageCollector.awaitCurrentManifest();
+        return garbageCollector.awaitCurrentManifest().thenRun(verifier::keepOpeningManifest);
     }
 
     /** Completes, and never fails, when the bucket is known to be of this history, so that this owner may upload. */
@@ -216,7 +216,7 @@ public final class Catalog {
 
     /** Like {@link #awaitOpened}, but fails if the next attempt to verify the bucket does. */
     public CompletableFuture<Void> awaitWritable() {
-        return opened.isDone() ? opened : awaitCurrentManifest();
+        return opened.isDone() ? opened : garbageCollector.awaitCurrentManifest();
     }
 
     /** Returns whether the first comparison of the log with the bucket may yet stop the node's containers. */
@@ -246,14 +246,18 @@ public final class Catalog {
 
     /** Verifies the bucket and stores a manifest with this owner's incarnation, retrying without limit. */
     private void openBucket() {
-        Tasks.handleOutcome(context.getLoop(), awaitCurrentManifest(), _ -> opened.complete(null), _ -> {
-            checkAttempted = true;
-            if (verifier.isIndexMissing()) {
-                opened.complete(null); // Chunks replace nothing, and the journal must not fill for one lost object.
-            } else {
-                var _ = context.bucket().awaitDelay(OPEN_RETRY_DELAY_NANOS).thenRun(this::openBucket);
-            }
-        });
+        Tasks.handleOutcome(
+                context.getLoop(), garbageCollector.awaitCurrentManifest(), _ -> opened.complete(null), _ -> {
+                    checkAttempted = true;
+                    if (verifier.isIndexMissing()) {
+                        opened.complete(
+                                null); // Chunks replace nothing, and the journal must not fill for one lost object.
+                    } else {
+                        var _ = context.bucket()
+                                .awaitDelay(OPEN_RETRY_DELAY_NANOS)
+                                .thenRun(this::openBucket);
+                    }
+                });
     }
 
     private CompletableFuture<Void> flushIfDue() {

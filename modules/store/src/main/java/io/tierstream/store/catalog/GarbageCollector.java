@@ -42,7 +42,10 @@ final class GarbageCollector {
     }
 
     CompletableFuture<Void> collectGarbage() {
-        return requestManifest().thenCompose(_ -> verifier.deleteOldManifests()).thenCompose(_ -> deleteDueObjects());
+        return requestManifest()
+                .thenRun(verifier::keepOpeningManifest)
+                .thenCompose(_ -> verifier.deleteOldManifests())
+                .thenCompose(_ -> deleteDueObjects());
     }
 
     /** Completes when a stored manifest reflects every record so far. Writes one only if none does. */
@@ -88,6 +91,9 @@ final class GarbageCollector {
                 context.getCatalogState().getIncarnations().getAll().getLast().id();
         String key = context.keys().createManifestKey(incarnationId, writer.getEndIndex(), completeBeforeMicros);
         long recordCount = context.getState().getRecordCount();
+        if (storedRecordCount < 0) {
+            verifier.markOpeningManifest(key);
+        }
         // Without this check, an idle owner that has been replaced would go on to claim that its manifests are
         // complete.
         return context.confirmOwnership()

@@ -88,6 +88,7 @@ final class IndexUpdater {
                     return changes.createTreeChanges();
                 })
                 .thenCompose(this::storeTree)
+                .thenCompose(tree -> checkPreviousRoot().thenApply(_ -> tree))
                 .thenCompose(tree -> commitTree(changes, flushedEntries.size(), tree));
     }
 
@@ -101,6 +102,12 @@ final class IndexUpdater {
                 .thenCompose(tree -> tree.newPages().isEmpty()
                         ? CompletableFuture.completedFuture(tree)
                         : context.bucket().writeObject(packKey, tree.pack()).thenApply(_ -> tree));
+    }
+
+    /** A new root from cached pages would hide from {@link ManifestVerifier} that the bucket has become an old copy. */
+    private CompletableFuture<Void> checkPreviousRoot() {
+        PageReference root = context.getCatalogState().getRoot();
+        return root == null ? CompletableFuture.completedFuture(null) : context.checkPack(root);
     }
 
     private CompletableFuture<Void> commitTree(IndexChanges changes, int flushedEntryCount, TreeRewriter.Result tree) {

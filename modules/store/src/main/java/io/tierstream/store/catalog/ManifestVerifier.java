@@ -13,10 +13,10 @@ import io.tierstream.store.index.Tasks;
 import io.tierstream.store.state.CatalogState;
 import io.tierstream.store.state.Incarnations;
 import io.tierstream.store.state.StoreRecord.CatalogSnapshot;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 
 /**
  * Checks that the container's log and the bucket are of one history: the log contains the state of every manifest, which it
@@ -31,6 +31,8 @@ final class ManifestVerifier {
     private final BucketClaimer claimer;
     private final ProblemRegistry.Reporter missingIndexReporter;
     private long newestCompleteBeforeMicros = Long.MAX_VALUE;
+    private final List<String> openingKeys = new ArrayList<>();
+    private boolean manifestFound;
     private boolean verified;
     private boolean diverged;
     private boolean indexMissing;
@@ -54,6 +56,20 @@ final class ManifestVerifier {
         return newestCompleteBeforeMicros;
     }
 
+    /** Lets the node withdraw this owner's first manifest, unless it is the container's only one. */
+    void markOpeningManifest(String key) {
+        if (manifestFound) {
+            openingKeys.add(key);
+            access.setWithdrawable(key, true);
+        }
+    }
+
+    /** Ends {@link #markOpeningManifest}, since something relies on the manifest. */
+    void keepOpeningManifest() {
+        openingKeys.forEach(key -> access.setWithdrawable(key, false));
+        openingKeys.clear();
+    }
+
     boolean isDiverged() {
         return diverged;
     }
@@ -69,14 +85,20 @@ final class ManifestVerifier {
                 : claimer.claimIfPending().thenCompose(_ -> verifyManifests()).thenCompose(_ -> checkIndexRoot());
     }
 
+    /** Fails unless this owner may delete objects. Returns the keys of the manifests, in order. */
+    CompletableFuture<List<String>> checkBeforeDeletion() {
+        return verifyManifests().thenCompose(keys -> checkIndexRoot().thenApply(_ -> keys));
+    }
+
     /** Fails unless all manifests are of this history. Returns their keys, in order. */
-    CompletableFuture<List<String>> verifyManifests() {
+    private CompletableFuture<List<String>> verifyManifests() {
         return listManifests()
                 // The bucket may have been without its objects during the listing, and complete at the owner check.
                 .thenCompose(listed -> listed.isEmpty() ? listManifests() : CompletableFuture.completedFuture(listed))
                 .thenCompose(manifests -> Tasks.mapInParallel(manifests, this::verifyManifest))
                 .thenApply(manifests -> {
                     verified = true;
+                    manifestFound = !manifests.isEmpty();
                     if (!manifests.isEmpty()) {
                         newestCompleteBeforeMicros = manifests.getLast().completeBeforeMicros();
                     }
@@ -86,7 +108,7 @@ final class ManifestVerifier {
 
     /** Verifies the manifests, and deletes all but the newest, among them those of earlier owners and late uploads. */
     CompletableFuture<Void> deleteOldManifests() {
-        return verifyManifests()
+        return checkBeforeDeletion()
                 .thenCompose(keys -> context.bucket()
                         .deleteObjects(keys.subList(0, Math.clamp(keys.size() - 1, 0, ObjectStore.MAX_DELETE_KEYS))))
                 .thenAccept(_ -> {});
@@ -96,15 +118,24 @@ final class ManifestVerifier {
         missingIndexReporter.clearProblem();
     }
 
-    /** Checks the owner afterwards, so that the manifests of a cluster that has taken the bucket over are no divergence. */
+    /**
+     * Checks the owner afterwards, so that the manifests of a cluster that has taken the bucket over are no divergence. Those
+     * of this cluster's own restore are one, so the check is for the latest epoch, not for that of a log from before the restore.
+     */
     private CompletableFuture<List<ManifestKey>> listManifests() {
         ObjectKeys keys = context.keys();
         return CatalogManifest.listKeys(context.bucket(), ManifestKey.getPrefix(keys.getContainerId()))
-                .thenCompose(listed -> context.bucket()
-                        .sendRequest(() -> access.checkOwner(keys.getOwnerEpoch()))
-                        .thenApply(_ -> listed.stream()
-                                .flatMap(key -> ManifestKey.parseKey(key).stream())
-                                .toList()));
+                .thenCompose(listed -> {
+                    List<ManifestKey> manifests = listed.stream()
+                            .flatMap(key -> ManifestKey.parseKey(key).stream())
+                            .toList();
+                    long latestEpoch = manifests.stream()
+                            .mapToLong(ManifestKey::ownerEpoch)
+                            .reduce(keys.getOwnerEpoch(), Math::max);
+                    return context.bucket()
+                            .sendRequest(() -> access.checkOwner(latestEpoch))
+                            .thenApply(_ -> manifests);
+                });
     }
 
     /** A replaced owner finds its successor's manifests too, but cannot confirm its ownership afterwards. */
@@ -168,9 +199,7 @@ final class ManifestVerifier {
     }
 
     private CompletableFuture<Void> checkPack(PageReference root) {
-        return context.bucket()
-                .readRange(root.objectKey(), 0, 1, Function.identity())
-                .thenAccept(_ -> {})
+        return context.checkPack(root)
                 .exceptionallyCompose(failure -> Completions.hasCode(failure, ErrorCode.OBJECT_NOT_FOUND)
                         ? context.confirmOwnership().thenRun(() -> {
                             throw reportMissingIndex(root);

@@ -87,7 +87,7 @@ final class OrphanCollector {
 
     /** The incarnations stay for the next pass if the object store has refused to delete one of their orphans. */
     private CompletableFuture<Void> finishPass(Pass finished) {
-        return verifier.verifyManifests().thenAccept(manifestKeys -> {
+        return verifier.checkBeforeDeletion().thenAccept(manifestKeys -> {
             if (!deletionRefused && !manifestKeys.isEmpty()) {
                 context.container()
                         .writer()
@@ -114,7 +114,7 @@ final class OrphanCollector {
         return updater.runExclusively(this::findOrphans)
                 .thenCompose(keys -> keys.isEmpty()
                         ? CompletableFuture.completedFuture(keys)
-                        : verifier.verifyManifests()
+                        : verifier.checkBeforeDeletion()
                                 .thenCompose(_ -> context.bucket().deleteObjects(keys)))
                 .thenAccept(remainingKeys -> {
                     deletionRefused |= !remainingKeys.isEmpty();

@@ -50,6 +50,7 @@ public final class BucketGuard implements BucketAccess {
     private final EventLoop loop;
     private final String restoredClusterId;
     private final @Nullable RevocationMarker revocation;
+    private final ManifestWithdrawal withdrawal;
     private final Consumer<TierstreamException> refusalHandler;
     private final Consumer<String> divergenceHandler;
     private final ProblemRegistry.Reporter refusalReporter;
@@ -92,6 +93,7 @@ public final class BucketGuard implements BucketAccess {
         this.loop = loop;
         this.restoredClusterId = restoredClusterId;
         this.refusalHandler = refusalHandler;
+        this.withdrawal = new ManifestWithdrawal(loop, openBucket(Long.MAX_VALUE));
         this.revocation =
                 initialSecretHash == null ? null : new RevocationMarker(openBucket(Long.MAX_VALUE), initialSecretHash);
     }
@@ -139,7 +141,13 @@ public final class BucketGuard implements BucketAccess {
     }
 
     @Override
+    public void setWithdrawable(String manifestKey, boolean withdrawable) {
+        withdrawal.setWithdrawable(manifestKey, withdrawable);
+    }
+
+    @Override
     public void onHistoryDiverged(String manifestKey) {
+        withdrawal.onHistoryDiverged();
         String message =
                 ("the data directories are an old copy, or a copy of them is running: their log lacks key='%s'. Nothing"
                                 + " has been deleted. To recover the bucket's history, stop all nodes, keep their directories, start a new"
@@ -310,7 +318,10 @@ public final class BucketGuard implements BucketAccess {
 
         @Override
         public CompletableFuture<Void> putObject(String key, ByteBuf content) {
-            return runUpload(key, content, () -> bucket.putObject(key, content));
+            return runUpload(
+                    key,
+                    content,
+                    () -> bucket.putObject(key, content).whenComplete((_, _) -> withdrawal.onUploadEnded(key)));
         }
 
         @Override
