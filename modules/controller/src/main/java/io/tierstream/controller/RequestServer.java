@@ -1,5 +1,7 @@
 package io.tierstream.controller;
 
+import io.tierstream.protocol.message.DeadlineMessage.ClockReading;
+import io.tierstream.protocol.message.DeadlineMessage.ExpiringRequest;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.ExpectCluster;
 import io.tierstream.protocol.message.Message.Request;
@@ -16,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Accepts the connections of {@link Service#CONTROLLER} and unwraps their requests. Confined to its event loop. */
 public final class RequestServer {
+    private final EventLoop loop;
+    private final long clockId;
     private final Handler handler;
     private final ServiceRegistry.Registration registration;
     private final Set<Connection> connections = new LinkedHashSet<>();
@@ -36,6 +40,8 @@ public final class RequestServer {
     }
 
     public RequestServer(EventLoop loop, ServiceRegistry registry, Handler handler) {
+        this.loop = loop;
+        this.clockId = loop.getRandom().nextLong() | 1;
         this.handler = handler;
         this.registration = registry.register(Service.CONTROLLER, loop, this::acceptConnection);
     }
@@ -45,6 +51,16 @@ public final class RequestServer {
         registration.cancel();
         connections.forEach(Connection::close);
         connections.clear();
+    }
+
+    private void handleRequest(Message request, Consumer<Message> reply) {
+        if (!(request instanceof ExpiringRequest expiring)) {
+            handler.handleRequest(request, reply);
+        } else if (expiring.clockId() == clockId && loop.getNanos() - expiring.deadlineNanos() < 0) {
+            handler.handleRequest(expiring.body(), reply);
+        } else {
+            reply.accept(new ClockReading(clockId, loop.getNanos()));
+        }
     }
 
     private ConnectionHandler acceptConnection(Connection accepted) {
@@ -65,7 +81,7 @@ public final class RequestServer {
                         if (expectedCluster != null) {
                             handler.checkCluster(expectedCluster);
                         }
-                        handler.handleRequest(body, reply);
+                        handleRequest(body, reply);
                     });
                 } else if (message instanceof ExpectCluster expected) {
                     expectedCluster = expected;

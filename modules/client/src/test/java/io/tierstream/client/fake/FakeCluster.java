@@ -15,6 +15,7 @@ import io.tierstream.protocol.message.ControllerMessage.GetView;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.message.ControllerMessage.SessionEpoch;
 import io.tierstream.protocol.message.ControllerMessage.View;
+import io.tierstream.protocol.message.DeadlineMessage.ExpiringRequest;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.Message.Request;
@@ -302,6 +303,9 @@ public final class FakeCluster {
     }
 
     private Message answerController(Message request) {
+        if (request instanceof ExpiringRequest expiring) {
+            return answerController(expiring.body());
+        }
         controllerRequests.add(request);
         if (request instanceof GetView) {
             return new View(new ClusterView(

@@ -7,6 +7,7 @@ import static io.tierstream.protocol.model.Right.READ;
 import io.tierstream.protocol.message.AppendMessage;
 import io.tierstream.protocol.message.ClockMessage;
 import io.tierstream.protocol.message.ControllerMessage;
+import io.tierstream.protocol.message.DeadlineMessage;
 import io.tierstream.protocol.message.GroupMessage;
 import io.tierstream.protocol.message.IcebergMessage;
 import io.tierstream.protocol.message.JournalMessage;
@@ -40,6 +41,7 @@ public final class AccessRules {
             Message.Response.class,
             Message.Success.class,
             Message.Failure.class,
+            DeadlineMessage.ClockReading.class,
             JournalMessage.class,
             AppendMessage.AppendResult.class,
             AppendMessage.SegmentReady.class,
@@ -136,6 +138,8 @@ public final class AccessRules {
         allow(ControllerMessage.ListStreams.class, (message, access) -> {});
         allow(ControllerMessage.GetLayout.class, (message, access) -> access.checkVisible(message.name()));
         allow(ControllerMessage.GetCurrentLayout.class, (message, access) -> access.checkVisible(message.name()));
+
+        rewrite(DeadlineMessage.ExpiringRequest.class, AccessRules::authorizeExpiringRequest);
 
         // Appends.
         allow(ControllerMessage.AllocateSessionEpoch.class, (message, access) -> access.checkAnyStream(APPEND));
@@ -272,6 +276,17 @@ public final class AccessRules {
                     "a client may not send type=" + message.getClass().getSimpleName());
         }
         return rule.apply(message, authorizer);
+    }
+
+    private static Message authorizeExpiringRequest(DeadlineMessage.ExpiringRequest request, Authorizer access) {
+        if (!DeadlineMessage.ExpiringRequest.needsDeadline(request.body())) {
+            throw new TierstreamException(
+                    ErrorCode.PERMISSION_DENIED,
+                    "a client may not send type=%s with a deadline"
+                            .formatted(request.body().getClass().getSimpleName()));
+        }
+        return new DeadlineMessage.ExpiringRequest(
+                request.clockId(), request.deadlineNanos(), authorizeMessage(request.body(), access));
     }
 
     /** Replaces and releases {@code message}, so that it is decompressed only once. On failure, the caller releases it. */

@@ -5,7 +5,7 @@ import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
 
 /**
- * A wire message, encoded by {@code RecordCodec}. Type ids: 1-9 here, 10-19 append, 20-39 read, 40-69 journal, 70-99
+ * A wire message, encoded by {@code RecordCodec}. Type ids: 1-9 here and deadlines, 10-19 append, 20-39 read, 40-69 journal, 70-99
  * segment administration, 100-159 controller, 160-189 reader groups, 190-199 partitions and tables, 200-229 retention and restore, 240-259 security,
  * 280-289 clocks, 340-359 Iceberg tables.
  */
@@ -22,6 +22,7 @@ public sealed interface Message
                 GroupMessage,
                 RetentionMessage,
                 ClockMessage,
+                DeadlineMessage,
                 RestoreMessage,
                 PartitionMessage,
                 TableMessage,

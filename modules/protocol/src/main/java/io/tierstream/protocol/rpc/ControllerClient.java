@@ -4,6 +4,8 @@ import io.tierstream.protocol.message.ControllerMessage.ClusterStatus;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.message.ControllerMessage.LeaderlessLayout;
 import io.tierstream.protocol.message.ControllerMessage.Redirect;
+import io.tierstream.protocol.message.DeadlineMessage.ClockReading;
+import io.tierstream.protocol.message.DeadlineMessage.ExpiringRequest;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.SecurityMessage.RevokeToken;
@@ -14,6 +16,7 @@ import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.Service;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,7 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends requests to the controller: follows redirects, and repeats a request on another node after a retryable failure
- * or a short silence. An answer to an earlier attempt still completes the request. Confined to its event loop.
+ * or a short silence. An answer to an earlier attempt still completes the request, and no node starts a user's change after its
+ * timeout. Confined to its event loop.
  */
 public final class ControllerClient {
     /** A timeout for callers that wait until they are closed. */
@@ -39,6 +43,11 @@ public final class ControllerClient {
                     layout -> layout.stream().streamId())
             .thenComparingLong(Layout::epoch)
             .thenComparingLong(Layout::startTimeMicros);
+
+    /** How long the attempts of a young change may start after a reading of the node's clock. An older one gets its age. */
+    private static final long MIN_VALIDITY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private static final ClockReading NO_DEADLINE = new ClockReading(0, 0);
 
     private final EventLoop loop;
     private final List<Address> candidates = new ArrayList<>();
@@ -102,7 +111,10 @@ public final class ControllerClient {
 
     private final class Call extends RetryingCall {
         private final Set<Address> leaderlessVoters = new HashSet<>();
+        private final Map<Address, ClockReading> deadlines = new HashMap<>();
         private @Nullable Message leaderlessAnswer;
+        private Message lastFailure =
+                new Failure(ErrorCode.UNAVAILABLE, "it did not reach the node before its deadline");
 
         private final Supplier<Message> requestFactory;
 
@@ -126,7 +138,7 @@ public final class ControllerClient {
             channel.setClusterId(clusterId);
             sendOnChannel(
                     channel,
-                    requestFactory.get(),
+                    addDeadline(address, requestFactory.get()),
                     attemptTimeoutNanos,
                     result -> handleResponse(address, result),
                     result -> handleLateResponse(address, result));
@@ -142,10 +154,26 @@ public final class ControllerClient {
             return "endpoints=" + candidates;
         }
 
+        private Message addDeadline(Address address, Message body) {
+            ClockReading deadline = deadlines.getOrDefault(address, NO_DEADLINE);
+            return ExpiringRequest.needsDeadline(body)
+                    ? new ExpiringRequest(deadline.clockId(), deadline.nanos(), body)
+                    : body;
+        }
+
+        /** The node took {@code reading} before now, so the deadline passes before this call times out. */
+        private void renewDeadline(Address address, ClockReading reading) {
+            long elapsedNanos = getElapsedNanos();
+            long validityNanos = Math.min(Math.max(MIN_VALIDITY_NANOS, elapsedNanos), timeoutNanos - elapsedNanos);
+            deadlines.put(address, new ClockReading(reading.clockId(), reading.nanos() + validityNanos));
+        }
+
         /** The call has already continued with another attempt, so only a final answer counts. */
         private void handleLateResponse(Address address, Message response) {
             if (response instanceof Redirect redirect) {
                 followRedirect(redirect);
+            } else if (response instanceof ClockReading reading) {
+                renewDeadline(address, reading);
             } else if (!(response instanceof LeaderlessLayout)) {
                 target = address;
                 handleResult(response);
@@ -168,6 +196,11 @@ public final class ControllerClient {
             if (isFinished()) {
                 return;
             }
+            if (response instanceof ClockReading reading) {
+                renewDeadline(address, reading);
+                handleResult(lastFailure); // Repeats the request at the same target.
+                return;
+            }
             Message result = response;
             if (response instanceof Redirect redirect) {
                 followRedirect(redirect);
@@ -188,6 +221,7 @@ public final class ControllerClient {
                         ? new Failure(ErrorCode.UNAVAILABLE, "the controller has no leader")
                         : newest;
             }
+            lastFailure = isRetryable(result) ? result : lastFailure;
             if (isRetryable(result) && target.equals(address)) {
                 target = candidates.get((candidates.indexOf(target) + 1) % candidates.size());
             }
