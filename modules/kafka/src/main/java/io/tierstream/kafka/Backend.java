@@ -54,7 +54,7 @@ final class Backend {
         this.layouts = new LayoutCache(cluster);
         this.partitions = new PartitionClient(cluster, layouts);
         this.writerFactory = new WriterFactory(cluster, MAX_BATCH_DELAY);
-        this.sequenceGaps = new SequenceGaps(loop.getEventLoop());
+        this.sequenceGaps = new SequenceGaps(loop.getEventLoop(), loop.getHeap().gaps());
     }
 
     KafkaLoop getLoop() {
@@ -105,7 +105,7 @@ final class Backend {
                 throw Errors.REQUEST_TIMED_OUT.exception(heap.describeUsage());
             }
             heap.addBytes(KEYED_PRODUCER_BYTES);
-            producer = new KeyedProducer(this, stream.name(), key);
+            producer = new KeyedProducer(this, stream, key);
             keyedProducers.put(key, producer);
         }
         return producer;
@@ -137,6 +137,7 @@ final class Backend {
         loop.getHeap().producers().addBytes((keyedProducers.size() - producerCount) * KEYED_PRODUCER_BYTES);
         sequenceGaps.removeExpiredRefusals();
         if (revoked && keyedProducers.isEmpty()) {
+            sequenceGaps.close();
             cluster.close();
             return true;
         }

@@ -145,7 +145,8 @@ record CommittedOffsets(Backend backend, GroupCoordinator coordinator) {
                         || getGeneration(layout.join()) <= offset.generation()
                 ? completedFuture(offset)
                 : backend.getPartitions()
-                        .limitToGeneration(offset.topic(), offset.partition(), offset.offset(), offset.generation())
+                        .limitToGeneration(
+                                layout.join().stream(), offset.partition(), offset.offset(), offset.generation())
                         .thenApply(offset::withOffset);
     }
 

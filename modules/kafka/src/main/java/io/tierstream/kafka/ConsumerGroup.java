@@ -138,9 +138,8 @@ final class ConsumerGroup {
         return Math.max(0, settings.estimateBytes() - (member == null ? 0 : member.settings.estimateBytes()));
     }
 
-    /** With {@code offerId}, a new member first receives its id, so that a lost response leaves no member behind. */
     CompletableFuture<JoinGroupResponseData> join(
-            JoinGroupRequestData request, MemberSettings settings, boolean offerId) {
+            JoinGroupRequestData request, MemberSettings settings, JoinProtocol protocol) {
         checkSettings(request, settings);
         String memberId = request.memberId();
         Member member;
@@ -151,7 +150,7 @@ final class ConsumerGroup {
             memberId = "%.100s-%016x-%s"
                     .formatted(settings.clientId(), loop.getRandom().nextLong(), clusterId);
             Member replaced = findInstance(settings.instanceId());
-            if (replaced == null && settings.instanceId() == null && offerId) {
+            if (replaced == null && settings.instanceId() == null && protocol.offersId()) {
                 offeredIds.put(
                         memberId, loop.getNanos() + TimeUnit.MILLISECONDS.toNanos(settings.sessionTimeoutMillis()));
                 return completedFuture(new JoinGroupResponseData()
@@ -162,9 +161,13 @@ final class ConsumerGroup {
             if (replaced != null) {
                 members.remove(replaced.id);
                 replaced.failRequests(Errors.FENCED_INSTANCE_ID);
+                // Without skipAssignment, only a rebalance tells a member that it leads.
+                boolean needsRebalance =
+                        replaced.id.equals(leaderId) && protocol.watchesOnlyAsLeader() && !protocol.skipsAssignment();
                 if (state == GroupState.STABLE
+                        && !needsRebalance
                         && settings.findProtocol(protocolName).isPresent()) {
-                    return continueInstance(replaced, member);
+                    return continueInstance(replaced, member, protocol);
                 }
             }
         } else if (offeredIds.remove(memberId) != null) {
@@ -315,12 +318,19 @@ final class ConsumerGroup {
         return Collections.max(candidates, Comparator.comparingInt(name -> Collections.frequency(votes, name)));
     }
 
-    /** A restarted static member keeps its assignment. It is not told that it leads, so that it computes no new one. */
-    private CompletableFuture<JoinGroupResponseData> continueInstance(Member replaced, Member member) {
+    /** A restarted static member keeps its assignment. It must compute no new one, so it learns that it leads only with {@code skipAssignment}. */
+    private CompletableFuture<JoinGroupResponseData> continueInstance(
+            Member replaced, Member member, JoinProtocol protocol) {
         member.assignment = replaced.assignment;
-        JoinGroupResponseData response = createJoinResponse(member);
-        if (leaderId.equals(replaced.id)) {
+        boolean leads = leaderId.equals(replaced.id);
+        if (leads) {
             leaderId = member.id;
+        }
+        JoinGroupResponseData response = createJoinResponse(member);
+        if (leads && protocol.skipsAssignment()) {
+            response.setSkipAssignment(true);
+        } else if (leads) {
+            response.setLeader(replaced.id).setMembers(List.of());
         }
         return store.apply(createSnapshot()).thenApply(_ -> response);
     }
@@ -410,6 +420,7 @@ final class ConsumerGroup {
     private JoinGroupResponseData createJoinResponse(Member member) {
         var response = new JoinGroupResponseData()
                 .setGenerationId(generation)
+                .setProtocolType(protocolType)
                 .setProtocolName(protocolName)
                 .setLeader(leaderId)
                 .setMemberId(member.id);

@@ -92,7 +92,7 @@ final class GroupCoordinator {
         }
 
         CompletableFuture<JoinGroupResponseData> joinMember(
-                JoinGroupRequestData request, MemberSettings settings, boolean offerId) {
+                JoinGroupRequestData request, MemberSettings settings, JoinProtocol protocol) {
             long growthBytes = membership.estimateGrowth(request.memberId(), settings);
             if (closed) {
                 throw Errors.NOT_COORDINATOR.exception();
@@ -101,7 +101,7 @@ final class GroupCoordinator {
                 throw Errors.GROUP_MAX_SIZE_REACHED.exception();
             }
             heapBytes += growthBytes;
-            return membership.join(request, settings, offerId);
+            return membership.join(request, settings, protocol);
         }
 
         boolean exists() {

@@ -42,7 +42,6 @@ import org.apache.kafka.common.requests.RequestHeader;
 
 /** Runs the group requests of all connections on one event loop, and translates them for the coordinators. */
 final class GroupRequests {
-    private static final short FIRST_JOIN_VERSION_WITH_ID_OFFER = 4;
     private static final short FIRST_LEAVE_VERSION_WITH_MEMBERS = 3;
 
     private final KafkaLoop loop;
@@ -54,7 +53,12 @@ final class GroupRequests {
 
     /** May be called from any thread. */
     CompletableFuture<ApiMessage> submitRequest(
-            EdgeSession session, RequestHeader header, String clientHost, AbstractRequest request, ChangeGuard guard) {
+            EdgeSession session,
+            RequestHeader header,
+            String clientHost,
+            AbstractRequest request,
+            ClientKind clientKind,
+            ChangeGuard guard) {
         // A loaded group is served from memory, so no container would check this.
         if (!session.getTokenInfo().allowsAnyStream(Right.READ)) {
             return completedFuture(
@@ -70,7 +74,7 @@ final class GroupRequests {
                             GroupCoordinator coordinator = coordinatorsByPrincipal.computeIfAbsent(
                                     session.getTokenInfo().principal(), _ -> new GroupCoordinator(backend));
                             coordinator.setBackend(backend);
-                            return executeRequest(backend, coordinator, header, clientHost, request, guard)
+                            return executeRequest(backend, coordinator, header, clientHost, request, clientKind, guard)
                                     .<ApiMessage>thenApply(response -> response);
                         },
                         loop.getEventLoop())
@@ -85,6 +89,7 @@ final class GroupRequests {
             RequestHeader header,
             String clientHost,
             AbstractRequest request,
+            ClientKind clientKind,
             ChangeGuard guard) {
         return switch (request.data()) {
             case JoinGroupRequestData data ->
@@ -93,7 +98,7 @@ final class GroupRequests {
                     return group.joinMember(
                             data,
                             getSettings(data, header, clientHost),
-                            header.apiVersion() >= FIRST_JOIN_VERSION_WITH_ID_OFFER);
+                            JoinProtocol.of(header.apiVersion(), clientKind));
                 });
             case SyncGroupRequestData data ->
                 coordinator.useGroup(data.groupId(), group -> group.membership.sync(data));

@@ -151,6 +151,7 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
     /** A producer with {@code acks=0} closes without waiting, so the requests that it has sent still run. */
     @Override
     public void channelInactive(ChannelHandlerContext context) {
+        pipeline.close();
         if (fetchSession != null) {
             fetchSession.close();
         }
@@ -277,6 +278,7 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
                         header,
                         ((InetSocketAddress) channel.remoteAddress()).getHostString(),
                         request,
+                        clientKind,
                         createGuard());
         };
     }

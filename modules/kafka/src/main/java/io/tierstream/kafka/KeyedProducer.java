@@ -5,10 +5,12 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import io.tierstream.client.WriterOptions;
 import io.tierstream.client.cluster.Futures;
 import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.TierstreamException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class KeyedProducer {
     private final Backend backend;
-    private final String streamName;
+    private final StreamInfo stream;
     private final ProducerKey key;
     private final Deque<WaitingBatch> waitingBatches = new ArrayDeque<>();
     private @Nullable KeyedSession session;
@@ -29,11 +31,12 @@ final class KeyedProducer {
             ProducedBatch batch,
             boolean permanentGap,
             long pipelineId,
+            BooleanSupplier abandoned,
             CompletableFuture<CompletableFuture<Void>> dispatch) {}
 
-    KeyedProducer(Backend backend, String streamName, ProducerKey key) {
+    KeyedProducer(Backend backend, StreamInfo stream, ProducerKey key) {
         this.backend = backend;
-        this.streamName = streamName;
+        this.stream = stream;
         this.key = key;
     }
 
@@ -41,10 +44,11 @@ final class KeyedProducer {
      * Returns a future that completes when every record of the batch is durable. It fails with {@code OUT_OF_ORDER} if earlier
      * sequences are missing and may still arrive.
      */
-    CompletableFuture<Void> appendBatch(ProducedBatch batch, boolean permanentGap, long pipelineId) {
+    CompletableFuture<Void> appendBatch(
+            ProducedBatch batch, boolean permanentGap, long pipelineId, BooleanSupplier abandoned) {
         used = true;
         if (session != null && !session.hasFailed()) {
-            CompletableFuture<Void> result = session.tryAppend(batch, permanentGap, pipelineId);
+            CompletableFuture<Void> result = session.tryAppend(batch, permanentGap, pipelineId, abandoned);
             if (result != null) {
                 return result;
             }
@@ -53,7 +57,7 @@ final class KeyedProducer {
             }
         }
         // Another node may have advanced the progress.
-        var waiting = new WaitingBatch(batch, permanentGap, pipelineId, new CompletableFuture<>());
+        var waiting = new WaitingBatch(batch, permanentGap, pipelineId, abandoned, new CompletableFuture<>());
         waitingBatches.add(waiting);
         openSession();
         return waiting.dispatch.thenCompose(Function.identity());
@@ -101,7 +105,12 @@ final class KeyedProducer {
         session = opened;
         while (!waitingBatches.isEmpty()) {
             WaitingBatch waiting = waitingBatches.remove();
-            CompletableFuture<Void> result = opened.tryAppend(waiting.batch, waiting.permanentGap, waiting.pipelineId);
+            if (waiting.batch.isIdempotent() && waiting.abandoned.getAsBoolean()) {
+                waiting.dispatch.completeExceptionally(KeyedSession.createAbandonedException(waiting.batch));
+                continue;
+            }
+            CompletableFuture<Void> result =
+                    opened.tryAppend(waiting.batch, waiting.permanentGap, waiting.pipelineId, waiting.abandoned);
             waiting.dispatch.complete(result == null ? refuseBatch(waiting.batch) : result);
         }
     }
@@ -114,12 +123,12 @@ final class KeyedProducer {
         WriterOptions options = WriterOptions.DEFAULT.withDeliveryTimeout(Backend.REQUEST_TIMEOUT);
         if (key.producerId() < 0) {
             return backend.getWriterFactory()
-                    .openWriter(streamName, options)
+                    .openWriter(stream, options)
                     .thenApply(writer -> new KeyedSession(writer, null));
         }
         return ProducerProgress.fetchProgress(backend.getCluster(), key)
                 .thenCompose(progress -> backend.getWriterFactory()
-                        .openWriter(streamName, options.withCallerSequences(progress.formatWriterId(key)))
+                        .openWriter(stream, options.withCallerSequences(progress.formatWriterId(key)))
                         .thenApply(writer -> new KeyedSession(writer, progress)));
     }
 }

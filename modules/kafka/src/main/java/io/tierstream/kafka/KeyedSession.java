@@ -6,14 +6,17 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tierstream.client.AppendCallback;
+import io.tierstream.client.partition.UnverifiedRetryException;
 import io.tierstream.client.writer.StreamWriter;
 import io.tierstream.kafka.ProducerProgress.BatchDigest;
 import io.tierstream.protocol.event.EventRecord;
 import io.tierstream.protocol.message.PartitionMessage;
 import io.tierstream.protocol.message.PartitionMessage.PartitionBatch;
+import io.tierstream.protocol.message.PartitionMessage.PartitionResult;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -62,7 +65,8 @@ final class KeyedSession {
 
     /** Returns null if earlier sequences are missing, and the answer could change when they arrive. */
     @Nullable
-    CompletableFuture<Void> tryAppend(ProducedBatch batch, boolean permanentGap, long pipelineId) {
+    CompletableFuture<Void> tryAppend(
+            ProducedBatch batch, boolean permanentGap, long pipelineId, BooleanSupplier abandoned) {
         if (progress == null) {
             CompletableFuture<Void> result = sendEvents(batch, nextSequence);
             nextSequence += batch.eventCount();
@@ -81,6 +85,9 @@ final class KeyedSession {
                 epochStart + PartitionBatch.unwrapSequence(batch.firstSequence(), freeSequence - epochStart);
         var digest = new BatchDigest(batch.eventCount(), batch.computeChecksum());
         if (firstSequence < freeSequence) {
+            if (progress.isStoredUnverified(firstSequence, batch.eventCount())) {
+                return failedFuture(new UnverifiedRetryException(PartitionResult.UNKNOWN_OFFSET));
+            }
             if (!progress.isReserved(firstSequence, digest)) {
                 return refuseAfterSave(new TierstreamException(
                         ErrorCode.SEQUENCE_REUSED,
@@ -94,12 +101,12 @@ final class KeyedSession {
             // it.
             return firstSequence > nextSequence
                     ? null
-                    : firstSequence < nextSequence ? lastResult : storeBatch(progress, batch, firstSequence);
+                    : firstSequence < nextSequence ? lastResult : storeBatch(progress, batch, firstSequence, abandoned);
         }
         boolean follows = firstSequence == freeSequence && Math.max(nextSequence, epochStart) == freeSequence;
         if (!progress.hasEpochEnded(batch.producerEpoch()) && (follows || (permanentGap && reservedEnd == 0))) {
             progress.reserveBatch(firstSequence, digest, pipelineId);
-            return storeBatch(progress, batch, firstSequence);
+            return storeBatch(progress, batch, firstSequence, abandoned);
         }
         if (!permanentGap) {
             return null;
@@ -114,6 +121,13 @@ final class KeyedSession {
                 .formatted(batch.firstSequence(), batch.producerId());
     }
 
+    static TierstreamException createAbandonedException(ProducedBatch batch) {
+        return new TierstreamException(
+                ErrorCode.CLOSED,
+                "producerId=%d has closed the connection of sequence=%d"
+                        .formatted(batch.producerId(), batch.firstSequence()));
+    }
+
     /** A refusal is final only if the progress that it follows from is durable. */
     private CompletableFuture<Void> refuseAfterSave(RuntimeException refusal) {
         return lastDispatch.thenCompose(_ -> failedFuture(refusal));
@@ -125,13 +139,23 @@ final class KeyedSession {
                 lastDispatch, savedProgress.saveProgress().whenComplete((_, error) -> progressFailed |= error != null));
     }
 
+    /** The producer may renumber the records of an abandoned batch, so that one ends the session before they are sent. */
     private CompletableFuture<Void> storeBatch(
-            ProducerProgress savedProgress, ProducedBatch batch, long firstSequence) {
+            ProducerProgress savedProgress, ProducedBatch batch, long firstSequence, BooleanSupplier abandoned) {
+        if (batch.firstSequence() == 0) {
+            lastDispatch =
+                    CompletableFuture.allOf(lastDispatch, lastStored); // A stalled segment must not collect epochs.
+        }
         long endSequence = firstSequence + batch.eventCount();
         nextSequence = endSequence;
         queueSave(savedProgress); // Also for a retry, since the update fails if another node has started a later epoch.
-        CompletableFuture<CompletableFuture<Void>> dispatch =
-                lastDispatch.thenApply(_ -> sendEvents(batch, firstSequence));
+        CompletableFuture<CompletableFuture<Void>> dispatch = lastDispatch.thenApply(_ -> {
+            if (abandoned.getAsBoolean()) {
+                progressFailed = true;
+                throw createAbandonedException(batch);
+            }
+            return sendEvents(batch, firstSequence);
+        });
         lastDispatch = dispatch;
         lastStored = CompletableFuture.allOf(lastStored, dispatch.thenCompose(Function.identity()));
         lastResult = lastStored

@@ -5,13 +5,20 @@ package io.tierstream.kafka;
  *
  * @param produceBytes for the records of unanswered produce requests, which {@link ProduceMemory} counts
  */
-record ListenerHeap(long produceBytes, HeapLimit requests, HeapLimit cursors, HeapLimit producers, HeapLimit groups) {
+record ListenerHeap(
+        long produceBytes,
+        HeapLimit requests,
+        HeapLimit cursors,
+        HeapLimit producers,
+        HeapLimit groups,
+        HeapLimit gaps) {
     static ListenerHeap divideHeap(long maxHeapBytes) {
         return new ListenerHeap(
                 maxHeapBytes / 8,
                 new HeapLimit("unanswered requests", maxHeapBytes / 32),
                 new HeapLimit("the positions of consumers", maxHeapBytes / 16),
                 new HeapLimit("the producers of ordered and hashed streams", maxHeapBytes / 16),
-                new HeapLimit("consumer groups", maxHeapBytes / 32));
+                new HeapLimit("consumer groups", maxHeapBytes / 32),
+                new HeapLimit("the gaps in producers' sequences", maxHeapBytes / 64));
     }
 }

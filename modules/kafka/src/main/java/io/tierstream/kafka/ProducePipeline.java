@@ -9,6 +9,7 @@ import java.util.random.RandomGenerator;
 final class ProducePipeline {
     private final RandomGenerator random;
     private long id;
+    private boolean closed;
 
     ProducePipeline(RandomGenerator random) {
         this.random = random;
@@ -18,6 +19,15 @@ final class ProducePipeline {
     /** Returns a random id that is not 0. */
     long getId() {
         return id;
+    }
+
+    /** Returns whether the connection has closed, so that the client waits for no answer. */
+    boolean isClosed() {
+        return closed;
+    }
+
+    void close() {
+        closed = true;
     }
 
     /** The client may send a failed batch through another node, and continue here before that one answers. */

@@ -7,6 +7,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import io.tierstream.client.cluster.Failures;
 import io.tierstream.client.cluster.Futures;
 import io.tierstream.client.partition.PartitionWriter;
+import io.tierstream.client.partition.UnverifiedRetryException;
 import io.tierstream.kafkabatch.KafkaBatches;
 import io.tierstream.protocol.message.ControllerMessage.AllocateSessionEpoch;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
@@ -16,7 +17,6 @@ import io.tierstream.protocol.message.PartitionMessage.PartitionResult;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ErrorCode;
-import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.model.WriterSession;
 import io.tierstream.protocol.rpc.ChangeGuard;
 import io.tierstream.protocol.runtime.Completions;
@@ -25,6 +25,8 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
@@ -108,6 +110,8 @@ record ProduceRequests(Backend backend, ProducePipeline pipeline, Runnable unava
         var response = new ProduceResponseData();
         List<CompletableFuture<?>> results = new ArrayList<>();
         Iterator<CompletableFuture<Layout>> layoutIterator = layouts.iterator();
+        boolean acknowledged = request.acks() != 0;
+        BooleanSupplier abandoned = () -> acknowledged && pipeline.isClosed();
         long decodedBytes = 0;
         for (TopicProduceData topic : request.topicData()) {
             CompletableFuture<Layout> layout = layoutIterator.next();
@@ -130,21 +134,22 @@ record ProduceRequests(Backend backend, ProducePipeline pipeline, Runnable unava
                     decodedBytes += batch.records().getLength()
                             + (original == null ? 0 : original.getLength())
                             + BATCH_OVERHEAD_BYTES;
-                    results.add(appendBatch(layout.join(), partition.index(), batch, original)
+                    results.add(appendBatch(layout.join(), partition.index(), batch, original, abandoned)
                             .handle((offset, error) -> error == null
                                     ? result.setBaseOffset(offset)
-                                    : setError(result, convertAppendError(topic.name(), error))));
+                                    : setAppendError(result, topic.name(), error)));
                 } catch (RuntimeException exception) {
                     ApiError error = KafkaErrors.convertTopicError(exception);
                     if (error.exception() instanceof RetriableException) {
-                        backend.getSequenceGaps().forgetRefusals(partition.index()); // This batch may fill a gap.
+                        backend.getSequenceGaps()
+                                .forgetRefusals(
+                                        new TopicPartition(topic.name(), partition.index())); // It may fill a gap.
                     }
                     setError(result, error);
                 }
             }
         }
         long heldBytes = decodedBytes;
-        boolean acknowledged = request.acks() != 0;
         String firstTopic = getFirstTopic(request);
         ProduceMemory memory = backend.getLoop().getProduceMemory();
         memory.addBytes(firstTopic, heldBytes);
@@ -162,23 +167,12 @@ record ProduceRequests(Backend backend, ProducePipeline pipeline, Runnable unava
 
     /**
      * Throws, which closes the connection, if the producer may have timed out and sent later records through another node.
-     * Sequences keep an idempotent batch in order, and a producer with {@code acks=0} does not send its records again.
+     * An idempotent producer may have renumbered the records. A producer with {@code acks=0} does not send them again.
      */
     static void checkProducer(ProduceRequestData request, ChangeGuard guard) {
-        try {
+        if (request.acks() != 0) {
             guard.checkCaller();
-        } catch (TierstreamException refusal) {
-            if (request.acks() != 0 && !isIdempotent(request)) {
-                throw refusal;
-            }
         }
-    }
-
-    private static boolean isIdempotent(ProduceRequestData request) {
-        return request.topicData().stream()
-                .flatMap(topic -> topic.partitionData().stream())
-                .map(partition -> partition.records() instanceof MemoryRecords records ? records.firstBatch() : null)
-                .allMatch(batch -> batch != null && batch.hasProducerId());
     }
 
     /** Returns the topic under which the memory of the whole request is counted. */
@@ -202,18 +196,24 @@ record ProduceRequests(Backend backend, ProducePipeline pipeline, Runnable unava
      * its batches, so that error is sent only after the epoch has ended and no node can store a delayed copy of them.
      */
     private CompletableFuture<Long> appendBatch(
-            Layout layout, int partition, ProducedBatch batch, @Nullable Bytes original) {
+            Layout layout, int partition, ProducedBatch batch, @Nullable Bytes original, BooleanSupplier abandoned) {
         if (!batch.isIdempotent()) {
-            return writeBatch(layout, partition, batch, original, false);
+            return writeBatch(layout, partition, batch, original, false, abandoned);
         }
         var producer = new ProducerKey(layout.stream().streamId(), batch.producerId(), partition);
-        int refusalCount = backend.getSequenceGaps().recordArrival(producer, batch);
+        var topicPartition = new TopicPartition(layout.stream().name(), partition);
+        SequenceGaps gaps = backend.getSequenceGaps();
+        int refusalCount = gaps.recordArrival(topicPartition, producer, batch);
         boolean permanentGap = refusalCount >= SequenceGaps.REFUSALS_BEFORE_PERMANENT;
         boolean partitioned = layout.stream().config().isPartitioned();
-        return writeBatch(layout, partition, batch, original, permanentGap).exceptionallyCompose(error -> {
+        CompletableFuture<Long> result = writeBatch(layout, partition, batch, original, permanentGap, abandoned);
+        if (refusalCount > 0) {
+            result.thenRun(() -> gaps.recordSuccess(topicPartition, producer, batch));
+        }
+        return result.exceptionallyCompose(error -> {
             String message = Completions.unwrapFailure(error).getMessage();
             if (Completions.hasCode(error, ErrorCode.OUT_OF_ORDER)) {
-                backend.getSequenceGaps().recordRefusal(producer, batch, refusalCount);
+                gaps.recordRefusal(topicPartition, producer, batch, refusalCount);
                 return failedFuture(
                         partitioned && permanentGap ? Errors.OUT_OF_ORDER_SEQUENCE_NUMBER.exception(message) : error);
             }
@@ -224,10 +224,15 @@ record ProduceRequests(Backend backend, ProducePipeline pipeline, Runnable unava
     }
 
     private CompletableFuture<Long> writeBatch(
-            Layout layout, int partition, ProducedBatch batch, @Nullable Bytes original, boolean permanentGap) {
+            Layout layout,
+            int partition,
+            ProducedBatch batch,
+            @Nullable Bytes original,
+            boolean permanentGap,
+            BooleanSupplier abandoned) {
         if (!layout.stream().config().isPartitioned()) {
             return backend.getKeyedProducer(layout.stream(), batch.producerId(), partition)
-                    .appendBatch(batch, permanentGap, pipeline.getId())
+                    .appendBatch(batch, permanentGap, pipeline.getId(), abandoned)
                     .thenApply(_ -> PartitionResult.UNKNOWN_OFFSET);
         }
         PartitionWriter writer = backend.getPartitionWriter(layout, partition);
@@ -236,16 +241,23 @@ record ProduceRequests(Backend backend, ProducePipeline pipeline, Runnable unava
         }
         var session =
                 new WriterSession(PartitionMessage.WRITER_ID_PREFIX + batch.producerId(), batch.producerEpoch(), false);
-        return writer.append(session, batch.firstSequence(), permanentGap, pipeline.getId(), batch.records(), original);
+        return writer.append(
+                session, batch.firstSequence(), permanentGap, pipeline.getId(), batch.records(), original, abandoned);
     }
 
-    private ApiError convertAppendError(String topic, Throwable error) {
+    private PartitionProduceResponse setAppendError(PartitionProduceResponse result, String topic, Throwable error) {
+        if (Errors.maybeUnwrapException(error) instanceof UnverifiedRetryException retry) {
+            // A client that never gives a sequence to other records takes this code for a success.
+            return setError(
+                    result.setBaseOffset(retry.getOffset()),
+                    new ApiError(Errors.DUPLICATE_SEQUENCE_NUMBER, retry.getMessage()));
+        }
         if (Completions.hasCode(error, ErrorCode.STREAM_NOT_FOUND)) {
             backend.getLayouts().removeLayout(topic);
         } else if (Completions.hasCode(error, ErrorCode.TIMEOUT) || Completions.hasCode(error, ErrorCode.UNAVAILABLE)) {
             unavailabilityListener.run();
         }
-        return KafkaErrors.convertAppendError(error);
+        return setError(result, KafkaErrors.convertAppendError(error));
     }
 
     private PartitionProduceResponse setError(PartitionProduceResponse result, ApiError error) {

@@ -25,12 +25,20 @@ final class ProducerProgress {
     private static final String STORED_KEY = "progress";
     private static final String RESERVED_KEY = "reserved";
 
+    /** The bounds of the sequences that format version 1 has stored without reservations. It wrote the first key. */
+    private static final String UNRESERVED_START_KEY = "start";
+
+    private static final String UNRESERVED_END_KEY = "unreserved";
+
     private static final String OVERTAKEN_KEY = "overtaken";
     private static final int MAX_OVERTAKEN_BATCH_COUNT = 12 * PartitionMessage.MAX_RECENT_BATCH_COUNT;
 
     private final TableHandle table;
     private final int clusterHash;
     private final long incarnation;
+    private final long unreservedStartSequence;
+    private final long unreservedEndSequence;
+    private boolean unreservedEndChanged;
     private final List<BatchDigest> batches = new ArrayList<>();
     private final SequencedSet<ReservedBatch> overtakenBatches = new LinkedHashSet<>();
     private boolean overtakenBatchesChanged;
@@ -61,13 +69,13 @@ final class ProducerProgress {
     private ProducerProgress(TableHandle table, Table content, int clusterHash, long newIncarnation) {
         this.table = table;
         this.clusterHash = clusterHash;
-        long storedEnd = decodeEntry(content, STORED_KEY, Progress.class)
-                .map(Progress::sequence)
-                .orElse(0L);
+        unreservedStartSequence = decodeSequence(content, UNRESERVED_START_KEY);
+        Optional<Reservations> savedReservations = decodeEntry(content, RESERVED_KEY, Reservations.class);
+        long storedEnd = Math.max(
+                decodeSequence(content, STORED_KEY), savedReservations.isEmpty() ? unreservedStartSequence : 0);
         // Format version 1 has no reservations, and no incarnation in its writer ids.
-        Reservations reservations = decodeEntry(content, RESERVED_KEY, Reservations.class)
-                .orElse(new Reservations(
-                        clusterHash, storedEnd == 0 ? newIncarnation : 0, storedEnd, List.of(), false));
+        Reservations reservations = savedReservations.orElse(
+                new Reservations(clusterHash, storedEnd == 0 ? newIncarnation : 0, storedEnd, List.of(), false));
         boolean current = reservations.clusterHash == clusterHash;
         this.incarnation = current ? reservations.incarnation : newIncarnation;
         if (current) {
@@ -79,6 +87,9 @@ final class ProducerProgress {
                     .ifPresent(saved -> overtakenBatches.addAll(saved.batches));
         }
         overtakenBatchesChanged = !current;
+        long savedUnreservedEnd = decodeSequence(content, UNRESERVED_END_KEY);
+        unreservedEndSequence = savedReservations.isEmpty() ? storedEnd : current ? savedUnreservedEnd : 0;
+        unreservedEndChanged = unreservedEndSequence != savedUnreservedEnd;
     }
 
     static CompletableFuture<ProducerProgress> fetchProgress(ClusterClient cluster, ProducerKey key) {
@@ -127,6 +138,11 @@ final class ProducerProgress {
         return listLatestBatches().contains(batch) || overtakenBatches.contains(batch);
     }
 
+    /** Returns whether format version 1 has stored these sequences, of whose records it kept no digest. */
+    boolean isStoredUnverified(long firstSequence, int eventCount) {
+        return firstSequence >= unreservedStartSequence && firstSequence + eventCount <= unreservedEndSequence;
+    }
+
     /** Takes effect with {@link #saveProgress}, as do the other changes. */
     void reserveBatch(long firstSequence, BatchDigest digest, long pipelineId) {
         continueAt(firstSequence);
@@ -163,6 +179,10 @@ final class ProducerProgress {
             entries.add(TableCodec.encode(
                     OVERTAKEN_KEY, OvertakenBatches.class, new OvertakenBatches(List.copyOf(overtakenBatches))));
         }
+        if (unreservedEndChanged) {
+            unreservedEndChanged = false;
+            entries.add(TableCodec.encode(UNRESERVED_END_KEY, Progress.class, new Progress(unreservedEndSequence)));
+        }
         return table.updateEntries(entries);
     }
 
@@ -184,6 +204,10 @@ final class ProducerProgress {
             reservedEndSequence = sequence;
             storedEndSequence = sequence;
         }
+    }
+
+    private static long decodeSequence(Table content, String key) {
+        return decodeEntry(content, key, Progress.class).map(Progress::sequence).orElse(0L);
     }
 
     private static <T> Optional<T> decodeEntry(Table content, String key, Class<T> type) {

@@ -22,7 +22,7 @@ final class SupportedApis {
         addApi(ApiKeys.OFFSET_COMMIT, 2, 7);
         addApi(ApiKeys.OFFSET_FETCH, 1, 5);
         addApi(ApiKeys.FIND_COORDINATOR, 0, 2);
-        addApi(ApiKeys.JOIN_GROUP, 0, 5);
+        addApi(ApiKeys.JOIN_GROUP, 0, 9);
         addApi(ApiKeys.HEARTBEAT, 0, 3);
         addApi(ApiKeys.LEAVE_GROUP, 0, 3);
         addApi(ApiKeys.SYNC_GROUP, 0, 3);

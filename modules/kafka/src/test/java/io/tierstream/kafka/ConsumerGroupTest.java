@@ -38,6 +38,7 @@ class ConsumerGroupTest {
     private final EventLoop loop = world.startProcess("node").createEventLoop();
     private CompletableFuture<Void> storeResult = CompletableFuture.allOf();
     private GroupSnapshot stored = GroupSnapshot.EMPTY;
+    private JoinProtocol joinProtocol = JoinProtocol.of((short) 3, ClientKind.OTHER);
     private ConsumerGroup group = loadGroup();
 
     @Test
@@ -110,6 +111,29 @@ class ConsumerGroupTest {
     }
 
     @Test
+    void restartedStaticLeaderLearnsThatItLeadsAndSkipsTheAssignment() {
+        sync(joinFirstMember("instance"));
+        joinProtocol = JoinProtocol.of((short) 9, ClientKind.JAVA);
+        JoinGroupResponseData restarted = join("", "instance", "range").resultNow();
+
+        assertThat(restarted.leader()).isEqualTo(restarted.memberId());
+        assertThat(restarted.skipAssignment()).isTrue();
+        assertThat(restarted.members()).hasSize(1);
+        assertThat(group.getState()).isEqualTo(GroupState.STABLE);
+    }
+
+    @Test
+    void restartedStaticLeaderOfAnOldJavaClientLeadsANewGeneration() {
+        JoinGroupResponseData first = joinFirstMember("instance");
+        sync(first);
+        joinProtocol = JoinProtocol.of((short) 8, ClientKind.JAVA);
+        JoinGroupResponseData restarted = join("", "instance", "range").resultNow();
+
+        assertThat(restarted.leader()).isEqualTo(restarted.memberId());
+        assertThat(restarted.generationId()).isEqualTo(first.generationId() + 1);
+    }
+
+    @Test
     void electsTheProtocolThatMostMembersPrefer() {
         CompletableFuture<JoinGroupResponseData> leader = join("", null, "range", "sticky");
         join("", null, "other", "sticky", "range");
@@ -143,7 +167,7 @@ class ConsumerGroupTest {
                         .map(name -> new Protocol(name, Bytes.EMPTY))
                         .toList());
         return group.join(
-                new JoinGroupRequestData().setMemberId(memberId).setProtocolType("consumer"), settings, false);
+                new JoinGroupRequestData().setMemberId(memberId).setProtocolType("consumer"), settings, joinProtocol);
     }
 
     private CompletableFuture<SyncGroupResponseData> sync(JoinGroupResponseData member) {

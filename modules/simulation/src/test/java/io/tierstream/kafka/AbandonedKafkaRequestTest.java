@@ -8,7 +8,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.tierstream.client.partition.TableHandle;
+import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.security.EdgeSecurity;
+import io.tierstream.simulation.cluster.SimulatedNode;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
@@ -40,6 +42,7 @@ import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -120,6 +123,57 @@ class AbandonedKafkaRequestTest {
 
         assertThat(listeners.readValues()).hasSize(acks == 0 ? 1 : 0);
         assertThat(channel.isOpen()).isEqualTo(acks == 0);
+        channel.finishAndReleaseAll();
+    }
+
+    /** At each message timeout, librdkafka closes its connection, and sends the remaining records under a new epoch. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void storesOnlyTheLastEpochOfRecordsThatAProducerRenumbersDuringAnOutage(boolean partitioned) {
+        if (!partitioned) {
+            listeners.awaitResult(listeners.admin.deleteStream(TOPIC));
+            listeners.awaitResult(listeners.admin.createStream(TOPIC, StreamConfig.DEFAULT, List.of()));
+            listeners.awaitResult(
+                    listeners.callListener(0, backend -> backend.getLayouts().fetchLayout(TOPIC)));
+        }
+        assertThat(listeners.awaitResult(listeners.sendBatch(0, 0, 0, List.of(0))))
+                .isEqualTo(Errors.NONE);
+        listeners.cluster.getNodes().forEach(node -> node.getProcess().pause());
+        for (int epoch = 1; epoch < 5; epoch++) {
+            EmbeddedChannel channel = sendRequest(listeners.createProduceRequest(0, epoch, 0, List.of(8)));
+            listeners.world.runFor(Duration.ofSeconds(1));
+            channel.finishAndReleaseAll();
+        }
+        listeners.cluster.getNodes().forEach(node -> node.getProcess().resume());
+        listeners.world.runFor(Duration.ofSeconds(20));
+
+        assertThat(listeners.awaitResult(listeners.sendBatch(0, 5, 0, List.of(8))))
+                .isEqualTo(Errors.NONE);
+        assertThat(listeners.readValues()).containsExactly(0, 8);
+    }
+
+    @Test
+    void doesNotRepeatAnIdempotentBatchWhoseConnectionHasClosed() {
+        listeners.awaitResult(listeners.sendBatch(0, 0, 0, List.of(0)));
+        listeners.cluster.getNodes().forEach(node -> node.getProcess().kill());
+        EmbeddedChannel channel = sendRequest(listeners.createProduceRequest(0, 0, 1, List.of(8)));
+        listeners.world.runFor(Duration.ofSeconds(1));
+        channel.finishAndReleaseAll();
+        listeners.cluster.getNodes().forEach(SimulatedNode::start);
+        listeners.world.runFor(Duration.ofSeconds(20));
+
+        assertThat(listeners.readValues()).containsExactly(0);
+    }
+
+    @Test
+    void ignoresAnIdempotentBatchThatWaitedThroughAPause() {
+        listeners.processes.getFirst().pause();
+        listeners.world.runFor(Duration.ofSeconds(3));
+        listeners.processes.getFirst().resume();
+        EmbeddedChannel channel = sendRequest(listeners.createProduceRequest(0, 0, 0, List.of(0)));
+        listeners.world.runFor(Duration.ofSeconds(2));
+
+        assertThat(listeners.readValues()).isEmpty();
         channel.finishAndReleaseAll();
     }
 

@@ -138,6 +138,12 @@ class GroupCoordinatorTest {
         var header = new RequestHeader(request.apiKey(), request.version(), "client", 0);
         return listeners.awaitResult(coordinators
                 .get(listenerIndex)
-                .submitRequest(EdgeSecurity.DISABLED.authenticate(null), header, "host", request, ChangeGuard.NONE));
+                .submitRequest(
+                        EdgeSecurity.DISABLED.authenticate(null),
+                        header,
+                        "host",
+                        request,
+                        ClientKind.OTHER,
+                        ChangeGuard.NONE));
     }
 }

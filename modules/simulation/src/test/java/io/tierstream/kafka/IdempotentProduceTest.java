@@ -1,11 +1,16 @@
 package io.tierstream.kafka;
 
+import static io.tierstream.kafka.SimulatedListeners.TOPIC;
 import static org.apache.kafka.common.protocol.Errors.INVALID_PRODUCER_EPOCH;
 import static org.apache.kafka.common.protocol.Errors.NONE;
 import static org.apache.kafka.common.protocol.Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
 import static org.apache.kafka.common.protocol.Errors.REQUEST_TIMED_OUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierstream.client.kafka.TableCodec;
+import io.tierstream.client.partition.TableHandle;
+import io.tierstream.kafka.ProducerProgress.Progress;
+import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.simulation.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
@@ -171,6 +176,80 @@ class IdempotentProduceTest {
 
         assertThat(produceThreeTimes(1, 7)).doesNotContain(NONE).endsWith(INVALID_PRODUCER_EPOCH);
         assertThat(listeners.readValues()).containsExactly(0, 8);
+    }
+
+    /** After a refused batch, the Java client starts an epoch while the batches behind it are in flight. It does not retry a fenced one. */
+    @Test
+    void asksForARetryOfTheBatchesBehindAGapWhenTheNextEpochArrives() {
+        listeners = new SimulatedListeners(1, true);
+        produceValues(0, 0, 0);
+        List<CompletableFuture<Errors>> results = IntStream.range(2, 6)
+                .mapToObj(sequence -> listeners.sendBatch(0, 0, sequence, List.of(sequence)))
+                .toList();
+        listeners.awaitResult(results.getFirst());
+
+        assertThat(listeners.awaitResult(listeners.sendBatch(1, 1, 0, List.of(2))))
+                .isEqualTo(NONE);
+        assertThat(results.stream().map(listeners::awaitResult)).containsOnly(REQUEST_TIMED_OUT);
+    }
+
+    @Test
+    void refusedBatchDoesNotFenceTheEarlierEpoch() {
+        listeners = new SimulatedListeners(1, true);
+        produceValues(0, 0, 0);
+        assertThat(listeners.awaitResult(listeners.sendBatch(0, 1, 4, List.of(6))))
+                .isEqualTo(REQUEST_TIMED_OUT);
+
+        assertThat(produceValues(0, 2, 2)).isEqualTo(REQUEST_TIMED_OUT);
+    }
+
+    /** The heap holds the counts of fewer producers than retry in a cycle. */
+    @Test
+    void resumesMoreUnknownProducersThanItCanCountAtOnce() {
+        listeners = new SimulatedListeners(1, true, 32 << 20);
+        List<Integer> producerIds = IntStream.range(0, 1200).boxed().toList();
+        for (int attempt = 0; attempt < 6; attempt++) {
+            producerIds = producerIds.stream()
+                    .filter(id -> listeners.awaitResult(listeners.sendBatch(0, id, 0, 7, List.of(id))) != NONE)
+                    .toList();
+        }
+
+        assertThat(producerIds).isEmpty();
+    }
+
+    /** The listener still has the layout of the deleted stream. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void storesNothingInARecreatedStreamUnderTheDeletedOnesLayout(boolean partitioned) {
+        listeners = new SimulatedListeners(1, false);
+        listeners.awaitResult(listeners.sendBatch(0, 1, 0, 0, List.of(1)));
+        listeners.awaitResult(listeners.admin.deleteStream(TOPIC));
+        listeners.awaitResult(listeners.admin.createStream(
+                TOPIC, partitioned ? StreamConfig.DEFAULT.withPartitions(4) : StreamConfig.DEFAULT, List.of()));
+        listeners.world.runFor(Duration.ofSeconds(5));
+
+        assertThat(produceValues(0, 0, 8)).isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION);
+        assertThat(produceValues(0, 0, 8)).isEqualTo(NONE);
+        assertThat(listeners.readValues()).containsExactly(8);
+    }
+
+    @Test
+    void reportsARetryOfSequencesThatFormatVersion1StoredAsADuplicate() {
+        listeners = new SimulatedListeners(1, false);
+        long streamId =
+                listeners.awaitResult(listeners.admin.getLayout(TOPIC)).stream().streamId();
+        var table = new TableHandle(
+                listeners.client, 0, "kafka-producer/%d/0/0".formatted(streamId), 0, Duration.ofDays(1));
+        listeners.awaitResult(table.updateEntries(List.of(
+                TableCodec.encode("start", Progress.class, new Progress(2)),
+                TableCodec.encode("progress", Progress.class, new Progress(4)))));
+
+        assertThat(produceValues(0, 2, 16, 24)).isEqualTo(Errors.DUPLICATE_SEQUENCE_NUMBER);
+        assertThat(produceValues(0, 4, 32)).isEqualTo(NONE);
+        assertThat(produceValues(1, 3, 24)).isEqualTo(Errors.DUPLICATE_SEQUENCE_NUMBER);
+        assertThat(produceValues(1, 1, 8)).isEqualTo(OUT_OF_ORDER_SEQUENCE_NUMBER);
+        assertThat(produceValues(1, 4, 40)).isEqualTo(OUT_OF_ORDER_SEQUENCE_NUMBER);
+        assertThat(listeners.readValues()).containsExactly(32);
     }
 
     private void restartNodesAndMovePartition(boolean partitioned) {

@@ -96,6 +96,8 @@ class ListenerMemoryTest {
                 List.of(new Protocol("range", Bytes.wrap(new byte[metadataBytes]))));
         var request = new JoinGroupRequestData().setProtocolType("consumer");
         listeners.awaitResult(listeners.callListener(
-                0, _ -> coordinator.useGroup(groupId, group -> group.joinMember(request, settings, false))));
+                0,
+                _ -> coordinator.useGroup(
+                        groupId, group -> group.joinMember(request, settings, new JoinProtocol(false, false, false)))));
     }
 }

@@ -28,6 +28,7 @@ import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
@@ -126,6 +127,12 @@ final class SimulatedListeners {
      */
     CompletableFuture<Errors> sendBatch(
             int listenerIndex, long producerId, int epoch, int firstSequence, List<Integer> values) {
+        return sendRequest(listenerIndex, createProduceRequest(producerId, epoch, firstSequence, values))
+                .thenApply(response -> Errors.forCode(response.errorCode()));
+    }
+
+    /** Creates a request for partition 0. {@code producerId} is -1 for a producer without idempotence. */
+    ProduceRequestData createProduceRequest(long producerId, int epoch, int firstSequence, List<Integer> values) {
         SimpleRecord[] records = values.stream()
                 .map(value -> new SimpleRecord(
                         client.getLoop().getWallTimeMicros() / 1000,
@@ -137,18 +144,21 @@ final class SimulatedListeners {
                         Compression.NONE, producerId, (short) epoch, firstSequence, records));
         var request = new ProduceRequestData().setAcks((short) -1);
         request.topicData().add(new TopicProduceData().setName(TOPIC).setPartitionData(List.of(partition)));
+        return request;
+    }
+
+    CompletableFuture<PartitionProduceResponse> sendRequest(int listenerIndex, ProduceRequestData request) {
         return callListener(listenerIndex, backend -> {
                     var produce = new ProduceRequests(backend, pipelines.get(listenerIndex), () -> {});
                     return produce.admitRequest(request)
                             .thenCompose(layouts -> produce.appendRecords(request, layouts));
                 })
-                .thenApply(response -> Errors.forCode(((ProduceResponseData) response)
+                .thenApply(response -> ((ProduceResponseData) response)
                         .responses()
                         .iterator()
                         .next()
                         .partitionResponses()
-                        .getFirst()
-                        .errorCode()));
+                        .getFirst());
     }
 
     /** Returns the values in the topic, through the native reader. */

@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -116,21 +117,27 @@ public final class ClusterClient {
     /** Sends {@code request} to a container, and follows its ownership until there is a result. */
     public <T extends Message> CompletableFuture<T> callContainer(
             int containerId, Message request, Class<T> resultType) {
-        return callOwner(containerClient, containerId, request, resultType);
+        return callContainer(containerId, request, resultType, () -> false);
+    }
+
+    /** Does the same, but fails with {@code UNAVAILABLE} in place of an attempt once {@code withdrawn} is true. */
+    public <T extends Message> CompletableFuture<T> callContainer(
+            int containerId, Message request, Class<T> resultType, BooleanSupplier withdrawn) {
+        return callOwner(containerClient, containerId, request, resultType, withdrawn);
     }
 
     /** Sends {@code request} to the node that writes the Iceberg tables. */
     public <T extends Message> CompletableFuture<T> callTableService(Message request, Class<T> resultType) {
-        return callOwner(icebergClient, IcebergMessage.PUBLISHER_CONTAINER_ID, request, resultType);
+        return callOwner(icebergClient, IcebergMessage.PUBLISHER_CONTAINER_ID, request, resultType, () -> false);
     }
 
     private <T extends Message> CompletableFuture<T> callOwner(
-            ContainerClient client, int containerId, Message request, Class<T> resultType) {
+            ContainerClient client, int containerId, Message request, Class<T> resultType, BooleanSupplier withdrawn) {
         var result = new CompletableFuture<T>();
         if (viewTracker.getView().findOwnerAddress(containerId) == null) {
             viewTracker.reportStall();
         }
-        client.sendRequest(containerId, request, requestTimeoutNanos, trackRequest(result, resultType));
+        client.sendRequest(containerId, request, requestTimeoutNanos, withdrawn, trackRequest(result, resultType));
         return result;
     }
 

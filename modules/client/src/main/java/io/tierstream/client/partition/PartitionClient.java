@@ -16,8 +16,10 @@ import io.tierstream.protocol.model.Generations;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.WriterSession;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
@@ -27,7 +29,7 @@ public final class PartitionClient {
 
     private final ClusterClient cluster;
     private final LayoutCache layouts;
-    private final RequestBatcher<PartitionBatch, PartitionResult> appends;
+    private final RequestBatcher<Append, PartitionResult> appends;
     private final RequestBatcher<SegmentInfo, SegmentTail> tails;
     private final String ownWriterId;
     private long ownSessionCount;
@@ -43,14 +45,12 @@ public final class PartitionClient {
         }
     }
 
+    private record Append(PartitionBatch batch, BooleanSupplier abandoned) {}
+
     public PartitionClient(ClusterClient cluster, LayoutCache layouts) {
         this.cluster = cluster;
         this.layouts = layouts;
-        this.appends = new RequestBatcher<>(
-                cluster.getLoop(),
-                (streamId, containerId, batches) -> cluster.callContainer(
-                                containerId, new AppendToPartitions(streamId, batches), PartitionResults.class)
-                        .thenApply(PartitionResults::results));
+        this.appends = new RequestBatcher<>(cluster.getLoop(), this::sendAppends);
         this.tails = new RequestBatcher<>(
                 cluster.getLoop(), (streamId, containerId, segments) -> StreamCut.fetchTails(cluster, segments));
         RandomGenerator random = cluster.getLoop().getRandom();
@@ -73,10 +73,10 @@ public final class PartitionClient {
     }
 
     /** Returns {@code offset}, or the first offset that a restore after {@code generation} has reused, if that is less. */
-    public CompletableFuture<Long> limitToGeneration(String streamName, int partition, long offset, long generation) {
+    public CompletableFuture<Long> limitToGeneration(StreamInfo stream, int partition, long offset, long generation) {
         Predicate<Link> isLater =
                 link -> Generations.getGeneration(link.segment().segmentId()) > generation;
-        return cluster.fetchLayout(streamName, true)
+        return cluster.fetchLayout(stream, true)
                 .thenCompose(
                         start -> followChain(start.stream(), start.segments().get(partition), isLater))
                 .thenApply(link -> isLater.test(link) ? Math.min(offset, link.getBaseOffset()) : offset);
@@ -105,8 +105,27 @@ public final class PartitionClient {
         return new WriterSession(ownWriterId + index / Short.MAX_VALUE, index % Short.MAX_VALUE, false);
     }
 
-    CompletableFuture<PartitionResult> sendBatch(long streamId, int containerId, PartitionBatch batch) {
+    /** Returns a future that completes when the container has made a commit after this call. */
+    CompletableFuture<?> awaitCommit(long streamId, int containerId) {
+        return sendAppends(streamId, containerId, List.of());
+    }
+
+    /** Once {@code abandoned} is true, the request is not repeated, and all its batches can fail with {@code UNAVAILABLE}. */
+    CompletableFuture<PartitionResult> sendBatch(
+            long streamId, int containerId, PartitionBatch batch, BooleanSupplier abandoned) {
         Bytes records = Objects.requireNonNullElse(batch.convertedRecords(), batch.records());
-        return appends.addItem(streamId, containerId, batch, SEGMENT_ID_BYTES + records.getLength());
+        return appends.addItem(
+                streamId, containerId, new Append(batch, abandoned), SEGMENT_ID_BYTES + records.getLength());
+    }
+
+    private CompletableFuture<List<PartitionResult>> sendAppends(long streamId, int containerId, List<Append> items) {
+        var request = new AppendToPartitions(
+                streamId, items.stream().map(Append::batch).toList());
+        return cluster.callContainer(
+                        containerId,
+                        request,
+                        PartitionResults.class,
+                        () -> items.stream().anyMatch(item -> item.abandoned.getAsBoolean()))
+                .thenApply(PartitionResults::results);
     }
 }

@@ -4,7 +4,9 @@ import io.tierstream.client.cluster.Failures;
 import io.tierstream.client.cluster.Futures;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.message.Message.Failure;
+import io.tierstream.protocol.message.PartitionMessage;
 import io.tierstream.protocol.message.PartitionMessage.PartitionBatch;
+import io.tierstream.protocol.message.PartitionMessage.PartitionResult;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Partitions;
@@ -19,12 +21,16 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the batches of any number of producers to one partition, pipelined and in order. After a refusal it waits for
  * the batches in flight, and sends all unanswered ones again. The segment decides what is a duplicate or a gap, so a
  * producer may repeat a batch through any other writer. Confined to its event loop.
+ *
+ * <p>A producer that gives up on a batch can send its records again under a new epoch, where no segment recognizes them. So
+ * an abandoned batch is not sent again, and an epoch's first batch is sent only to a container that has just committed.
  */
 public final class PartitionWriter {
     private static final long INITIAL_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
@@ -35,12 +41,13 @@ public final class PartitionWriter {
     private final StreamInfo stream;
     private final Backoff backoff;
     private final Deque<Batch> batches = new ArrayDeque<>(4);
+    private final UnsequencedWindow unsequencedWindow = new UnsequencedWindow(this::appendOwnBatch);
     private SegmentInfo segment;
     private WriterSession ownSession;
     private long ownSequence;
     private int inFlightCount;
 
-    /** Set from a refusal until the batches are sent again. */
+    /** Set from a refusal, or the start of an epoch, until the batches are sent again. */
     private @Nullable Failure refusal;
 
     private static final class Batch {
@@ -52,6 +59,10 @@ public final class PartitionWriter {
         final Bytes records;
         final @Nullable Bytes original;
         final long startNanos;
+        final BooleanSupplier abandoned;
+
+        /** Whether the first batch of a later epoch of its producer has arrived. */
+        boolean superseded;
 
         /** Whether an attempt whose answer was lost may have stored it. */
         boolean mayBeStored;
@@ -63,7 +74,8 @@ public final class PartitionWriter {
                 long pipelineId,
                 Bytes records,
                 @Nullable Bytes original,
-                long startNanos) {
+                long startNanos,
+                BooleanSupplier abandoned) {
             this.session = session;
             this.firstSequence = firstSequence;
             this.permanentGap = permanentGap;
@@ -71,6 +83,19 @@ public final class PartitionWriter {
             this.records = records;
             this.original = original;
             this.startNanos = startNanos;
+            this.abandoned = abandoned;
+        }
+
+        boolean isAbandoned() {
+            return superseded || abandoned.getAsBoolean();
+        }
+
+        boolean isFromProducer() {
+            return !session.writerId().startsWith(PartitionMessage.LISTENER_ID_PREFIX);
+        }
+
+        boolean startsLaterEpoch() {
+            return firstSequence == 0 && session.epoch() > 0 && isFromProducer();
         }
     }
 
@@ -92,6 +117,7 @@ public final class PartitionWriter {
      * fails with {@code OUT_OF_ORDER} if earlier sequences are missing, and with {@code TIMEOUT} if the outcome is unknown.
      *
      * @param original the compressed Kafka batch that converts to {@code records} and is sent in their place, or null
+     * @param abandoned whether the producer has stopped waiting for the result, after which the batch can fail with {@code CLOSED}
      */
     public CompletableFuture<Long> append(
             WriterSession session,
@@ -99,10 +125,14 @@ public final class PartitionWriter {
             boolean permanentGap,
             long pipelineId,
             Bytes records,
-            @Nullable Bytes original) {
-        var batch = new Batch(session, firstSequence, permanentGap, pipelineId, records, original, loop.getNanos());
+            @Nullable Bytes original,
+            BooleanSupplier abandoned) {
+        var batch = new Batch(
+                session, firstSequence, permanentGap, pipelineId, records, original, loop.getNanos(), abandoned);
         batches.add(batch);
-        if (refusal == null) {
+        if (batch.startsLaterEpoch()) {
+            startEpoch(session);
+        } else if (refusal == null) {
             sendBatch(batch);
         }
         return batch.result;
@@ -110,9 +140,33 @@ public final class PartitionWriter {
 
     /** Appends for a producer without sequences. The writer supplies its own, so that its retries add no duplicate. */
     public CompletableFuture<Long> appendUnsequenced(int eventCount, Bytes records, @Nullable Bytes original) {
+        return unsequencedWindow.appendBatch(eventCount, records, original);
+    }
+
+    private CompletableFuture<Long> appendOwnBatch(int eventCount, Bytes records, @Nullable Bytes original) {
         int firstSequence = (int) ownSequence & Integer.MAX_VALUE;
         ownSequence += eventCount;
-        return append(ownSession, firstSequence, false, 0, records, original);
+        return append(ownSession, firstSequence, false, 0, records, original, () -> false);
+    }
+
+    private void startEpoch(WriterSession session) {
+        for (Batch batch : batches) {
+            batch.superseded |=
+                    batch.session.writerId().equals(session.writerId()) && batch.session.epoch() < session.epoch();
+        }
+        if (refusal == null) {
+            refusal = new Failure(ErrorCode.OUT_OF_ORDER, "a new producer epoch waits for the earlier batches");
+            if (inFlightCount == 0) {
+                scheduleRetry(refusal);
+            }
+        }
+    }
+
+    /** Returns whether no unanswered batch can fill a gap before {@code batch}. */
+    private boolean isFirstOfSession(Batch batch) {
+        return batches.stream()
+                .takeWhile(other -> !other.equals(batch))
+                .noneMatch(other -> other.session.equals(batch.session));
     }
 
     private void sendBatch(Batch batch) {
@@ -129,37 +183,45 @@ public final class PartitionWriter {
                 batch.original != null,
                 batch.original == null ? null : batch.records);
         long repeatCount = client.getCluster().getContainerRepeatCount();
-        client.sendBatch(stream.streamId(), segment.containerId(), request).whenComplete((result, error) -> {
-            inFlightCount--;
-            Failure failure = error == null ? result.failure() : Failure.of(Failures.unwrapError(error));
-            batch.mayBeStored |= client.getCluster().getContainerRepeatCount() != repeatCount
-                    || (error != null && Failures.unwrapError(error).isRetryable());
-            if (failure == null) {
-                batches.remove(batch);
-                batch.result.complete(result.offset());
-            } else if (batch.mayBeStored
-                    && (failure.code() == ErrorCode.SESSION_SUPERSEDED
-                            || failure.code() == ErrorCode.SEQUENCE_REUSED)) {
-                failBatch(
-                        batch,
-                        new TierstreamException(
-                                ErrorCode.TIMEOUT,
-                                "an attempt had no answer, and a later one was refused: " + failure.message()));
-            } else if ((!failure.code().isRetryable() && failure.code() != ErrorCode.DATA_EXPIRED)
-                    || (failure.code() == ErrorCode.OUT_OF_ORDER && first)) {
-                failBatch(batch, failure.toException()); // Behind another batch, a gap may be that batch's refusal.
-            } else {
-                refusal = refusal == null ? failure : refusal;
-                if (error == null && result.successor() != null) {
-                    learnSegment(result.successor());
-                }
-            }
-            if (inFlightCount == 0 && refusal != null) {
-                scheduleRetry(refusal);
-            } else if (refusal == null) {
-                backoff.reset();
-            }
-        });
+        client.sendBatch(stream.streamId(), segment.containerId(), request, batch::isAbandoned)
+                .whenComplete((result, error) -> {
+                    inFlightCount--;
+                    Failure failure = error == null ? result.failure() : Failure.of(Failures.unwrapError(error));
+                    batch.mayBeStored |= client.getCluster().getContainerRepeatCount() != repeatCount
+                            || (error != null && Failures.unwrapError(error).isRetryable());
+                    if (failure == null) {
+                        batches.remove(batch);
+                        batch.result.complete(result.offset());
+                    } else if (error == null && result.offset() != PartitionResult.UNKNOWN_OFFSET) {
+                        failBatch(batch, new UnverifiedRetryException(result.offset()));
+                    } else if (batch.isAbandoned()) {
+                        failAbandonedBatch(batch);
+                    } else if (batch.mayBeStored
+                            && (failure.code() == ErrorCode.SESSION_SUPERSEDED
+                                    || failure.code() == ErrorCode.SEQUENCE_REUSED)) {
+                        failBatch(
+                                batch,
+                                new TierstreamException(
+                                        ErrorCode.TIMEOUT,
+                                        "an attempt had no answer, and a later one was refused: " + failure.message()));
+                    } else if ((!failure.code().isRetryable() && failure.code() != ErrorCode.DATA_EXPIRED)
+                            || (failure.code() == ErrorCode.OUT_OF_ORDER
+                                    && (first || (batch.isFromProducer() && isFirstOfSession(batch))))) {
+                        failBatch(
+                                batch,
+                                failure.toException()); // Behind another batch, a gap may be that batch's refusal.
+                    } else {
+                        refusal = refusal == null ? failure : refusal;
+                        if (error == null && result.successor() != null) {
+                            learnSegment(result.successor());
+                        }
+                    }
+                    if (inFlightCount == 0 && refusal != null) {
+                        scheduleRetry(refusal);
+                    } else if (refusal == null) {
+                        backoff.reset();
+                    }
+                });
     }
 
     private void scheduleRetry(Failure cause) {
@@ -168,6 +230,7 @@ public final class PartitionWriter {
                     loop, client.getLayouts().fetchLayout(stream.name()), this::learnLayout, this::handleLookupError);
         }
         backoff.scheduleRetry(() -> {
+            failAbandonedBatches();
             long timeoutNanos = client.getCluster().getRequestTimeoutNanos();
             if (!batches.isEmpty() && loop.getNanos() - batches.element().startNanos > timeoutNanos) {
                 failBatches(new TierstreamException(
@@ -180,9 +243,41 @@ public final class PartitionWriter {
                                         cause.code(),
                                         cause.message())));
             }
-            refusal = null;
-            batches.forEach(this::sendBatch);
+            if (batches.stream().noneMatch(Batch::startsLaterEpoch)) {
+                resendBatches();
+                return;
+            }
+            Futures.handleOutcome(
+                    loop,
+                    client.awaitCommit(stream.streamId(), segment.containerId()),
+                    unused -> resendBatches(),
+                    error -> {
+                        if (error.isRetryable()) {
+                            scheduleRetry(Failure.of(error));
+                        } else {
+                            resendBatches();
+                        }
+                    });
         });
+    }
+
+    private void resendBatches() {
+        failAbandonedBatches();
+        refusal = null;
+        batches.forEach(this::sendBatch);
+    }
+
+    private void failAbandonedBatches() {
+        batches.stream().filter(Batch::isAbandoned).toList().forEach(this::failAbandonedBatch);
+    }
+
+    private void failAbandonedBatch(Batch batch) {
+        failBatch(
+                batch,
+                new TierstreamException(
+                        ErrorCode.CLOSED,
+                        "writerId=%s has closed its connection or started a later epoch than %d"
+                                .formatted(batch.session.writerId(), batch.session.epoch())));
     }
 
     private void learnLayout(Layout layout) {
@@ -209,7 +304,7 @@ public final class PartitionWriter {
         List.copyOf(batches).forEach(batch -> failBatch(batch, error));
     }
 
-    private void failBatch(Batch batch, TierstreamException error) {
+    private void failBatch(Batch batch, RuntimeException error) {
         batches.remove(batch);
         if (batch.session.equals(ownSession)) {
             ownSession = client.createOwnSession(); // The old session may have a gap now.

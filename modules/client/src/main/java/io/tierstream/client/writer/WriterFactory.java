@@ -5,9 +5,11 @@ import io.tierstream.client.ClientOptions;
 import io.tierstream.client.WriterOptions;
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.cluster.SegmentMap;
+import io.tierstream.client.cluster.StreamStarts;
 import io.tierstream.protocol.message.ControllerMessage.AllocateSessionEpoch;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.message.ControllerMessage.SessionEpoch;
+import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.WriterSession;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -44,9 +46,15 @@ public final class WriterFactory {
 
     /** Opens a session. The buffer settings of {@code options} apply only to the blocking API. */
     public CompletableFuture<StreamWriter> openWriter(String streamName, WriterOptions options) {
-        long timeoutSeconds = options.deliveryTimeout().toSeconds() + 1;
-        long windowSeconds = timeoutSeconds + Math.max(timeoutSeconds / 2, MIN_WINDOW_MARGIN_SECONDS);
-        return openWriter(streamName, options, (int) Math.min(windowSeconds, WriterSession.MAX_WINDOW_SECONDS));
+        return openWriter(streamName, options, computeWindowSeconds(options));
+    }
+
+    /** Opens a session in {@code stream}, or fails with {@code STREAM_NOT_FOUND} if its name belongs to another one. */
+    public CompletableFuture<StreamWriter> openWriter(StreamInfo stream, WriterOptions options) {
+        return layoutRequests
+                .fetchCurrentLayout(stream.name())
+                .thenCompose(layout -> createWriter(
+                        StreamStarts.checkSameStream(stream, layout), options, computeWindowSeconds(options)));
     }
 
     /**
@@ -56,19 +64,29 @@ public final class WriterFactory {
     public CompletableFuture<StreamWriter> openWriter(String streamName, WriterOptions options, int windowSeconds) {
         return layoutRequests
                 .fetchCurrentLayout(streamName)
-                .thenCompose(layout -> createSession(options, windowSeconds).thenApply(session -> {
-                    ChannelPool channels = options.dedicatedConnections()
-                            ? new ChannelPool(cluster, maxBatchDelayNanos, timer)
-                            : sharedChannels;
-                    return new StreamWriter(
-                            cluster,
-                            channels,
-                            router,
-                            layout.stream(),
-                            getSegmentMap(layout),
-                            session,
-                            options.deliveryTimeout());
-                }));
+                .thenCompose(layout -> createWriter(layout, options, windowSeconds));
+    }
+
+    private static int computeWindowSeconds(WriterOptions options) {
+        long timeoutSeconds = options.deliveryTimeout().toSeconds() + 1;
+        long windowSeconds = timeoutSeconds + Math.max(timeoutSeconds / 2, MIN_WINDOW_MARGIN_SECONDS);
+        return (int) Math.min(windowSeconds, WriterSession.MAX_WINDOW_SECONDS);
+    }
+
+    private CompletableFuture<StreamWriter> createWriter(Layout layout, WriterOptions options, int windowSeconds) {
+        return createSession(options, windowSeconds).thenApply(session -> {
+            ChannelPool channels = options.dedicatedConnections()
+                    ? new ChannelPool(cluster, maxBatchDelayNanos, timer)
+                    : sharedChannels;
+            return new StreamWriter(
+                    cluster,
+                    channels,
+                    router,
+                    layout.stream(),
+                    getSegmentMap(layout),
+                    session,
+                    options.deliveryTimeout());
+        });
     }
 
     private CompletableFuture<WriterSession> createSession(WriterOptions options, int windowSeconds) {

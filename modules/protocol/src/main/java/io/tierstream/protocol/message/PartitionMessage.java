@@ -16,13 +16,13 @@ public sealed interface PartitionMessage extends Message {
     /** Starts the id of every writer that uses these messages. */
     String WRITER_ID_PREFIX = "kafka:";
 
-    /** Starts the id of a writer that never reuses a sequence, and may have any number of batches in flight. */
+    /** Starts the id of a writer that never reuses a sequence, so that its retries need no checksum. */
     String LISTENER_ID_PREFIX = WRITER_ID_PREFIX + "listener-";
 
     /** The number of a Kafka producer's latest batches whose retry is recognized, which is the most that it has in flight on one connection. */
     int MAX_RECENT_BATCH_COUNT = 5;
 
-    /** Appends batches in order. The result is {@link PartitionResults}, once all that it reports is committed. */
+    /** Appends batches in order. The result is {@link PartitionResults}, once all that it reports is committed. Without batches, it waits for a new commit. */
     @TypeId(190)
     record AppendToPartitions(long streamId, List<PartitionBatch> batches) implements PartitionMessage {}
 
@@ -64,7 +64,8 @@ public sealed interface PartitionMessage extends Message {
     /**
      * The outcome of a batch.
      *
-     * @param offset the partition offset of its first event, or {@link #UNKNOWN_OFFSET}
+     * @param offset the partition offset of its first event, or {@link #UNKNOWN_OFFSET}. With {@code SEQUENCE_REUSED}, it is known if
+     *     format version 1 has stored the sequences, whose records cannot be compared.
      * @param failure null if the batch is stored, by this request or an earlier one
      * @param successor set with {@code SEGMENT_SEALED}, if the container knows it
      */

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 
@@ -76,7 +77,17 @@ public final class ContainerClient {
      * result, a failure that is not retryable, or a {@code TIMEOUT} after {@code timeoutNanos}.
      */
     public void sendRequest(int containerId, Message request, long timeoutNanos, Consumer<Message> callback) {
-        new Call(containerId, request, timeoutNanos, callback).startAttempt();
+        sendRequest(containerId, request, timeoutNanos, () -> false, callback);
+    }
+
+    /** Does the same, but ends with {@code UNAVAILABLE} in place of an attempt once {@code withdrawn} is true. */
+    public void sendRequest(
+            int containerId,
+            Message request,
+            long timeoutNanos,
+            BooleanSupplier withdrawn,
+            Consumer<Message> callback) {
+        new Call(containerId, request, timeoutNanos, withdrawn, callback).startAttempt();
     }
 
     /** Returns how often any request has been sent again. While it does not change, no request runs twice. */
@@ -110,15 +121,27 @@ public final class ContainerClient {
 
     private final class Call extends RetryingCall {
         private final int containerId;
+        private final BooleanSupplier withdrawn;
         private boolean sent;
 
-        Call(int containerId, Message request, long timeoutNanos, Consumer<Message> callback) {
+        Call(
+                int containerId,
+                Message request,
+                long timeoutNanos,
+                BooleanSupplier withdrawn,
+                Consumer<Message> callback) {
             super(loop, request, timeoutNanos, callback);
             this.containerId = containerId;
+            this.withdrawn = withdrawn;
         }
 
         @Override
         void sendAttempt() {
+            if (withdrawn.getAsBoolean()) {
+                completeCall(new Failure(
+                        ErrorCode.UNAVAILABLE, "the request to containerId=" + containerId + " was withdrawn"));
+                return;
+            }
             Address owner = view.findOwnerAddress(containerId);
             if (owner == null) {
                 loop.execute(() -> handleResult(new Failure(ErrorCode.UNAVAILABLE, "it has no owner")));

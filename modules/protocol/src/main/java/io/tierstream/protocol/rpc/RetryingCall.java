@@ -121,7 +121,7 @@ abstract class RetryingCall {
         }
     }
 
-    private void completeCall(Message result) {
+    final void completeCall(Message result) {
         completed = true;
         attempts.forEach(attempt -> attempt.request.cancel());
         callback.accept(result);

@@ -146,7 +146,14 @@ final class PartitionActor implements Actor {
         client.handleOutcome(
                 context.choices
                         .chooseOne(writers)
-                        .append(session, batch.firstSequence, false, 0, Bytes.wrap(records.toByteArray()), null),
+                        .append(
+                                session,
+                                batch.firstSequence,
+                                false,
+                                0,
+                                Bytes.wrap(records.toByteArray()),
+                                null,
+                                () -> false),
                 offset -> {
                     if (context.choices.chooseBoolean(0.1)) {
                         reuseSequences(client, writers, session, batch);
@@ -171,7 +178,9 @@ final class PartitionActor implements Actor {
         Bytes records =
                 Bytes.wrap(EventRecord.encode(null, "rewound".getBytes(UTF_8), EventRecord.NO_EVENT_TIME, List.of()));
         client.handleOutcome(
-                context.choices.chooseOne(writers).append(session, batch.firstSequence, false, 0, records, null),
+                context.choices
+                        .chooseOne(writers)
+                        .append(session, batch.firstSequence, false, 0, records, null, () -> false),
                 _ -> {
                     throw new Violation(
                             Kind.LOST_EVENT,

@@ -108,16 +108,21 @@ public final class PartitionAppender {
         }
         SegmentWriter writer = segment.getWriter(key);
         boolean known = writer.getMaxStoredSequence() >= 0 || partition.hasWriter(session);
+        if (!writer.hasEntries()) {
+            writer.resetSession(session);
+        }
+        // Only a stored batch selects its session, so that a refused one does not fence the earlier epoch.
         long startSequence = writer.getSession().epoch() - session.epoch();
-        if (startSequence >>> PartitionBatch.SEQUENCE_BITS == 0) {
+        boolean sameEpoch = startSequence >>> PartitionBatch.SEQUENCE_BITS == 0;
+        if (sameEpoch) {
             session = writer.getSession();
-        } else if (!writer.selectSession(session)) {
+        } else if (startSequence > 0) {
             return refuseBatch(
                     ErrorCode.SESSION_SUPERSEDED,
                     "writerId=%s has a later epoch than %d"
                             .formatted(session.writerId(), batch.session().epoch()));
         }
-        long nextSequence = writer.getMaxStoredSequence() + 1;
+        long nextSequence = sameEpoch ? writer.getMaxStoredSequence() + 1 : 0;
         long firstSequence = PartitionBatch.unwrapSequence(batch.firstSequence(), nextSequence);
         if (firstSequence < nextSequence) {
             return answerRetry(partition, session, firstSequence, eventCount, records);
@@ -143,8 +148,8 @@ public final class PartitionAppender {
         }
         if (firstSequence > nextSequence) {
             session = createStoredSession(batch, firstSequence);
-            writer.selectSession(session);
         }
+        writer.selectSession(session);
         if (partition.changePipeline(session, batch.pipelineId()) && known && !PartitionOffsets.isListener(session)) {
             context.writer().appendRecord(new ProducerBatchesOvertaken(segment.getId(), session));
         }
@@ -174,12 +179,16 @@ public final class PartitionAppender {
         }
         long offset = partition.findBatchOffset(
                 session, firstSequence, eventCount, BatchChecksums.computeChecksum(records, 0, records.writerIndex()));
-        return offset != PartitionResult.UNKNOWN_OFFSET
-                ? new PartitionResult(offset, null, null)
-                : refuseBatch(
+        if (offset != PartitionResult.UNKNOWN_OFFSET) {
+            return new PartitionResult(offset, null, null);
+        }
+        return new PartitionResult(
+                partition.findUnverifiedOffset(session, firstSequence, eventCount),
+                new Failure(
                         ErrorCode.SEQUENCE_REUSED,
                         "writerId=%s has already used sequence=%d, and the batch is not one of its last %d"
-                                .formatted(session.writerId(), firstSequence, PartitionMessage.MAX_RECENT_BATCH_COUNT));
+                                .formatted(session.writerId(), firstSequence, PartitionMessage.MAX_RECENT_BATCH_COUNT)),
+                null);
     }
 
     /** The low bits of a stored session's epoch are the sequence after its last gap, so that no missing one counts as stored. */

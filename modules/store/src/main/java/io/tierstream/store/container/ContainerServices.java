@@ -237,7 +237,11 @@ final class ContainerServices {
                 case Message _ when isJournalFull() -> sender.accept(JOURNAL_FULL);
                 case AppendToPartitions append -> {
                     Message results = partitionAppender.appendBatches(append);
-                    context.writer().runAfterCommit(() -> sender.accept(results));
+                    if (append.batches().isEmpty()) {
+                        context.writer().runAfterOwnershipCheck(() -> sender.accept(results));
+                    } else {
+                        context.writer().runAfterCommit(() -> sender.accept(results));
+                    }
                 }
                 case GetLoad(List<QuotaShare> shares) -> {
                     appendService.setQuotaShares(shares);

@@ -146,6 +146,18 @@ public final class PartitionOffsets {
                 .orElse(PartitionResult.UNKNOWN_OFFSET);
     }
 
+    /** Returns the partition offset of sequences in a run of format version 1, which has no checksum and can span batches, or {@code UNKNOWN_OFFSET}. */
+    public long findUnverifiedOffset(WriterSession session, long firstSequence, int eventCount) {
+        return Stream.concat(getRuns(session).stream(), overtakenRuns.stream())
+                .filter(run -> run.session().equals(session)
+                        && run.checksum() == 0
+                        && run.firstSequence() <= firstSequence
+                        && firstSequence + eventCount <= run.firstSequence() + run.eventCount())
+                .mapToLong(run -> run.firstOffset() + firstSequence - run.firstSequence())
+                .findFirst()
+                .orElse(PartitionResult.UNKNOWN_OFFSET);
+    }
+
     public boolean hasEpochEnded(WriterSession session) {
         Deque<SequenceRun> runs = runsByWriter.get(session.writerId());
         return runs != null

@@ -1,0 +1,91 @@
+package io.tierstream.client.partition;
+
+import io.tierstream.protocol.message.PartitionMessage;
+import io.tierstream.protocol.message.PartitionMessage.PartitionResult;
+import io.tierstream.protocol.model.Bytes;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Limits the unanswered batches of a writer's own session to those whose offsets a partition keeps, so that a retry gets its
+ * offset. The batches that wait are concatenated, so the limit does not bound their rate. Confined to its event loop.
+ */
+final class UnsequencedWindow {
+    private static final int MAX_CONCATENATED_BYTES = 1 << 20;
+
+    private final Sender sender;
+    private final Deque<WaitingBatch> waitingBatches = new ArrayDeque<>(0);
+
+    /** The results from the oldest unanswered batch on. */
+    private final Deque<CompletableFuture<Long>> sentResults = new ArrayDeque<>(0);
+
+    interface Sender {
+        CompletableFuture<Long> sendBatch(int eventCount, Bytes records, @Nullable Bytes original);
+    }
+
+    private record WaitingBatch(
+            int eventCount, Bytes records, @Nullable Bytes original, CompletableFuture<Long> result) {}
+
+    UnsequencedWindow(Sender sender) {
+        this.sender = sender;
+    }
+
+    CompletableFuture<Long> appendBatch(int eventCount, Bytes records, @Nullable Bytes original) {
+        var batch = new WaitingBatch(eventCount, records, original, new CompletableFuture<>());
+        waitingBatches.add(batch);
+        sendWaitingBatches();
+        return batch.result;
+    }
+
+    private void sendWaitingBatches() {
+        while (!sentResults.isEmpty() && sentResults.element().isDone()) {
+            sentResults.remove();
+        }
+        while (!waitingBatches.isEmpty() && sentResults.size() < PartitionMessage.MAX_RECENT_BATCH_COUNT) {
+            List<WaitingBatch> parts = new ArrayList<>(1);
+            int byteCount = 0;
+            do {
+                byteCount += waitingBatches.element().records.getLength();
+                parts.add(waitingBatches.remove());
+            } while (!waitingBatches.isEmpty()
+                    && byteCount + waitingBatches.element().records.getLength() <= MAX_CONCATENATED_BYTES);
+            CompletableFuture<Long> result = sendParts(parts, byteCount);
+            sentResults.add(result);
+            result.whenComplete((offset, error) -> {
+                if (error == null) {
+                    completeParts(parts, offset);
+                } else {
+                    // The waiting batches have no timeout of their own, and must not overtake the failed one.
+                    parts.addAll(waitingBatches);
+                    waitingBatches.clear();
+                    parts.forEach(part -> part.result.completeExceptionally(error));
+                }
+                sendWaitingBatches();
+            });
+        }
+    }
+
+    private CompletableFuture<Long> sendParts(List<WaitingBatch> parts, int byteCount) {
+        if (parts.size() == 1) {
+            WaitingBatch batch = parts.get(0);
+            return sender.sendBatch(batch.eventCount, batch.records, batch.original);
+        }
+        ByteBuffer records = ByteBuffer.allocate(byteCount);
+        parts.forEach(part -> records.put(part.records.getArray()));
+        return sender.sendBatch(
+                parts.stream().mapToInt(WaitingBatch::eventCount).sum(), Bytes.wrap(records.array()), null);
+    }
+
+    private static void completeParts(List<WaitingBatch> parts, long firstOffset) {
+        long offset = firstOffset;
+        for (WaitingBatch part : parts) {
+            part.result.complete(firstOffset == PartitionResult.UNKNOWN_OFFSET ? firstOffset : offset);
+            offset += part.eventCount;
+        }
+    }
+}

@@ -1,0 +1,46 @@
+package io.tierstream.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
+import org.junit.jupiter.api.Test;
+
+/** The answers to producers without idempotence. */
+class UnsequencedProduceTest {
+    private static final int BATCH_COUNT = 15;
+
+    private final SimulatedListeners listeners = new SimulatedListeners(1, true);
+
+    @Test
+    void returnsEveryOffsetAfterLostAnswersAmongTheBatchesOfAnotherWriter() {
+        listeners.awaitResult(sendValues(0, List.of(-1)));
+        var listenerAddress = listeners.processes.getFirst().getAddress();
+        listeners
+                .cluster
+                .getAddresses()
+                .forEach(node -> listeners.world.getNetwork().blockLink(node, listenerAddress));
+        List<CompletableFuture<PartitionProduceResponse>> responses = new ArrayList<>();
+        for (int index = 0; index < BATCH_COUNT; index++) {
+            responses.add(sendValues(0, List.of(index, 100 + index)));
+            listeners.world.runFor(Duration.ofMillis(20));
+            listeners.awaitResult(sendValues(1, List.of(200 + index)));
+        }
+        listeners.world.getNetwork().resetConnections(listenerAddress);
+        listeners.world.getNetwork().heal();
+        responses.forEach(listeners::awaitResult);
+
+        List<Integer> values = listeners.readValues();
+        assertThat(values).hasSize(1 + 3 * BATCH_COUNT);
+        for (int index = 0; index < BATCH_COUNT; index++) {
+            assertThat(responses.get(index).join().baseOffset()).isEqualTo(values.indexOf(index));
+        }
+    }
+
+    private CompletableFuture<PartitionProduceResponse> sendValues(int listenerIndex, List<Integer> values) {
+        return listeners.sendRequest(listenerIndex, listeners.createProduceRequest(-1, -1, -1, values));
+    }
+}
