@@ -146,11 +146,12 @@ public final class FailureDetector {
                 .toList();
     }
 
-    /** Returns the problems that the running nodes report, including nodes that have not joined, in node order. */
+    /** Returns the problems that the running nodes report, including nodes that have not joined, in node order. A restarted voter
+     * has no view before it has a leader, and then knows of no foreign node. */
     public List<Problem> getReportedProblems(ClusterView view) {
         Map<Integer, List<Problem>> problemsByNode = new TreeMap<>();
         for (NodeSession session : sessions.values()) {
-            if (isLive(session) && session.belongsTo(view)) {
+            if (isLive(session) && (view.version() == 0 || session.belongsTo(view))) {
                 problemsByNode.put(session.getNode().nodeId(), session.heartbeat.problems());
             }
         }

@@ -475,7 +475,12 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
 
         @Override
         public String getAwaitedCondition() {
-            return caughtUp ? "" : recovery.getAwaitedCondition();
+            if (caughtUp) {
+                return "";
+            }
+            return getLogFailure().hasFailed()
+                    ? "controller voter %d cannot answer the others until its disk takes writes".formatted(config.nodeId())
+                    : recovery.getAwaitedCondition();
         }
 
         @Override

@@ -1,5 +1,6 @@
 package io.tierstream.controller.ratis;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.abort;
 
@@ -47,6 +48,18 @@ class RatisFullDiskTest {
             cluster.awaitEntries(entries);
             cluster.waitUntil("the problems end", () -> cluster.listProblems().isEmpty());
             assertThat(cluster.fatalErrors).isEmpty();
+        }
+    }
+
+    @Test
+    void voterThatStartsOnAFullDiskNamesItInsteadOfTheOtherVoters() throws IOException {
+        try (var fileSystem = TemporaryFileSystem.tryMount(directory, 32 << 20).orElseGet(() -> abort("cannot mount a tmpfs"));
+                var cluster = new RatisCluster(directory, 3)) {
+            fileSystem.fillSpace();
+            cluster.startVoters(1);
+            cluster.waitUntil("the voter reports the failure", () -> !cluster.listProblems().isEmpty());
+
+            assertThat(cluster.getVoter(1).log.getAwaitedCondition()).contains("disk").doesNotContain("declare-lost");
         }
     }
 
