@@ -79,6 +79,8 @@ test("names an object store outage, and still shows totals, lag and other stream
 test("marks its node unreachable during a pause, and recovers", async (context) => {
   const page = await openStream(context, "archive");
   await waitUntilCurrent(page);
+  await page.click("#event-follow");
+  await page.getByText("following").waitFor();
 
   process.kill(config.firstNodePid, "SIGSTOP");
   try {
@@ -89,6 +91,7 @@ test("marks its node unreachable during a pause, and recovers", async (context) 
   }
   await page.locator("#unreachable").waitFor({ state: "hidden" });
   await waitUntilCurrent(page);
+  assert.doesNotMatch((await page.locator("#event-status").textContent()) ?? "", /is unreachable/);
 });
 
 test("links to the other nodes after its node is killed", async (context) => {

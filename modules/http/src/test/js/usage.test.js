@@ -269,3 +269,93 @@ test("shows the events of a stream that was created again", async (context) => {
   await waitForText(page, "#event-status", "reused");
   assert.deepEqual(await getColumn(page, "events", VALUE_COLUMN), []);
 });
+
+test("shows nothing on Back after a sign-out on another node", async (context) => {
+  const page = await openStream(context, "topic");
+  await page.locator(`#nodes a[href^="${config.nodeUrls[1]}"]`).click();
+  await page.waitForURL(`${config.nodeUrls[1]}/#stream=topic`);
+  await signIn(page, config.adminToken);
+  await Promise.all([page.waitForEvent("load"), page.click("#sign-out")]);
+
+  await page.goBack();
+  await page.locator("#sign-in").waitFor();
+  assert.equal(new URL(page.url()).origin, consoleUrl);
+  assert.equal(await page.locator("#content").isVisible(), false);
+});
+
+test("shows figures that nobody has reported as unknown", async (context) => {
+  const page = await openStream(context, "topic");
+  await page.locator("#health.healthy").waitFor();
+  const node = {
+    id: 1,
+    address: "a:1",
+    http_url: null,
+    zone: "",
+    state: "unknown",
+    segment_count: null,
+    untiered_bytes: null,
+  };
+  const cluster = { healthy: false, problems: [], awaited: [], container_count: 3, nodes: [node] };
+  await page.route("**/v1/cluster?*", (route) => route.fulfill({ json: cluster }));
+  await page.route("**/v1/cluster/load?*", (route) => route.fulfill({ json: { time: new Date(), containers: [] } }));
+
+  await waitForText(page, "#cluster-summary", "Journal usage and tiering lag are unknown");
+  await waitForText(page, "#nodes", "a:1");
+  assert.deepEqual((await page.locator("#nodes td").allTextContents()).slice(-2), ["unknown", "unknown"]);
+  assert.equal(await page.locator("#throughput-now").textContent(), "unknown");
+});
+
+test("ends the healthy badge before a status request times out", async (context) => {
+  const page = await openStream(context, "topic");
+  await page.locator("#health.healthy").waitFor();
+  await page.route("**/v1/cluster?*", () => {});
+
+  // The panel's error appears with the timeout.
+  await page.waitForFunction(
+    () =>
+      document.getElementById("health")?.textContent === "status unknown" &&
+      document.getElementById("cluster-error")?.textContent === "",
+  );
+});
+
+test("keeps the page and the position of Next after a failed step", async (context) => {
+  const lines = createLines(250, String);
+  await callApi("PUT", "paged");
+  await callApi("POST", "paged/events?key=k", lines.join("\n"));
+  const page = await openStream(context, "paged");
+  const next = page.getByRole("button", { name: "Next" });
+  await next.waitFor();
+  const firstX = (await next.boundingBox())?.x;
+  await page.route("**/events?*", (route) => route.fulfill({ status: 503, json: { message: "busy" } }), { times: 1 });
+
+  await next.click();
+  await waitForText(page, "#event-status", "busy");
+  assert.deepEqual(await getColumn(page, "events", VALUE_COLUMN), lines.slice(0, 100));
+  await next.click();
+  await waitForText(page, "#event-status", "events 101 to 200");
+  assert.equal((await next.boundingBox())?.x, firstX);
+});
+
+test("opens the only match on Enter, and says that its totals include expired events", async (context) => {
+  await callApi("PUT", "expired-events");
+  await callApi("POST", "expired-events/events?key=k", "old");
+  await callApi("POST", "expired-events/truncate", { before: "now" });
+  const page = await openStream(context, "topic");
+  await page.fill("#stream-name", "EXPIRED");
+  await waitForText(page, "#stream-count", /^1 of/);
+  await page.press("#stream-name", "Enter");
+
+  await waitForText(page, "#stream-summary", "include expired events");
+});
+
+test("closes an open event when its token is refused", async (context) => {
+  await callApi("PUT", "revoked");
+  await callApi("POST", "revoked/events?key=k", "event");
+  const page = await openStream(context, "revoked");
+  await page.getByRole("button", { name: "Open", exact: true }).click();
+  await page.route("**/v1/**", (route) => route.fulfill({ status: 401, json: { message: "revoked" } }));
+
+  await waitForText(page, "#sign-in-error", "revoked");
+  await page.click("#token");
+  assert.equal(await page.locator("#event-dialog[open]").count(), 0);
+});

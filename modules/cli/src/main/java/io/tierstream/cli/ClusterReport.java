@@ -138,7 +138,8 @@ final class ClusterReport {
         rows.add(Arrays.asList("NODE", "ADDRESS", "STATE", "PID", "SEGMENTS", "UNTIERED", "ZONE", "ROLES"));
         for (Node node : nodes.values()) {
             String roles = String.join(",", node.getRoleNames()) + describeVoterRole(node);
-            String untiered = status == null ? null : Output.formatSize(ClusterProbe.sumUntieredBytes(status, node.id));
+            Long untieredBytes = sumUntieredBytes(node);
+            String untiered = untieredBytes == null ? null : Output.formatSize(untieredBytes);
             Drain drain = findDrain(node);
             String state = drain == null || !drain.awaited().isEmpty() ? node.state : node.state + " (drained)";
             rows.add(Arrays.asList(
@@ -212,7 +213,7 @@ final class ClusterReport {
         fields.put("data_directory", node.dataDirectory);
         fields.put("http_url", node.httpUrl);
         fields.put("segment_count", countSegments(node));
-        fields.put("untiered_bytes", status == null ? null : ClusterProbe.sumUntieredBytes(status, node.id));
+        fields.put("untiered_bytes", sumUntieredBytes(node));
         fields.put("controller_leader", isLeader(node));
         fields.put("controller_voter", voterIds.contains(node.id));
         Drain drain = findDrain(node);
@@ -250,7 +251,11 @@ final class ClusterReport {
     }
 
     private @Nullable Integer countSegments(Node node) {
-        return status == null ? null : ClusterProbe.countSegments(status, node.id);
+        return status == null || !status.hasTotals(node.id) ? null : ClusterProbe.countSegments(status, node.id);
+    }
+
+    private @Nullable Long sumUntieredBytes(Node node) {
+        return status == null || !status.hasTotals(node.id) ? null : ClusterProbe.sumUntieredBytes(status, node.id);
     }
 
     private boolean isLeader(Node node) {

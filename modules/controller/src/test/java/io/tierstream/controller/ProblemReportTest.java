@@ -70,6 +70,9 @@ class ProblemReportTest {
         cluster.nodes.get(2).process.kill();
         raiseProblem(cluster.nodes.get(3), "cause");
 
+        assertThat(TestCluster.VOTER_IDS)
+                .filteredOn(fetchLaterStatus()::hasTotals)
+                .containsExactly(3);
         assertThat(fetchLaterStatus().problems())
                 .extracting(Problem::code, Problem::nodeId)
                 .containsExactlyInAnyOrder(
@@ -77,6 +80,22 @@ class ProblemReportTest {
                         tuple(ProblemCode.NODE_DOWN, 1),
                         tuple(ProblemCode.NODE_DOWN, 2),
                         tuple(ProblemCode.JOURNAL_FAILED, 3));
+    }
+
+    @Test
+    void reportsTheProblemsOfNodesBeforeAnyVoterHasAppliedItsLog() {
+        String clusterId = cluster.getView().clusterId();
+        var restarted = new TestCluster(2);
+        restarted.consensus.setQuorumBlocked(true);
+        List<TestNode> nodes = TestCluster.VOTER_IDS.stream()
+                .map(id -> new TestNode(restarted, id, TestCluster.getAddress(id), clusterId))
+                .toList();
+        raiseProblem(nodes.getLast(), "the disk is full");
+        restarted.world.runFor(Duration.ofSeconds(5));
+
+        var status = (ClusterStatus) restarted.callController(new GetClusterStatus());
+        assertThat(status.view().version()).isZero();
+        assertThat(status.problems()).contains(new Problem(ProblemCode.JOURNAL_FAILED, 3, "the disk is full"));
     }
 
     private static Reporter raiseProblem(TestNode node, String message) {

@@ -104,12 +104,21 @@ final class ClusterReports {
                 "state",
                 status.leaderNodeId() == ClusterView.NO_NODE ? "unknown" : JsonText.formatConstant(member.state()));
         fields.put("controller_leader", status.leaderNodeId() == node.nodeId());
+        boolean known = status.hasTotals(node.nodeId());
         fields.put(
                 "segment_count",
-                containers.stream().mapToInt(ContainerStatus::segmentCount).sum());
+                !known
+                        ? null
+                        : containers.stream()
+                                .mapToInt(ContainerStatus::segmentCount)
+                                .sum());
         fields.put(
                 "untiered_bytes",
-                containers.stream().mapToLong(ContainerStatus::untieredBytes).sum());
+                !known
+                        ? null
+                        : containers.stream()
+                                .mapToLong(ContainerStatus::untieredBytes)
+                                .sum());
         return fields;
     }
 }

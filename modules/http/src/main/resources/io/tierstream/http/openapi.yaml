@@ -310,8 +310,8 @@ paths:
                         roles: {$ref: "#/components/schemas/Strings"}
                         state: {type: string, enum: [up, draining, down, lost, unknown]}
                         controller_leader: {type: boolean}
-                        segment_count: {type: integer}
-                        untiered_bytes: {type: integer}
+                        segment_count: {type: [integer, "null"], description: Null while one of the node's containers has not reported.}
+                        untiered_bytes: {type: [integer, "null"]}
         default: {$ref: "#/components/responses/Error"}
   /v1/cluster/load:
     get:

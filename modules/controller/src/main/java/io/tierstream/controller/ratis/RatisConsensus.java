@@ -479,7 +479,8 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
                 return "";
             }
             return getLogFailure().hasFailed()
-                    ? "controller voter %d cannot answer the others until its disk takes writes".formatted(config.nodeId())
+                    ? "controller voter %d cannot answer the others until its disk takes writes"
+                            .formatted(config.nodeId())
                     : recovery.getAwaitedCondition();
         }
 

@@ -1,6 +1,5 @@
 package io.tierstream.controller.ratis;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.abort;
 
@@ -10,6 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -53,13 +53,18 @@ class RatisFullDiskTest {
 
     @Test
     void voterThatStartsOnAFullDiskNamesItInsteadOfTheOtherVoters() throws IOException {
-        try (var fileSystem = TemporaryFileSystem.tryMount(directory, 32 << 20).orElseGet(() -> abort("cannot mount a tmpfs"));
+        try (var fileSystem = TemporaryFileSystem.tryMount(directory, 32 << 20)
+                        .orElseGet(() -> abort("cannot mount a tmpfs"));
                 var cluster = new RatisCluster(directory, 3)) {
             fileSystem.fillSpace();
             cluster.startVoters(1);
-            cluster.waitUntil("the voter reports the failure", () -> !cluster.listProblems().isEmpty());
+            cluster.waitUntil(
+                    "the voter reports the failure",
+                    () -> !cluster.listProblems().isEmpty());
 
-            assertThat(cluster.getVoter(1).log.getAwaitedCondition()).contains("disk").doesNotContain("declare-lost");
+            assertThat(cluster.getVoter(1).log.getAwaitedCondition())
+                    .contains("disk")
+                    .doesNotContain("declare-lost");
         }
     }
 

@@ -6,15 +6,19 @@ import { Panel } from "./panel.js";
 
 /**
  * @typedef {{id: number, address: string, http_url: string, zone: string, state: string, controller_leader: boolean,
- *   segment_count: number, untiered_bytes: number}} ClusterNode
+ *   segment_count: number | null, untiered_bytes: number | null}} ClusterNode
  * @typedef {{code: string, node_id: number | null, message: string}} Problem
- * @typedef {{healthy: boolean, problems: Problem[], awaited: string[], nodes: ClusterNode[]}} Cluster
+ * @typedef {{healthy: boolean, problems: Problem[], awaited: string[], container_count: number,
+ *   nodes: ClusterNode[]}} Cluster
  * @typedef {{id: number, event_count: number, appended_bytes: number, commit_counts: number[], tiering_lag_us: number,
  *   journal_capacity_bytes: number, journal_free_bytes: number}} ContainerLoad
  * @typedef {{time: string, commit_bounds_us: number[], containers: ContainerLoad[]}} Load
  */
 
 const MAX_SAMPLE_COUNT = 150;
+
+/** A status that takes longer usually waits for a quorum, so the previous one no longer holds. */
+const MAX_STATUS_DELAY_MILLIS = 2000;
 
 /** @type {{time: number, eventRate: number, byteRate: number, latencies: number[]}[]} */
 const samples = [];
@@ -49,13 +53,7 @@ export function showReachability(reachable) {
 
 /** @param {AbortSignal} signal */
 async function refreshCluster(signal) {
-  /** @type {Cluster} */
-  const cluster = await fetchJson("v1/cluster", {}, signal).catch((error) => {
-    if (!signal.aborted) {
-      showUnknownStatus(error instanceof ApiError && error.status === 403 ? "" : "status unknown");
-    }
-    throw error;
-  });
+  const cluster = await fetchStatus(signal);
   getElement("cluster").hidden = false;
   nodes = cluster.nodes;
   showNodes((node) => node.state + (node.controller_leader ? ", leader" : ""));
@@ -63,13 +61,39 @@ async function refreshCluster(signal) {
   showHealth(cluster.healthy ? "healthy" : [...codes].join(" · "), cluster.healthy, cluster.problems);
   /** @type {Load} */
   const load = await fetchJson("v1/cluster/load", {}, signal);
-  getElement("cluster-summary").textContent = [describeJournal(load), ...cluster.awaited].join("\n");
+  getElement("cluster-summary").textContent = [describeJournal(load, cluster.container_count), ...cluster.awaited].join(
+    "\n",
+  );
+  if (load.containers.length === 0) {
+    getElement("throughput-now").textContent = "unknown";
+    getElement("latency-now").textContent = "unknown";
+    previousLoad = null;
+    return;
+  }
   if (previousLoad !== null) {
     samples.push(computeSample(previousLoad, load));
     samples.splice(0, samples.length - MAX_SAMPLE_COUNT);
   }
   previousLoad = load;
   showSamples();
+}
+
+/**
+ * @param {AbortSignal} signal
+ * @returns {Promise<Cluster>}
+ */
+async function fetchStatus(signal) {
+  const timer = setTimeout(() => signal.aborted || showUnknownStatus("status unknown"), MAX_STATUS_DELAY_MILLIS);
+  try {
+    return await fetchJson("v1/cluster", {}, signal);
+  } catch (error) {
+    if (!signal.aborted) {
+      showUnknownStatus(error instanceof ApiError && error.status === 403 ? "" : "status unknown");
+    }
+    throw error;
+  } finally {
+    clearTimeout(timer);
+  }
 }
 
 /** @param {string} label */
@@ -104,8 +128,8 @@ function showNodes(describeState) {
       hasConsole(node) ? createLink(`${node.http_url}/${location.hash}`, node.address) : node.address,
       node.zone || "–",
       describeState(node),
-      node.segment_count,
-      formatBytes(node.untiered_bytes),
+      node.segment_count ?? "unknown",
+      node.untiered_bytes === null ? "unknown" : formatBytes(node.untiered_bytes),
     ]),
   );
 }
@@ -120,13 +144,21 @@ function servesPage(node) {
   return hasConsole(node) && new URL(node.http_url).origin === location.origin;
 }
 
-/** @param {Load} load */
-function describeJournal({ containers }) {
+/**
+ * @param {Load} load
+ * @param {number} containerCount
+ */
+function describeJournal({ containers }, containerCount) {
+  if (containers.length === 0) {
+    return "Journal usage and tiering lag are unknown";
+  }
+  const scope =
+    containers.length < containerCount ? ` · only ${containers.length} of ${containerCount} containers answered` : "";
   const usages = containers
     .filter((container) => container.journal_capacity_bytes > 0)
     .map((container) => 1 - container.journal_free_bytes / container.journal_capacity_bytes);
   const lagMicros = Math.max(0, ...containers.map((container) => container.tiering_lag_us));
-  return `Fullest journal ${Math.round(100 * Math.max(0, ...usages))}% · tiering lag ${Math.round(lagMicros / 1e6)} s`;
+  return `Fullest journal ${Math.round(100 * Math.max(0, ...usages))}% · tiering lag ${Math.round(lagMicros / 1e6)} s${scope}`;
 }
 
 /**

@@ -24,9 +24,8 @@ export function setUpEvents() {
 
 /** Shows the first page of the selection in the form. */
 export async function readEvents() {
+  clearEvents();
   if (getSelectedStream() === "") {
-    getElement("events").replaceChildren();
-    stopReading("");
     return;
   }
   const from = addTimeZone(getInput("event-from").value);
@@ -35,10 +34,10 @@ export async function readEvents() {
   await showPage({ [`${prefix}from`]: from, [`${prefix}to`]: to, ...getKeySelection() }, []);
 }
 
-/** @param {string} reason */
-export function interruptReading(reason) {
+/** Ends a read in progress, with a status that stays true after the node has returned. */
+export function interruptReading() {
   if (!controller.signal.aborted) {
-    stopReading(reason);
+    abortReading("stopped when the node became unreachable");
   }
 }
 
@@ -51,24 +50,37 @@ function getKeySelection() {
  * @param {HTMLElement[]} buttons
  */
 function stopReading(status, ...buttons) {
+  abortReading(status);
+  getElement("event-paging").replaceChildren(...buttons);
+}
+
+/**
+ * Keeps the shown page and its buttons, with which a failed step can be repeated.
+ *
+ * @param {string} status
+ */
+function abortReading(status) {
   controller.abort();
   following = false;
   getElement("event-follow").textContent = "Follow";
   getElement("event-status").textContent = status;
-  getElement("event-paging").replaceChildren(...buttons);
+}
+
+function clearEvents() {
+  getElement("events").replaceChildren();
+  stopReading("");
 }
 
 /** @param {(path: string, signal: AbortSignal) => Promise<void>} read */
 async function runRead(read) {
-  stopReading("reading");
+  abortReading("reading");
   controller = new AbortController();
   const { signal } = controller;
-  getElement("events").replaceChildren();
   try {
     await read(`${getStreamPath(getSelectedStream())}/events`, signal);
   } catch (error) {
     if (!signal.aborted) {
-      stopReading(formatError(error));
+      abortReading(formatError(error));
     }
   }
 }
@@ -80,7 +92,7 @@ async function runRead(read) {
 function showPage(selection, cursors) {
   return runRead(async (path, signal) => {
     const timer = setTimeout(
-      () => signal.aborted || stopReading(`no complete page in ${PAGE_TIMEOUT_MILLIS / 1000} s`),
+      () => signal.aborted || abortReading(`no complete page in ${PAGE_TIMEOUT_MILLIS / 1000} s`),
       PAGE_TIMEOUT_MILLIS,
     );
     const { events, resolvedSelection } = await fetchPage(path, selection, cursors.at(-1), signal).finally(() =>
@@ -89,13 +101,12 @@ function showPage(selection, cursors) {
     signal.throwIfAborted();
     const page = events.slice(0, PAGE_SIZE);
     showEvents(page);
-    const buttons = [];
-    if (cursors.length > 0) {
-      buttons.push(createButton("Previous", () => showPage(resolvedSelection, cursors.slice(0, -1))));
-    }
-    if (events.length > PAGE_SIZE) {
-      buttons.push(createButton("Next", () => showPage(resolvedSelection, [...cursors, ...page.slice(-1)])));
-    }
+    const previous = createButton("Previous", () => showPage(resolvedSelection, cursors.slice(0, -1)));
+    const next = createButton("Next", () => showPage(resolvedSelection, [...cursors, ...page.slice(-1)]));
+    // A button that does not apply keeps its space, so that the other does not move under the pointer.
+    previous.style.visibility = cursors.length > 0 ? "" : "hidden";
+    next.style.visibility = events.length > PAGE_SIZE ? "" : "hidden";
+    const buttons = cursors.length > 0 || events.length > PAGE_SIZE ? [previous, next] : [];
     const skippedCount = cursors.length * PAGE_SIZE;
     const range = `events ${skippedCount + 1} to ${skippedCount + page.length}`;
     stopReading(buttons.length === 0 ? `${page.length} events` : range, ...buttons);
@@ -104,6 +115,7 @@ function showPage(selection, cursors) {
 
 /** Shows new events, newest first. */
 function followEvents() {
+  clearEvents();
   return runRead(async (path, signal) => {
     following = true;
     getElement("event-follow").textContent = "Stop";

@@ -1,5 +1,5 @@
 import { clusterPanel, showReachability } from "./cluster.js";
-import { addSubmitListener, getElement, getInput, getTypedElement } from "./dom.js";
+import { addSubmitListener, getElement, getTypedElement } from "./dom.js";
 import { interruptReading, readEvents, setUpEvents } from "./events.js";
 import { Poller } from "./panel.js";
 import { watchReachability } from "./reachability.js";
@@ -12,7 +12,7 @@ import {
   STREAM_REPLACED_EVENT,
   summaryPanel,
 } from "./stream.js";
-import { searchStreams, showStreamList, streamListPanel } from "./stream-list.js";
+import { getSearchedName, searchStreams, showStreamList, streamListPanel } from "./stream-list.js";
 
 const REFRESH_INTERVAL_MILLIS = 2000;
 const STREAM_LIST_INTERVAL_MILLIS = 15_000;
@@ -40,7 +40,7 @@ function restartPollers() {
 
 setUpSession();
 setUpEvents();
-addSubmitListener("stream-form", () => location.assign(formatStreamHash(getInput("stream-name").value.trim())));
+addSubmitListener("stream-form", () => location.assign(formatStreamHash(getSearchedName())));
 getElement("stream-name").addEventListener("input", searchStreams);
 getElement("stream-name").addEventListener("focus", () => streamListPoller.restart());
 getElement("period").addEventListener("change", () => lineagePoller.restart());
@@ -55,7 +55,7 @@ watchReachability((reachable) => {
     restartPollers();
     return;
   }
-  interruptReading(UNREACHABLE_REASON);
+  interruptReading();
   for (const poller of pollers) {
     poller.suspend(UNREACHABLE_REASON);
   }

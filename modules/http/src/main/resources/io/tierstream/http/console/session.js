@@ -1,6 +1,7 @@
-// The token stays in the tab's session storage, and is never a cookie or part of a URL.
+// The token stays in the tab's session storage, and is never a cookie or part of a URL. Each node has storage of its own,
+// which a sign-out on another cannot clear, so the token lasts only through reloads, and not through leaving the page.
 
-import { addSubmitListener, getElement, getInput } from "./dom.js";
+import { addSubmitListener, getElement, getInput, getTypedElement } from "./dom.js";
 
 const TOKEN_KEY = "tierstream-token";
 
@@ -10,18 +11,31 @@ export function findToken() {
 
 /** @param {string} reason why the present token was refused */
 export function showSignIn(reason) {
+  getTypedElement("event-dialog", HTMLDialogElement).close();
   getElement("content").hidden = true;
   getElement("health").hidden = true;
   getElement("sign-in").hidden = false;
   getElement("sign-in-error").textContent = findToken() === null ? "" : reason;
 }
 
+function signOut() {
+  sessionStorage.removeItem(TOKEN_KEY);
+  location.reload();
+}
+
 export function setUpSession() {
-  getElement("sign-out").hidden = findToken() === null;
-  getElement("sign-out").addEventListener("click", () => {
+  const [navigation] = performance.getEntriesByType("navigation");
+  if (!(navigation instanceof PerformanceNavigationTiming && navigation.type === "reload")) {
     sessionStorage.removeItem(TOKEN_KEY);
-    location.reload();
+  }
+  addEventListener("pageshow", (event) => {
+    if (event.persisted && findToken() !== null) {
+      getElement("content").hidden = true;
+      signOut();
+    }
   });
+  getElement("sign-out").hidden = findToken() === null;
+  getElement("sign-out").addEventListener("click", signOut);
   addSubmitListener("sign-in", () => {
     sessionStorage.setItem(TOKEN_KEY, getInput("token").value.trim());
     location.reload();

@@ -20,9 +20,23 @@ export function searchStreams() {
   showStreamList();
 }
 
+/** Returns the only listed name, or else the search text. */
+export function getSearchedName() {
+  const [first, second] = findMatches();
+  return first !== undefined && second === undefined ? first : getSearchText();
+}
+
+function getSearchText() {
+  return getInput("stream-name").value.trim();
+}
+
+function findMatches() {
+  const text = getSearchText().toLowerCase();
+  return streamNames.filter((name) => name.toLowerCase().includes(text));
+}
+
 export function showStreamList() {
-  const text = getInput("stream-name").value.trim().toLowerCase();
-  const matches = streamNames.filter((name) => name.toLowerCase().includes(text));
+  const matches = findMatches();
   /** @type {HTMLElement[]} */
   const items = matches.slice(0, maxShownCount).map((name) => {
     const link = createLink(formatStreamHash(name), name);
@@ -39,7 +53,8 @@ export function showStreamList() {
   }
   getElement("stream-list").replaceChildren(...items);
   const total = streamNames.length.toLocaleString("en");
-  getElement("stream-count").textContent = text === "" ? total : `${matches.length.toLocaleString("en")} of ${total}`;
+  getElement("stream-count").textContent =
+    getSearchText() === "" ? total : `${matches.length.toLocaleString("en")} of ${total}`;
 }
 
 /**

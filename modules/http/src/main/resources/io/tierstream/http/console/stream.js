@@ -80,7 +80,7 @@ async function refreshSummary(streamPath, signal) {
     `${stream.routing}, epoch ${stream.epoch}`,
     `${stream.active_segment_count} active segments`,
     `${formatCount(stream.event_count)} events`,
-    `${formatBytes(stream.appended_bytes)} appended`,
+    `${formatBytes(stream.appended_bytes)} appended${stream.start_time === undefined ? "" : " (both include expired events)"}`,
     `${formatBytes(stream.stored_bytes)} stored`,
     `${formatBytes(stream.untiered_bytes)} untiered`,
   ].join(" · ");

@@ -133,6 +133,20 @@ public sealed interface ControllerMessage extends Message {
         public boolean isHealthy() {
             return problems.isEmpty();
         }
+
+        /** Returns whether every container of {@code nodeId} is ready and has reported, so that their totals are the node's. */
+        public boolean hasTotals(int nodeId) {
+            return view.containers().stream()
+                            .filter(ownership -> ownership.nodeId() == nodeId)
+                            .count()
+                    == containers.stream()
+                            .filter(container -> container.ready()
+                                    && view.containers()
+                                                    .get(container.containerId())
+                                                    .nodeId()
+                                            == nodeId)
+                            .count();
+        }
     }
 
     /**
