@@ -2,6 +2,7 @@ package io.tierstream.cli;
 
 import io.tierstream.cli.output.StandardOutput;
 import io.tierstream.cli.read.GroupPrinter;
+import io.tierstream.cli.read.PollPrinter;
 import io.tierstream.client.Event;
 import io.tierstream.client.EventReader;
 import io.tierstream.client.GroupOptions;
@@ -18,9 +19,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -181,10 +184,7 @@ final class ReadCommand implements Callable<Integer> {
             saveCut(reader);
             long savedNanos = System.nanoTime();
             while (!reader.isEndOfStream()) {
-                for (Event event : reader.poll(POLL_TIMEOUT)) {
-                    printer.printEvent(event);
-                }
-                printer.flush();
+                printPoll(reader, printer);
                 if (System.nanoTime() - savedNanos >= SAVE_INTERVAL_NANOS) {
                     saveCut(reader);
                     savedNanos = System.nanoTime();
@@ -192,6 +192,21 @@ final class ReadCommand implements Callable<Integer> {
             }
             saveCut(reader);
         }
+    }
+
+    private void printPoll(EventReader reader, EventPrinter printer) throws IOException {
+        List<Event> events = reader.poll(POLL_TIMEOUT);
+        Path file = savedCutFile;
+        if (file != null && reader instanceof ResumableReader resumable) {
+            IntConsumer saveAction =
+                    count -> CutFile.writeCut(file, resumable.getCutBefore(events.subList(count, events.size())));
+            new PollPrinter(printer, System::nanoTime).printEvents(events, saveAction, () -> false);
+            return;
+        }
+        for (Event event : events) {
+            printer.printEvent(event);
+        }
+        printer.flush();
     }
 
     private void saveCut(EventReader reader) {
@@ -209,7 +224,7 @@ final class ReadCommand implements Callable<Integer> {
         }
         GroupOptions options = GroupOptions.DEFAULT
                 .withStart(start)
-                .withMemberName("read-" + ProcessHandle.current().pid())
+                .withMemberName(GroupPrinter.createMemberName())
                 .withFollow(follow)
                 .withSelection(createReaderOptions(GroupStart.Boundary.START).withFollow(false));
         try (TierstreamClient client = connection.connectClient()) {

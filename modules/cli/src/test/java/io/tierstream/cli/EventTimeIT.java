@@ -102,7 +102,9 @@ class EventTimeIT {
         assertThat(readLines("trucks --event-to 2026-03-01T09:00Z --speed 100000"))
                 .containsExactly(first, second, third);
         assertThat(readLines("trucks --group g " + range)).containsExactly(first, second, third);
-        assertThat(readLines("trucks --group g")).isEmpty();
+        assertThat(client.getAdmin().describeGroup("trucks", "g").lagEventCount())
+                .isZero();
+        assertThat(commands.runFailingCommand(2, "read trucks --group g")).contains("from 2026-03-01T08:00:00Z");
         assertThat(http.fetchText(
                                 "GET " + path + "format=value&event_from=2026-03-01T08:30&event_to=2026-03-01T09:00",
                                 "")

@@ -48,7 +48,9 @@ class ReplayIT {
         for (String mode : List.of("--cut cut.json", "--group g", "--from " + time)) {
             assertThat(readLines("regions --key-prefix r2/ " + mode)).isEqualTo(selectLines(newLines, "r2/"));
         }
-        assertThat(readLines("regions --group g")).isEmpty();
+        assertThat(client.getAdmin().describeGroup("regions", "g").lagEventCount())
+                .isZero();
+        assertThat(commands.runFailingCommand(2, "read regions --group g")).contains("selects keyPrefix='r2/'");
         assertThat(readLines("regions --key r1/7 --to " + time)).isEqualTo(selectLines(oldLines, "r1/7 "));
 
         assertThat(readLines("regions --from %s --to %s --save-cut time.json".formatted(time, time)))

@@ -24,6 +24,7 @@ final class BlockingGroupReader implements GroupReader {
     private final GroupMember member;
     private final @Nullable AssignmentListener listener;
     private final AtomicBoolean closed = new AtomicBoolean();
+    private final AtomicBoolean finalCommitRequested = new AtomicBoolean();
     private volatile boolean ended;
 
     private BlockingGroupReader(ClientLoop loop, GroupMember member, @Nullable AssignmentListener listener) {
@@ -118,24 +119,27 @@ final class BlockingGroupReader implements GroupReader {
 
     @Override
     public void commitAndClose() {
-        leaveGroup(member::commitAndClose);
+        loop.checkMayBlock();
+        if (finalCommitRequested.getAndSet(true)) {
+            return;
+        }
+        if (closed.getAndSet(true)) {
+            throw new TierstreamException(ErrorCode.CLOSED, "the reader is closed");
+        }
+        runUninterruptibly(member::commitAndClose);
     }
 
     @Override
     public void close() {
-        leaveGroup(member::close);
+        loop.checkMayBlock();
+        if (!closed.getAndSet(true) && !member.getTermination().isDone()) {
+            runUninterruptibly(member::close);
+        }
     }
 
     private List<Event> recordEnd(List<Event> events) {
         ended = member.isEndOfStream();
         return events;
-    }
-
-    private void leaveGroup(Supplier<CompletableFuture<Void>> operation) {
-        loop.checkMayBlock();
-        if (!closed.getAndSet(true) && !member.getTermination().isDone()) {
-            runUninterruptibly(operation);
-        }
     }
 
     /** Repeats an idempotent {@code operation} after each interrupt, and keeps the interrupt status. */

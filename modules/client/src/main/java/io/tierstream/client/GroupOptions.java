@@ -160,7 +160,7 @@ public record GroupOptions(
 
     /**
      * Applies the keys, event times, end time and speed of {@code newSelection}. Other keys and event times count as processed
-     * for the whole group, so give every member the same filter. An end time needs {@code follow=false}, and leaves later events unread.
+     * for the whole group, so the group refuses a member whose filter differs from that of its first. An end time needs {@code follow=false}, and leaves later events unread.
      * Each member is paced from its own oldest event.
      */
     public GroupOptions withSelection(ReaderOptions newSelection) {

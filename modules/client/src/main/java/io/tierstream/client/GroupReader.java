@@ -26,7 +26,7 @@ public interface GroupReader extends EventReader {
     /**
      * Returns the next events of this member's segments, waiting up to {@code timeout} for the first. The member waits
      * through outages, and joins again by itself after its session has expired. A permanent failure is thrown by this and
-     * every later call.
+     * every later call; that of a read follows the events that precede it.
      */
     @Override
     List<Event> poll(Duration timeout);
@@ -45,12 +45,14 @@ public interface GroupReader extends EventReader {
     /**
      * Like {@link #commit()}, but only for the events that polls have returned up to and including {@code lastEvent}, in all
      * segments. Unless {@link GroupOptions#manualCommit} is set, the next poll still counts the later ones as processed.
+     * Pass the instance that the poll returned, which tells a repeated delivery from the first.
      */
     void commit(Event lastEvent);
 
     /**
      * Commits the processed events and leaves the group. Unless {@link GroupOptions#manualCommit} is set, they include those
-     * of the last poll. It fails like {@link #commit}, but the reader is closed in any case. Idempotent.
+     * of the last poll. It fails like {@link #commit}, also after {@link #close}, but the reader is closed in any case. A second
+     * call does nothing.
      */
     void commitAndClose();
 

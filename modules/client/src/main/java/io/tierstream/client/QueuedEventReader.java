@@ -86,7 +86,12 @@ final class QueuedEventReader implements ResumableReader, StreamReader.Listener 
         }
         List<Runnable> releaseActions =
                 polledBatches.stream().map(EventBatch::releaseAction).toList();
-        loop.getLoop().execute(() -> releaseActions.forEach(Runnable::run));
+        loop.getLoop().execute(() -> {
+            if (streamReader != null) {
+                streamReader.startPoll();
+            }
+            releaseActions.forEach(Runnable::run);
+        });
         if (polledBatches.size() == 1) {
             return polledBatches.get(0).events();
         }
@@ -100,6 +105,12 @@ final class QueuedEventReader implements ResumableReader, StreamReader.Listener 
     public GroupStart.Cut getCut() {
         return loop.runOperation(() -> CompletableFuture.completedFuture(
                 Objects.requireNonNull(streamReader).getCut()));
+    }
+
+    @Override
+    public GroupStart.Cut getCutBefore(List<Event> remainingEvents) {
+        return loop.runOperation(() -> CompletableFuture.completedFuture(
+                Objects.requireNonNull(streamReader).getCutBefore(remainingEvents)));
     }
 
     @Override

@@ -97,6 +97,7 @@ class AccessMatrixTest {
             "ResetGroup",
             "DeleteGroup",
             "LeaveGroup",
+            "SkipExpiredSegments",
             "DescribeGroup",
             "AttachMember");
     private static final Set<String> STREAM_ADMIN = Set.of(

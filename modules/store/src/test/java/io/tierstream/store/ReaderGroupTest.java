@@ -8,6 +8,7 @@ import io.tierstream.protocol.message.GroupMessage.CreateGroup;
 import io.tierstream.protocol.message.GroupMessage.DeleteGroup;
 import io.tierstream.protocol.message.GroupMessage.DescribeGroup;
 import io.tierstream.protocol.message.GroupMessage.Grant;
+import io.tierstream.protocol.message.GroupMessage.GroupFilter;
 import io.tierstream.protocol.message.GroupMessage.GroupKey;
 import io.tierstream.protocol.message.GroupMessage.GroupSnapshot;
 import io.tierstream.protocol.message.GroupMessage.Groups;
@@ -226,7 +227,8 @@ class ReaderGroupTest extends StoreFixture {
 
     private TestConnection attachMember(long memberId, boolean join) {
         TestConnection connection = connect();
-        connection.send(new AttachMember(GROUP, new MemberInfo(memberId, "", SESSION_TIMEOUT.toMillis()), join));
+        connection.send(new AttachMember(
+                GROUP, new MemberInfo(memberId, "", SESSION_TIMEOUT.toMillis()), join, GroupFilter.ALL));
         return connection;
     }
 

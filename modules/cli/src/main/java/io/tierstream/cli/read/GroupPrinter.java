@@ -2,9 +2,13 @@ package io.tierstream.cli.read;
 
 import io.tierstream.client.Event;
 import io.tierstream.client.GroupReader;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.text.EventPrinter;
 import java.io.IOException;
+import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 
@@ -29,17 +33,38 @@ public final class GroupPrinter {
     /** Prints until the end of the stream or a signal, and leaves the group. */
     public void printEvents(EventPrinter printer) throws IOException {
         Runtime.getRuntime().addShutdownHook(new Thread(this::stopPrinting));
+        var pollPrinter = new PollPrinter(printer, System::nanoTime);
         try (reader) {
             while (!stopRequested && !reader.isEndOfStream()) {
-                for (Event event : reader.poll(POLL_TIMEOUT)) {
-                    printer.printEvent(event);
+                List<Event> events = reader.poll(POLL_TIMEOUT);
+                if (!pollPrinter.printEvents(
+                        events, count -> commitEvents(events.get(count - 1)), () -> stopRequested)) {
+                    return; // The rest of the poll is left to the next member.
                 }
-                printer.flush();
             }
             reader.commitAndClose();
         } finally {
             finished.countDown();
         }
+    }
+
+    /**
+     * Also shows the member that its events are being processed. The printing continues after an expiry, which may concern
+     * an earlier poll, since the next poll counts all of this one as processed.
+     */
+    private void commitEvents(Event lastEvent) {
+        try {
+            reader.commit(lastEvent);
+        } catch (TierstreamException exception) {
+            if (exception.getCode() != ErrorCode.TIMEOUT && exception.getCode() != ErrorCode.MEMBER_EXPIRED) {
+                throw exception;
+            }
+        }
+    }
+
+    /** Returns a member name that no other process has. The pid alone is the same in every container. */
+    public static String createMemberName() {
+        return "read-%d-%08x".formatted(ProcessHandle.current().pid(), new SecureRandom().nextInt());
     }
 
     private void stopPrinting() {

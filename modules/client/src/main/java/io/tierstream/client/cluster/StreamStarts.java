@@ -71,9 +71,25 @@ public final class StreamStarts {
         TierstreamException deleted = stream.createDeletedException();
         Futures.handleOutcome(
                 cluster.getLoop(),
-                cluster.fetchLayout(stream, true),
+                cluster.fetchCurrentLayout(stream.name(), true).thenApply(layout -> checkSameStream(stream, layout)),
                 layout -> callback.accept(createExpiredException(layout, error)),
                 lookupError -> callback.accept(lookupError.getCode() == ErrorCode.STREAM_NOT_FOUND ? deleted : error));
+    }
+
+    /** Returns the outcome of {@code operation}, but {@code STREAM_NOT_FOUND} if {@link #explainFailure} finds a deletion. */
+    public static <T> CompletableFuture<T> detectDeletion(
+            ClusterClient cluster, StreamInfo stream, CompletableFuture<T> operation) {
+        return operation.exceptionallyCompose(failure -> {
+            TierstreamException error = Failures.unwrapError(failure);
+            var result = new CompletableFuture<T>();
+            explainFailure(
+                    cluster,
+                    stream,
+                    error,
+                    cause -> result.completeExceptionally(
+                            cause.getCode() == ErrorCode.STREAM_NOT_FOUND ? cause : error));
+            return result;
+        });
     }
 
     /** Returns {@code layout}, or throws {@code STREAM_NOT_FOUND} if it belongs to a later stream of the same name. */

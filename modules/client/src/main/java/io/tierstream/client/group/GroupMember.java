@@ -10,7 +10,10 @@ import io.tierstream.client.cluster.StreamStarts;
 import io.tierstream.client.cluster.TimeBounds;
 import io.tierstream.protocol.message.GroupMessage.GroupKey;
 import io.tierstream.protocol.message.GroupMessage.LeaveGroup;
+import io.tierstream.protocol.message.GroupMessage.SkipExpiredSegments;
 import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.KeyRange;
+import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.Timer;
@@ -50,6 +53,8 @@ public final class GroupMember {
     private @Nullable Timer pollTimer;
     private @Nullable CompletableFuture<Void> departure;
     private @Nullable TierstreamException failure;
+    /** Becomes the {@code failure} in a poll that finds no queued event. */
+    private @Nullable TierstreamException readFailure;
     /** An expiry that lost the events of earlier polls. A commit covers those too, while a close covers only the last poll. */
     private @Nullable TierstreamException unreportedExpiry;
 
@@ -105,8 +110,8 @@ public final class GroupMember {
             unreportedExpiry = expiry == null ? unreportedExpiry : expiry;
         }
         lastPoll = new CompletableFuture<>();
-        pollTimer = loop.schedule(
-                Math.max(Math.min(timeoutNanos, MAX_POLL_TIMEOUT_NANOS), 0), () -> completePoll(takeEvents()));
+        pollTimer =
+                loop.schedule(Math.max(Math.min(timeoutNanos, MAX_POLL_TIMEOUT_NANOS), 0), () -> deliverEvents(true));
         scheduleDelivery();
         return lastPoll;
     }
@@ -159,6 +164,9 @@ public final class GroupMember {
     }
 
     public CompletableFuture<Void> commitAndClose() {
+        if (departure == null && termination.isDone()) {
+            departure = CompletableFuture.failedFuture(Objects.requireNonNull(failure));
+        }
         if (departure == null && !options.manualCommit()) {
             assignment.markProcessed();
         }
@@ -248,7 +256,9 @@ public final class GroupMember {
     }
 
     private void checkProcessingTimeout() {
-        if (!lastPoll.isDone() || pendingCommitCount > 0 || (failure == null && !assignment.isAwaitingApplication())) {
+        if (!lastPoll.isDone()
+                || pendingCommitCount > 0
+                || (failure == null && readFailure == null && !assignment.isAwaitingApplication())) {
             lastActivityNanos = loop.getNanos();
         } else if (loop.getNanos() - lastActivityNanos
                 > options.processingTimeout().toNanos()) {
@@ -283,15 +293,22 @@ public final class GroupMember {
         deliveryScheduled = true;
         loop.execute(() -> {
             deliveryScheduled = false;
-            List<Event> events = takeEvents();
-            if (ended || !events.isEmpty() || assignment.hasChanges()) {
-                completePoll(events);
-            }
+            deliverEvents(false);
         });
     }
 
-    private List<Event> takeEvents() {
-        return lastPoll.isDone() || ended || !session.hasLease() ? List.of() : assignment.takeEvents();
+    private void deliverEvents(boolean timedOut) {
+        if (lastPoll.isDone()) {
+            return;
+        }
+        List<Event> events = ended || !session.hasLease() ? List.of() : assignment.takeEvents();
+        if (ended || !events.isEmpty() || assignment.hasChanges()) {
+            completePoll(events);
+        } else if (readFailure != null && !assignment.hasQueuedEvents()) {
+            stopPolling(readFailure);
+        } else if (timedOut) {
+            completePoll(events);
+        }
     }
 
     private void completePoll(List<Event> events) {
@@ -327,10 +344,15 @@ public final class GroupMember {
         @Override
         public void onReadFailure(TierstreamException error) {
             StreamStarts.explainFailure(stream.cluster(), stream.getStream(), error, cause -> {
-                if (failure == null) {
-                    stopPolling(cause);
-                }
+                readFailure = cause;
+                scheduleDelivery();
             });
+        }
+
+        @Override
+        public CompletableFuture<Void> skipExpiredSegments(List<SegmentInfo> startSegments, KeyRange selectedRange) {
+            return stream.sendCommand(
+                    new SkipExpiredSegments(key, session.getMemberId(), startSegments, selectedRange));
         }
 
         @Override

@@ -41,9 +41,9 @@ public final class GroupOperations {
 
     public CompletableFuture<GroupDescription> describeGroup(String streamName, String groupName) {
         return StreamGroups.locateGroup(cluster, streamName, groupName)
-                .thenCompose(stream -> stream.fetchSnapshot(groupName)
+                .thenCompose(stream -> stream.detectDeletion(stream.fetchSnapshot(groupName)
                         .thenCompose(snapshot -> LagCounter.describeGroup(
-                                cluster, snapshot, stream.getStream().nonce())));
+                                cluster, snapshot, stream.getStream().nonce()))));
     }
 
     /** Describes a group whose coordinating container is known, without the controller. */
@@ -56,12 +56,12 @@ public final class GroupOperations {
         return StreamGroups.locate(cluster, streamName)
                 .thenCompose(stream -> stream.listGroups().thenCompose(groups -> {
                     guard.checkLookup(); // The generation comes first, since the search for a time may take long.
-                    return StartResolver.resolvePositions(stream, workers, start)
+                    return stream.detectDeletion(StartResolver.resolvePositions(stream, workers, start)
                             .thenCompose(positions -> {
                                 guard.checkCaller();
                                 return stream.sendCommand(
                                         new ResetGroup(stream.createKey(groupName), groups.generation(), positions));
-                            });
+                            }));
                 }));
     }
 
@@ -83,7 +83,7 @@ public final class GroupOperations {
                 .thenCompose(stream -> stream.listGroups()
                         .thenCompose(groups -> StreamGroups.containsGroup(groups, groupName)
                                 ? CompletableFuture.completedFuture(stream)
-                                : createGroup(stream, groupName, start)));
+                                : stream.detectDeletion(createGroup(stream, groupName, start))));
     }
 
     private CompletableFuture<StreamGroups> createGroup(StreamGroups stream, String groupName, GroupStart start) {

@@ -12,6 +12,7 @@ import io.tierstream.client.reader.EventFilter;
 import io.tierstream.client.reader.SegmentReader;
 import io.tierstream.protocol.message.GroupMessage.Assignment;
 import io.tierstream.protocol.message.GroupMessage.Grant;
+import io.tierstream.protocol.message.GroupMessage.GroupFilter;
 import io.tierstream.protocol.message.GroupMessage.Progress;
 import io.tierstream.protocol.message.SegmentMessage.SegmentTail;
 import io.tierstream.protocol.model.ErrorCode;
@@ -25,8 +26,10 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -50,7 +53,7 @@ final class MemberAssignment implements SegmentReader.Listener {
     private final long toMicros;
     private final int maxPollEventCount;
     private final boolean announcing;
-    private final boolean filtered;
+    private final GroupFilter groupFilter;
     private final LongObjectMap<AssignedSegment> segments = new LongObjectHashMap<>();
     private final Deque<Entry> queue = new ArrayDeque<>();
     private final UnprocessedEvents unprocessedEvents = new UnprocessedEvents();
@@ -74,7 +77,11 @@ final class MemberAssignment implements SegmentReader.Listener {
         /** A segment can be released, and other members may be waiting for the report. */
         void onSegmentReleasable();
 
+        /** Reading has stopped. The queued events remain. */
         void onReadFailure(TierstreamException error);
+
+        /** Asks the coordinator to move the group past the expired segments outside {@code selectedRange}. */
+        CompletableFuture<Void> skipExpiredSegments(List<SegmentInfo> startSegments, KeyRange selectedRange);
     }
 
     private sealed interface Entry {}
@@ -94,26 +101,33 @@ final class MemberAssignment implements SegmentReader.Listener {
         this.toMicros = TimeBounds.of(null, selection.toTime()).toMicros();
         this.maxPollEventCount = options.maxPollEventCount();
         this.announcing = options.listener() != null;
-        this.filtered = selection.exactKey()
-                || selection.keyPrefix().getArray().length > 0
-                || !selection.eventTimes().equals(ReaderOptions.EventTimes.ALL);
         var filter = new EventFilter(selection, stream.getStream().config().routing());
+        this.groupFilter = filter.createGroupFilter();
         this.routingRange = filter.getRoutingRange();
-        this.skipper = new SegmentSkipper(stream.cluster(), this::skipToTail, this::onFailure);
+        this.skipper = new SegmentSkipper(
+                stream.cluster(),
+                stream.getStream(),
+                this::skipToTail,
+                start -> listener.skipExpiredSegments(start, routingRange),
+                this::onFailure);
         this.reader = new SegmentReader(stream.cluster(), workers, filter, options.bufferBytes(), this);
         reader.setStartTime(stream.initialLayout().startTimeMicros());
         reader.setSpeed(selection.speed());
     }
 
+    GroupFilter getFilter() {
+        return groupFilter;
+    }
+
     /** Starts new assignments, and continues those whose generation is unchanged. */
     void applyAssignment(Assignment assignment) {
         if (assignment.complete()) {
-            Set<Long> grantedIds = assignment.grants().stream()
-                    .map(grant -> grant.position().getSegmentId())
-                    .collect(Collectors.toSet());
+            Map<Long, Long> generations = assignment.grants().stream()
+                    .collect(Collectors.toMap(grant -> grant.position().getSegmentId(), Grant::generation));
             List.copyOf(segments.values()).stream()
-                    .filter(segment -> !grantedIds.contains(segment.segmentId))
+                    .filter(segment -> !Objects.equals(generations.get(segment.segmentId), segment.generation))
                     .forEach(this::removeSegment);
+            restartPaceIfUnassigned();
         }
         assignment.grants().forEach(this::applyGrant);
         for (long segmentId : assignment.revokedSegmentIds()) {
@@ -151,6 +165,10 @@ final class MemberAssignment implements SegmentReader.Listener {
             applyLeadingMarkers();
         }
         return events;
+    }
+
+    boolean hasQueuedEvents() {
+        return !queue.isEmpty();
     }
 
     boolean hasChanges() {
@@ -191,8 +209,8 @@ final class MemberAssignment implements SegmentReader.Listener {
 
     /** Returns the progress since the last call. The caller passes it to {@link #finishReport}. */
     List<Progress> startReport() {
-        if (filtered) {
-            reader.reportPositions(this::queueSkip);
+        if (!groupFilter.equals(GroupFilter.ALL)) {
+            reader.reportPositions();
         }
         List<Progress> report = changedSegments.stream()
                 .filter(this::isCurrent)
@@ -213,6 +231,9 @@ final class MemberAssignment implements SegmentReader.Listener {
                 changedSegments.add(segment);
             } else if (progress.released()) {
                 removeSegment(segment);
+                if (progress.successors().isEmpty()) {
+                    restartPaceIfUnassigned();
+                }
             } else {
                 segment.savedOffset = progress.offset();
             }
@@ -221,9 +242,7 @@ final class MemberAssignment implements SegmentReader.Listener {
 
     /** Stops reading and drops the queue. Progress can still be reported. */
     void stopReading() {
-        reader.close();
-        skipper.close();
-        stopped = true;
+        closeReaders();
         queue.clear();
     }
 
@@ -243,8 +262,30 @@ final class MemberAssignment implements SegmentReader.Listener {
     }
 
     @Override
+    public void onPosition(SegmentPosition position) {
+        queue.add(new SkipEntry(Objects.requireNonNull(segments.get(position.getSegmentId())), position.offset()));
+        applyLeadingMarkers();
+    }
+
+    @Override
     public void onFailure(TierstreamException error) {
-        listener.onReadFailure(error);
+        if (!stopped) {
+            closeReaders();
+            listener.onReadFailure(error);
+        }
+    }
+
+    private void closeReaders() {
+        reader.close();
+        skipper.close();
+        stopped = true;
+    }
+
+    /** The positions of the next segments have no relation to the time that the member has reached. */
+    private void restartPaceIfUnassigned() {
+        if (segments.isEmpty()) {
+            reader.restartPace();
+        }
     }
 
     private void applyGrant(Grant grant) {
@@ -274,6 +315,7 @@ final class MemberAssignment implements SegmentReader.Listener {
 
     private void removeSegment(AssignedSegment segment) {
         segments.remove(segment.segmentId);
+        unprocessedEvents.recordLoss(segment);
         segment.revoked = true;
         stopSegment(segment);
         recordChange(segment, Kind.LOST);
@@ -306,7 +348,7 @@ final class MemberAssignment implements SegmentReader.Listener {
             Event event = events.get(headEventIndex);
             AssignedSegment segment = segments.get(event.segmentId());
             if (segment != null && segment.isReading() && entry.number() >= segment.firstEntryNumber) {
-                unprocessedEvents.addEvent(segment, event.offset());
+                unprocessedEvents.addEvent(segment, event);
                 selected.add(event);
             }
         }
@@ -335,11 +377,6 @@ final class MemberAssignment implements SegmentReader.Listener {
     private void recordProgress(AssignedSegment segment) {
         changedSegments.add(segment);
         reportIfReleasable(segment);
-    }
-
-    private void queueSkip(SegmentPosition position) {
-        queue.add(new SkipEntry(Objects.requireNonNull(segments.get(position.getSegmentId())), position.offset()));
-        applyLeadingMarkers();
     }
 
     /** Skipped events count as processed together with the polled events before them. */

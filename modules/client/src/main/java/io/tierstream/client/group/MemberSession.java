@@ -160,7 +160,7 @@ final class MemberSession implements OwnerConnection.Listener {
     public void onConnected() {
         state = State.ATTACHING;
         sendNanos = loop.getNanos();
-        connection.send(new AttachMember(key, member, !joined));
+        connection.send(new AttachMember(key, member, !joined, assignment.getFilter()));
     }
 
     @Override

@@ -4,6 +4,7 @@ import io.tierstream.client.GroupStart;
 import io.tierstream.client.cluster.StreamStarts;
 import io.tierstream.client.cluster.TimeBounds;
 import io.tierstream.client.reader.CutVerifier;
+import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.SegmentPosition;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -28,7 +29,7 @@ final class StartResolver {
         if (start instanceof GroupStart.Cut cut) {
             // The coordinator checks the structure of the positions, but does not know the segments of other
             // containers.
-            return CutVerifier.verifyCut(stream.cluster(), stream.getStream(), cut)
+            return CutVerifier.verifyCut(stream.cluster(), stream.getStream(), cut, KeyRange.ALL)
                     .thenApply(ignored -> cut);
         }
         if (start == GroupStart.Boundary.TAIL) {

@@ -2,6 +2,7 @@ package io.tierstream.client.group;
 
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.cluster.Failures;
+import io.tierstream.client.cluster.StreamStarts;
 import io.tierstream.client.reader.StreamCut;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.message.GroupMessage.DescribeGroup;
@@ -51,7 +52,11 @@ record StreamGroups(ClusterClient cluster, Layout initialLayout) {
     }
 
     CompletableFuture<StreamCut> resolveTail() {
-        return StreamCut.resolveTail(cluster, getStream());
+        return detectDeletion(StreamCut.resolveTail(cluster, getStream()));
+    }
+
+    <T> CompletableFuture<T> detectDeletion(CompletableFuture<T> operation) {
+        return StreamStarts.detectDeletion(cluster, getStream(), operation);
     }
 
     GroupKey createKey(String groupName) {

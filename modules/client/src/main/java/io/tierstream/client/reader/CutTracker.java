@@ -10,10 +10,13 @@ import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.SegmentPosition;
 import io.tierstream.protocol.model.StreamInfo;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The positions that follow the batches that a reader's consumer has released. They trail the reader's cursors by its
@@ -22,14 +25,24 @@ import java.util.Map;
 final class CutTracker {
     private final StreamInfo stream;
     private final long fromMicros;
+    private final KeyRange range;
     private final SegmentFrontier frontier;
     private final Map<Long, Long> offsets;
 
     /** In delivery order. A step is applied when it and all earlier ones are complete. */
     private final Deque<Step> steps = new ArrayDeque<>();
 
+    /** The end offsets of segments whose events, as of some moment, were all before {@code fromMicros}. */
+    private final Map<Long, Long> startOffsets = new HashMap<>();
+
+    /** The last positions of the segments that have ended since {@link #startPoll}, in that order. Null before its first call. */
+    private @Nullable List<SegmentPosition> endedPositions;
+
     private static final class Step {
         final Runnable update;
+        /** Applied after {@code update}. */
+        final Map<Long, Long> endOffsets = new HashMap<>();
+
         boolean complete;
 
         Step(Runnable update) {
@@ -39,6 +52,7 @@ final class CutTracker {
 
     CutTracker(StreamInfo stream, GroupStart.Cut start, KeyRange range) {
         this.stream = stream;
+        this.range = range;
         this.fromMicros = start.fromMicros();
         this.frontier = new SegmentFrontier(range, start.getSegments());
         this.offsets = start.getOffsets();
@@ -49,9 +63,8 @@ final class CutTracker {
         List<Event> events = batch.events();
         LongObjectMap<Event> lastEvents = new LongObjectHashMap<>();
         events.forEach(event -> lastEvents.put(event.segmentId(), event));
-        Map<Long, Long> endOffsets = new HashMap<>();
-        lastEvents.values().forEach(event -> endOffsets.put(event.segmentId(), event.offset() + 1));
-        var step = new Step(() -> offsets.putAll(endOffsets));
+        var step = new Step(() -> {});
+        lastEvents.values().forEach(event -> step.endOffsets.put(event.segmentId(), event.offset() + 1));
         steps.add(step);
         return new EventBatch(events, batch.byteCount(), () -> {
             completeStep(step);
@@ -59,10 +72,26 @@ final class CutTracker {
         });
     }
 
+    /** Advances the cut past the events outside the filter before {@code position}, after the batches so far. */
+    void skipEvents(SegmentPosition position) {
+        (steps.isEmpty() ? offsets : steps.getLast().endOffsets)
+                .merge(position.getSegmentId(), position.offset(), Math::max);
+    }
+
+    /** Advances the cut in the segments of {@code tail} that have only events before the start time. */
+    void skipEarlierEvents(StreamCut tail) {
+        tail.tails().values().stream()
+                .filter(segment -> segment.lastAppendTimeMicros() < fromMicros)
+                .forEach(segment -> startOffsets.put(segment.segmentId(), segment.endOffset()));
+    }
+
     void finishSegment(SegmentInfo segment, List<SegmentInfo> successors) {
         var step = new Step(() -> {
             frontier.finishSegment(segment, successors);
-            offsets.remove(segment.segmentId());
+            long endOffset = Objects.requireNonNullElse(offsets.remove(segment.segmentId()), 0L);
+            if (endedPositions != null) {
+                endedPositions.add(new SegmentPosition(segment, endOffset));
+            }
         });
         steps.add(step);
         completeStep(step);
@@ -70,15 +99,50 @@ final class CutTracker {
 
     GroupStart.Cut getCut() {
         List<SegmentPosition> positions = frontier.getSegments().stream()
-                .map(segment -> new SegmentPosition(segment, offsets.getOrDefault(segment.segmentId(), 0L)))
+                .map(segment -> new SegmentPosition(segment, getOffset(segment)))
                 .toList();
         return GroupStart.Cut.ofStream(stream, positions, fromMicros);
+    }
+
+    void startPoll() {
+        endedPositions = new ArrayList<>();
+    }
+
+    /** Undoes the first end of a segment of {@code remainingEvents} and all later ends, which precede no other event. */
+    GroupStart.Cut getCutBefore(List<Event> remainingEvents) {
+        Map<Long, Long> firstOffsets = new HashMap<>();
+        remainingEvents.forEach(event -> firstOffsets.putIfAbsent(event.segmentId(), event.offset()));
+        List<SegmentPosition> positions = new ArrayList<>(getCut().positions());
+        if (endedPositions != null) {
+            endedPositions.stream()
+                    .dropWhile(position -> !firstOffsets.containsKey(position.getSegmentId()))
+                    .forEach(positions::add);
+        }
+        var known = GroupStart.Cut.ofStream(stream, positions, fromMicros);
+        Map<Long, Long> earlierOffsets = known.getOffsets();
+        earlierOffsets.putAll(firstOffsets);
+        var earlier = new SegmentFrontier(range, known.getSegments());
+        List<SegmentPosition> earlierPositions = earlier.getSegments().stream()
+                .map(segment -> new SegmentPosition(
+                        segment,
+                        earlier.isReadable(segment) ? earlierOffsets.getOrDefault(segment.segmentId(), 0L) : 0))
+                .toList();
+        return GroupStart.Cut.ofStream(stream, earlierPositions, fromMicros);
+    }
+
+    /** A segment that waits for a predecessor has no position yet. */
+    private long getOffset(SegmentInfo segment) {
+        long offset = offsets.getOrDefault(segment.segmentId(), 0L);
+        long startOffset = startOffsets.getOrDefault(segment.segmentId(), 0L);
+        return startOffset > offset && frontier.isReadable(segment) ? startOffset : offset;
     }
 
     private void completeStep(Step step) {
         step.complete = true;
         while (!steps.isEmpty() && steps.element().complete) {
-            steps.remove().update.run();
+            Step first = steps.remove();
+            first.update.run();
+            first.endOffsets.forEach((segmentId, offset) -> offsets.merge(segmentId, offset, Math::max));
         }
     }
 }

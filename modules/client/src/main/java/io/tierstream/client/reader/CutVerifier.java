@@ -4,6 +4,7 @@ import io.tierstream.client.GroupStart;
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.protocol.message.SegmentMessage.SegmentTail;
 import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.TierstreamException;
@@ -15,8 +16,9 @@ import java.util.concurrent.CompletableFuture;
 public final class CutVerifier {
     private CutVerifier() {}
 
-    /** Fails with {@code INVALID_ARGUMENT} if {@code cut} is of another stream or cluster, or beyond the end of a segment. */
-    public static CompletableFuture<Void> verifyCut(ClusterClient cluster, StreamInfo stream, GroupStart.Cut cut) {
+    /** Fails with {@code INVALID_ARGUMENT} if {@code cut} is of another stream or cluster, or beyond the end of a segment in {@code range}. */
+    public static CompletableFuture<Void> verifyCut(
+            ClusterClient cluster, StreamInfo stream, GroupStart.Cut cut, KeyRange range) {
         if (cut.streamId() != stream.streamId()) {
             throw new TierstreamException(
                     ErrorCode.INVALID_ARGUMENT,
@@ -31,7 +33,11 @@ public final class CutVerifier {
         }
         Map<Long, Long> offsets = cut.getOffsets();
         return checkContainers(cluster, stream, cut)
-                .thenCompose(ignored -> StreamCut.fetchTails(cluster, cut.getSegments()))
+                .thenCompose(ignored -> StreamCut.fetchTails(
+                        cluster,
+                        cut.getSegments().stream()
+                                .filter(segment -> segment.range().overlaps(range))
+                                .toList()))
                 .thenAccept(tails -> {
                     for (SegmentTail tail : tails) {
                         long offset = offsets.getOrDefault(tail.segmentId(), 0L);

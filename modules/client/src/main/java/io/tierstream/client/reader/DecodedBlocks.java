@@ -9,6 +9,7 @@ import io.tierstream.protocol.codec.FlatBuffer;
 import io.tierstream.protocol.codec.PackedValue;
 import io.tierstream.protocol.event.EventBlock;
 import io.tierstream.protocol.event.EventRecord;
+import io.tierstream.protocol.event.Header;
 import io.tierstream.protocol.event.PackedRecords;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ErrorCode;
@@ -164,15 +165,10 @@ final class DecodedBlocks {
             } else if (!EventRecord.isValueNull(buffer, index)) {
                 value = ByteBufUtil.getBytes(buffer, valueIndex, valueLength);
             }
-            events.add(new Event(
-                    key,
-                    value,
-                    EventRecord.decodeHeaders(buffer, headersIndex, headersLength),
-                    eventTimeMicros,
-                    appendTimeMicros,
-                    segmentId,
-                    offset));
-            byteCount += recordLength + EventBatch.EVENT_OVERHEAD_BYTES;
+            List<Header> headers = HeaderLists.decodeHeaders(buffer, headersIndex, headersLength);
+            events.add(new Event(key, value, headers, eventTimeMicros, appendTimeMicros, segmentId, offset));
+            byteCount +=
+                    recordLength - headersLength + HeaderLists.estimateBytes(headers) + EventBatch.EVENT_OVERHEAD_BYTES;
         }
         return recordLength;
     }

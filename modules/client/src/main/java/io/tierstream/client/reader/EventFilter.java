@@ -4,6 +4,8 @@ import io.tierstream.client.GroupStart;
 import io.tierstream.client.ReaderOptions;
 import io.tierstream.client.cluster.TimeBounds;
 import io.tierstream.protocol.event.EventRecord;
+import io.tierstream.protocol.message.GroupMessage.GroupFilter;
+import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.EventTimeRanges;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.Routing;
@@ -53,6 +55,11 @@ public final class EventFilter {
         return new EventTimeRanges.Range(
                 Math.max(bounds.fromMicros(), minMicros),
                 options.eventTimes().to() == null ? Long.MAX_VALUE : Math.max(bounds.toMicros(), minMicros) - 1);
+    }
+
+    /** Returns the conditions by which a group member counts an event as processed without delivering it. */
+    public GroupFilter createGroupFilter() {
+        return new GroupFilter(Bytes.copyOf(keyPrefix, keyPrefix.length), exactKey, eventTimes);
     }
 
     /** Returns a range that holds the routing bytes of every selected key. */

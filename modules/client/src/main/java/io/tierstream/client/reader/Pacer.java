@@ -10,31 +10,37 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.ToLongFunction;
 
 /**
  * Delays events so that one second of their append or event time passes in {@code 1 / speed} seconds. No event is early; one
  * that arrives late, or follows a later one of its segment, is passed on at the next tick.
+ * The origin is the oldest first event of the segments. An older append time, as of a segment that starts later, moves it back.
  * Each segment has a queue, so its events and actions keep their order. Delayed events
  * count against the reader's buffer. Confined to its event loop.
  */
 final class Pacer {
-    /** How long the first event waits for older ones from other segments. */
+    /** The least time that the first event waits for older ones, since a group assigns its segments in steps. */
     private static final long START_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
+    /** How long before its time a slice is urgent, which covers its fetch. */
+    private static final long URGENCY_LEAD_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private final EventLoop loop;
     private final double speed;
-    private final ToLongFunction<Event> timeFunction;
+    private final boolean byEventTime;
+    private final PaceOrigin origin;
     private final Consumer<EventBatch> consumer;
     private final Map<Long, Deque<Entry>> queuesBySegment = new LinkedHashMap<>();
     private final Deque<Runnable> finalActions = new ArrayDeque<>();
     private boolean tickScheduled;
     private boolean started;
+
+    /** Until {@code started}, the earliest start. */
     private long startNanos;
 
-    /** The time that is due at {@code startNanos}: the oldest one received before then. */
+    /** The time that is due at {@code startNanos}. */
     private long startTimeMicros = Long.MAX_VALUE;
 
     private sealed interface Entry {}
@@ -64,14 +70,19 @@ final class Pacer {
         }
     }
 
-    Pacer(EventLoop loop, double speed, ToLongFunction<Event> timeFunction, Consumer<EventBatch> consumer) {
+    Pacer(EventLoop loop, double speed, boolean byEventTime, PaceOrigin origin, Consumer<EventBatch> consumer) {
         this.loop = loop;
         this.speed = speed;
-        this.timeFunction = timeFunction;
+        this.byEventTime = byEventTime;
+        this.origin = origin;
         this.consumer = consumer;
     }
 
     void addBatch(EventBatch batch) {
+        if (!started && queuesBySegment.isEmpty()) {
+            startTimeMicros = Long.MAX_VALUE;
+            startNanos = loop.getNanos() + START_DELAY_NANOS;
+        }
         var source = new Source(batch);
         Map<Long, Deque<Event>> eventsBySegment = new LinkedHashMap<>();
         for (Event event : batch.events()) {
@@ -80,12 +91,28 @@ final class Pacer {
                     .add(event);
         }
         eventsBySegment.forEach((segmentId, events) -> {
-            if (!started) {
-                startTimeMicros = Math.min(startTimeMicros, timeFunction.applyAsLong(events.element()));
+            long timeMicros = getTimeMicros(events.element());
+            if (timeMicros < startTimeMicros && !(started && byEventTime)) {
+                startTimeMicros = timeMicros;
+                startNanos = started ? loop.getNanos() : startNanos;
             }
             queuesBySegment.computeIfAbsent(segmentId, id -> new ArrayDeque<>()).add(new Events(events, source));
         });
         scheduleTick();
+    }
+
+    /** Forgets the origin. */
+    void restart() {
+        started = false;
+    }
+
+    /** Returns whether the events of a segment from {@code appendTimeMicros} on may be due before they can be fetched. */
+    boolean isUrgent(long segmentId, long appendTimeMicros) {
+        if (byEventTime) {
+            return !queuesBySegment.isEmpty() && !queuesBySegment.containsKey(segmentId);
+        }
+        return !queuesBySegment.isEmpty()
+                && isDue(appendTimeMicros, started ? computeElapsedMicros(URGENCY_LEAD_NANOS) : 0);
     }
 
     /** Runs {@code task} after the events of a segment that have been added, which may be inside this call. */
@@ -126,21 +153,20 @@ final class Pacer {
     private void scheduleTick() {
         if (!tickScheduled && !queuesBySegment.isEmpty()) {
             tickScheduled = true;
-            loop.schedule(started ? TICK_NANOS : START_DELAY_NANOS, this::deliverDueEvents);
+            loop.schedule(TICK_NANOS, this::handleTick);
         }
     }
 
-    private void deliverDueEvents() {
-        if (!started) {
+    private void handleTick() {
+        if (!started
+                && !queuesBySegment.isEmpty()
+                && loop.getNanos() - startNanos >= 0
+                && origin.isKnown(this::mayHaveOlderEvent)) {
             started = true;
             startNanos = loop.getNanos();
         }
-        double elapsedMicros = (loop.getNanos() - startNanos) / 1000.0 * speed;
-        for (long segmentId : List.copyOf(queuesBySegment.keySet())) {
-            Deque<Entry> queue = queuesBySegment.get(segmentId);
-            if (queue != null && drainQueue(queue, elapsedMicros)) {
-                queuesBySegment.remove(segmentId, queue);
-            }
+        if (started) {
+            deliverDueEvents();
         }
         while (queuesBySegment.isEmpty() && !finalActions.isEmpty()) {
             finalActions.remove().run();
@@ -149,9 +175,32 @@ final class Pacer {
         scheduleTick();
     }
 
+    private boolean mayHaveOlderEvent(SegmentCursor cursor) {
+        return !queuesBySegment.containsKey(cursor.getSegmentId())
+                && (byEventTime || cursor.getLastAppendTimeMicros() < startTimeMicros);
+    }
+
+    private long getTimeMicros(Event event) {
+        return byEventTime ? event.eventTimeMicros() : event.appendTimeMicros();
+    }
+
+    private double computeElapsedMicros(long leadNanos) {
+        return (loop.getNanos() + leadNanos - startNanos) / 1000.0 * speed;
+    }
+
+    private void deliverDueEvents() {
+        double elapsedMicros = computeElapsedMicros(0);
+        for (long segmentId : List.copyOf(queuesBySegment.keySet())) {
+            Deque<Entry> queue = queuesBySegment.get(segmentId);
+            if (queue != null && drainQueue(queue, elapsedMicros)) {
+                queuesBySegment.remove(segmentId, queue);
+            }
+        }
+    }
+
     /** The difference is a {@code double}, since that of two event times can overflow. */
-    private boolean isDue(Event event, double elapsedMicros) {
-        return (double) timeFunction.applyAsLong(event) - (double) startTimeMicros <= elapsedMicros;
+    private boolean isDue(long timeMicros, double elapsedMicros) {
+        return (double) timeMicros - (double) startTimeMicros <= elapsedMicros;
     }
 
     /** Returns whether the queue is empty afterwards. The consumer and the actions may change any queue. */
@@ -160,7 +209,7 @@ final class Pacer {
             if (queue.element() instanceof Events entry) {
                 Deque<Event> events = entry.events();
                 List<Event> due = new ArrayList<>();
-                while (!events.isEmpty() && isDue(events.element(), elapsedMicros)) {
+                while (!events.isEmpty() && isDue(getTimeMicros(events.element()), elapsedMicros)) {
                     due.add(events.remove());
                 }
                 if (events.isEmpty()) {

@@ -6,6 +6,7 @@ import io.tierstream.protocol.message.SegmentMessage.SegmentTail;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.EventTimeRanges;
 import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.model.SegmentPosition;
 import io.tierstream.protocol.model.TierstreamException;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,8 @@ final class SegmentCursor {
     private final TimeBounds times;
     private final EventTimeRanges.@Nullable Range eventTimes;
     private long offset;
+    private long resumeOffset;
+    private long lastAppendTimeMicros = Long.MIN_VALUE;
     private long endOffset = Long.MAX_VALUE;
     private long startMicros = Long.MIN_VALUE;
     private boolean seeking;
@@ -27,6 +30,7 @@ final class SegmentCursor {
     SegmentCursor(SegmentInfo segment, long offset, long fromMicros, EventFilter filter) {
         this.segment = segment;
         this.offset = offset;
+        this.resumeOffset = offset;
         this.times = new TimeBounds(
                 Math.max(fromMicros, filter.getTimes().fromMicros()),
                 filter.getTimes().toMicros());
@@ -47,6 +51,25 @@ final class SegmentCursor {
         return offset;
     }
 
+    /**
+     * Returns where a later reader with the same filter continues. It passes no event at or beyond this reader's end, and
+     * moves only once it is past all events before the start time.
+     */
+    SegmentPosition getResumePosition() {
+        return new SegmentPosition(segment, resumeOffset);
+    }
+
+    /** Returns a lower bound on the append time of the next event. */
+    long getLastAppendTimeMicros() {
+        return lastAppendTimeMicros;
+    }
+
+    /** Returns whether the segment, as of {@code tail}, is active and has no further event from the start time on. */
+    boolean isIdleAt(SegmentTail tail) {
+        return tail.successors().isEmpty()
+                && (offset >= tail.endOffset() || tail.lastAppendTimeMicros() < times.fromMicros());
+    }
+
     /** Returns the offset at which the reader stops, or {@link Long#MAX_VALUE} to read until the segment is sealed. */
     long getEndOffset() {
         return endOffset;
@@ -55,11 +78,6 @@ final class SegmentCursor {
     /** Returns whether the reader has reached its end within this segment, so that it needs no successor. */
     boolean isAtEnd() {
         return offset >= endOffset;
-    }
-
-    /** Returns whether the position may still precede the first event at or after the start time. */
-    boolean isSeeking() {
-        return seeking;
     }
 
     TimeBounds getTimes() {
@@ -105,7 +123,10 @@ final class SegmentCursor {
         seeking &= lastAppendTimeMicros < times.fromMicros();
         if (lastAppendTimeMicros >= times.toMicros()) {
             endOffset = Math.min(endOffset, offset);
+        } else if (!seeking) {
+            resumeOffset = Math.max(resumeOffset, Math.min(offset, endOffset));
         }
+        this.lastAppendTimeMicros = lastAppendTimeMicros;
     }
 
     /** Moves past the slices that a container has omitted before {@code nextOffset}, if the reader selects event times. */
@@ -118,6 +139,9 @@ final class SegmentCursor {
     /** Stops the cursor at {@code firstLateOffset}, or throws if that would skip events. */
     void stopAtEndTime(long firstLateOffset) {
         checkNoGap(firstLateOffset);
+        if (times.toMicros() >= times.fromMicros()) {
+            resumeOffset = Math.max(resumeOffset, Math.min(firstLateOffset, endOffset));
+        }
         stop();
     }
 

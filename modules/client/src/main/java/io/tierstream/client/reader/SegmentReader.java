@@ -14,8 +14,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +39,7 @@ public final class SegmentReader {
     private @Nullable Pacer pacer;
     private @Nullable StreamCut endCut;
     private long startMicros = Long.MIN_VALUE;
+    private boolean delivering;
     private boolean closed;
 
     /** The consumer. Called on the loop. */
@@ -53,6 +52,9 @@ public final class SegmentReader {
          * @param successors empty if the reader has reached its end time or end cut, instead of the seal
          */
         void onSegmentEnd(SegmentInfo segment, List<SegmentInfo> successors);
+
+        /** Every selected event before {@code position} has been passed to {@link #onEvents}. */
+        default void onPosition(SegmentPosition position) {}
 
         /** The reader has failed, and is closed. */
         void onFailure(TierstreamException error);
@@ -76,21 +78,26 @@ public final class SegmentReader {
 
     /** Paces the events by the selected kind of time, unless {@code speed} is null. Call it before any segment is started. */
     public void setSpeed(@Nullable Double speed) {
-        ToLongFunction<Event> timeFunction =
-                filter.getEventTimes() == null ? Event::appendTimeMicros : Event::eventTimeMicros;
-        pacer = speed == null ? null : new Pacer(cluster.getLoop(), speed, timeFunction, listener::onEvents);
+        var origin = new PaceOrigin(cluster, cursors.values(), this::isReceiving);
+        pacer = speed == null
+                ? null
+                : new Pacer(cluster.getLoop(), speed, filter.getEventTimes() != null, origin, listener::onEvents);
+    }
+
+    /** Paces the next segments from their own oldest event. Call it while no segment is started. */
+    public void restartPace() {
+        if (pacer != null) {
+            pacer.restart();
+        }
     }
 
     /**
-     * Passes {@code consumer} the position of each segment, once the listener has received all selected events before it,
-     * which may be inside this call. It omits the positions that may be before the start time or beyond the end.
+     * Calls {@link Listener#onPosition} for each segment, which may be inside this call. A segment that reaches the reader's
+     * end reports its position by itself. It does nothing inside {@link Listener#onEvents}, where a cursor can be ahead.
      */
-    public void reportPositions(Consumer<SegmentPosition> consumer) {
-        for (SegmentCursor cursor : List.copyOf(cursors.values())) {
-            if (!cursor.isSeeking() && !cursor.isAtEnd()) {
-                var position = new SegmentPosition(cursor.getSegment(), cursor.getOffset());
-                runAfterEvents(cursor, () -> consumer.accept(position));
-            }
+    public void reportPositions() {
+        if (!delivering) {
+            List.copyOf(cursors.values()).forEach(this::reportPosition);
         }
     }
 
@@ -167,6 +174,16 @@ public final class SegmentReader {
         return pacer != null;
     }
 
+    /** Returns whether a paced reader needs {@code slice} before the events that it holds back. */
+    boolean isUrgent(SegmentCursor cursor, Slice slice) {
+        return pacer != null && pacer.isUrgent(cursor.getSegmentId(), slice.firstAppendTimeMicros());
+    }
+
+    /** Returns whether the segment of {@code cursor} has neither ended nor been stopped. */
+    boolean isStarted(SegmentCursor cursor) {
+        return cursor.equals(cursors.get(cursor.getSegmentId()));
+    }
+
     /** Returns each container's share of the memory for pushed events. */
     long getWindowBytes() {
         long budgetBytes = !closed && workers instanceof ReadMemory.Share share
@@ -181,7 +198,12 @@ public final class SegmentReader {
         } else if (!closed) {
             var batch = new EventBatch(events, byteCount, releaseAction);
             if (pacer == null) {
-                listener.onEvents(batch);
+                delivering = true;
+                try {
+                    listener.onEvents(batch);
+                } finally {
+                    delivering = false;
+                }
             } else {
                 pacer.addBatch(batch);
             }
@@ -237,6 +259,9 @@ public final class SegmentReader {
         if (cursors.remove(cursor.getSegmentId(), cursor)) {
             getChannel(cursor.getSegment()).unsubscribe(cursor);
             endingSegmentIds.add(cursor.getSegmentId());
+            if (successors.isEmpty()) {
+                reportPosition(cursor);
+            }
             runAfterEvents(cursor, () -> {
                 endingSegmentIds.remove(cursor.getSegmentId());
                 if (!closed) {
@@ -244,6 +269,18 @@ public final class SegmentReader {
                 }
             });
         }
+    }
+
+    private void reportPosition(SegmentCursor cursor) {
+        SegmentPosition position = cursor.getResumePosition();
+        runAfterEvents(cursor, () -> listener.onPosition(position));
+    }
+
+    /** Returns false if the next events of {@code cursor} may wait for the release of delivered ones. */
+    private boolean isReceiving(SegmentCursor cursor) {
+        return slices.isReading(cursor)
+                ? slices.isActive()
+                : getChannel(cursor.getSegment()).hasFreeWindow();
     }
 
     private void runAfterEvents(SegmentCursor cursor, Runnable task) {

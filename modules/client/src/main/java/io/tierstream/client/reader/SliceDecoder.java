@@ -10,12 +10,22 @@ import java.util.List;
 
 /** Selects the events of a decoded slice by a filter, and by its cursor's append times and offsets. Runs on any thread. */
 record SliceDecoder(EventFilter filter, TimeBounds times, long segmentId, long startOffset, long endOffset) {
-    /** The selected events, and their estimated memory. */
-    record Result(List<Event> events, long byteCount) {
-        static final Result EMPTY = new Result(List.of(), 0);
+    /** A part ends at this size. It bounds a poll, and the distance between two positions that a consumer can save. */
+    private static final int PART_BYTES = 256 << 10;
+
+    /** Consecutive selected events, at least one, and their estimated memory. */
+    record Part(List<Event> events, long byteCount) {}
+
+    record Result(List<Part> parts) {
+        static final Result EMPTY = new Result(List.of());
+
+        long computeByteCount() {
+            return parts.stream().mapToLong(Part::byteCount).sum();
+        }
     }
 
     Result selectEvents(DecodedSlice decoded) {
+        List<Part> parts = new ArrayList<>();
         List<Event> events = new ArrayList<>();
         long selectedBytes = 0;
         for (int index = 0; index < decoded.getEventCount(); index++) {
@@ -32,7 +42,7 @@ record SliceDecoder(EventFilter filter, TimeBounds times, long segmentId, long s
                     && times.contains(appendTimeMicros)
                     && filter.matchesEventTime(decoded.getEventTimeMicros(index))
                     && filter.matchesKey(key)) {
-                List<Header> headers = decoded.copyHeaders(index);
+                List<Header> headers = HeaderLists.compactHeaders(decoded.copyHeaders(index));
                 events.add(new Event(
                         key == null ? null : key.clone(),
                         value,
@@ -41,19 +51,18 @@ record SliceDecoder(EventFilter filter, TimeBounds times, long segmentId, long s
                         appendTimeMicros,
                         segmentId,
                         offset));
-                eventBytes += headers.isEmpty() ? 0 : estimateBytes(headers);
+                eventBytes += HeaderLists.estimateBytes(headers);
                 selectedBytes += eventBytes;
+                if (selectedBytes >= PART_BYTES) {
+                    parts.add(new Part(events, selectedBytes));
+                    events = new ArrayList<>();
+                    selectedBytes = 0;
+                }
             }
         }
-        return new Result(events, selectedBytes);
-    }
-
-    private static long estimateBytes(List<Header> headers) {
-        long byteCount = 0;
-        for (Header header : headers) {
-            byte[] value = header.value();
-            byteCount += EventBatch.EVENT_OVERHEAD_BYTES + header.name().length() + (value == null ? 0 : value.length);
+        if (!events.isEmpty()) {
+            parts.add(new Part(events, selectedBytes));
         }
-        return byteCount;
+        return new Result(parts);
     }
 }

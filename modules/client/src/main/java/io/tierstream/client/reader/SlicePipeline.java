@@ -1,6 +1,5 @@
 package io.tierstream.client.reader;
 
-import io.tierstream.client.Event;
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.cluster.Failures;
 import io.tierstream.protocol.message.ReadMessage.TieredSlices;
@@ -14,12 +13,14 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -35,6 +36,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A slice holds its stored size of the memory budget from its request, and its decoded size from the start of decoding
  * until the consumer releases it. So read-ahead that hides the object store's latency stays compressed. A segment's slices
  * are requested and decoded in order, and one may always be decoded, so the budget cannot deadlock.
+ *
+ * <p>A paced reader can hold its whole budget in events that are due much later than those of a segment that starts
+ * afterwards. Urgent slices therefore have an {@link Overdraft} for fetching, and another for decoding.
  */
 final class SlicePipeline {
     /** The limit on the objects of the undecoded slices. A store reads adjacent slices of an object with one request. */
@@ -44,6 +48,7 @@ final class SlicePipeline {
     private static final int DECODING_TASK_BYTES = 128 << 10;
     private static final int MAX_MISSING_SLICE_COUNT = 20;
     private static final long MISSING_SLICE_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final long URGENCY_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final EventLoop loop;
     private final Executor workers;
@@ -55,14 +60,23 @@ final class SlicePipeline {
     private final Queue<Run> runsByTime = new PriorityQueue<>(
             Comparator.comparingLong((Run run) -> run.unrequested.element().firstAppendTimeMicros())
                     .thenComparingLong(run -> run.cursor.getSegmentId()));
-    /** The fetched slices whose run has no earlier one that is still undecoded, in request order. */
-    private final NavigableSet<Undecoded> decodableReads = new TreeSet<>(Comparator.comparingLong(Undecoded::number));
+    /** The fetched slices whose run has no earlier one that is still undecoded, in request order or, if paced, by time. */
+    private final NavigableSet<Undecoded> decodableReads =
+            new TreeSet<>(Comparator.comparingLong(Undecoded::priority).thenComparingLong(Undecoded::number));
+
+    private final Set<SegmentCursor> readingCursors = new HashSet<>();
+    private final Overdraft fetchOverdraft = new Overdraft();
+    private final Overdraft decodingOverdraft = new Overdraft();
 
     /** The number of undecoded reads in each object, by its key. */
     private final Map<String, Integer> readCountsByObject = new HashMap<>();
 
     private long requestCount;
     private int undecodedCount;
+    /** The number of running fetches and decodings. */
+    private int activeCount;
+
+    private boolean urgencyCheckScheduled;
     private boolean advanceScheduled;
     private long reservedBytes;
     /** The part of {@code reservedBytes} that undecoded reads hold. */
@@ -70,9 +84,29 @@ final class SlicePipeline {
 
     private boolean closed;
 
-    private record Undecoded(long number, Run run, Read read, SliceFetcher.Fetch fetch, SliceDecoder decoder) {}
+    private record Undecoded(
+            long priority, long number, Run run, Read read, SliceFetcher.Fetch fetch, SliceDecoder decoder) {}
 
     private record Decoding(Run run, Read read, long decodedBytes, Supplier<SliceDecoder.Result> task) {}
+
+    /** A second budget, which always admits one read. */
+    private final class Overdraft {
+        private final Map<Read, Long> byteCounts = new HashMap<>();
+        private long usedBytes;
+
+        boolean admits(Run run, Slice slice, long byteCount) {
+            return reader.isUrgent(run.cursor, slice) && (byteCounts.isEmpty() || usedBytes + byteCount <= budgetBytes);
+        }
+
+        void addRead(Read read, long byteCount) {
+            byteCounts.put(read, byteCount);
+            usedBytes += byteCount;
+        }
+
+        void removeRead(Read read) {
+            usedBytes -= Objects.requireNonNullElse(byteCounts.remove(read), 0L);
+        }
+    }
 
     /** The slices of one {@link TieredSlices} message. */
     private static final class Run {
@@ -124,11 +158,21 @@ final class SlicePipeline {
     /** Delivers {@code slices} as far as the cursor needs them, and then calls {@link SegmentReader#continueSegment}. */
     void readSlices(SegmentCursor cursor, List<Slice> slices) {
         var run = new Run(cursor, slices);
+        readingCursors.add(cursor);
         if (!slices.isEmpty()) {
             runsByTime.add(run);
         }
         deliverReads(run);
         scheduleAdvance();
+    }
+
+    boolean isReading(SegmentCursor cursor) {
+        return readingCursors.contains(cursor);
+    }
+
+    /** Returns whether any read advances without a release by the consumer. */
+    boolean isActive() {
+        return advanceScheduled || activeCount > 0;
     }
 
     void close() {
@@ -156,6 +200,13 @@ final class SlicePipeline {
         requestSlices();
         startDecoding();
         requestSlices();
+        if (reader.isPaced() && !urgencyCheckScheduled && !(runsByTime.isEmpty() && decodableReads.isEmpty())) {
+            urgencyCheckScheduled = true;
+            loop.schedule(URGENCY_CHECK_INTERVAL_NANOS, () -> {
+                urgencyCheckScheduled = false;
+                advanceReads();
+            });
+        }
     }
 
     /** A third of the budget is left for decoded events. */
@@ -166,14 +217,16 @@ final class SlicePipeline {
     }
 
     private void requestSlices() {
-        for (Run run = runsByTime.peek(); run != null && undecodedCount < MAX_FETCH_COUNT; run = runsByTime.peek()) {
+        for (Run run = runsByTime.peek(); run != null; run = runsByTime.peek()) {
             Slice slice = run.unrequested.element();
             boolean needed = !run.abandoned
                     && run.cursor.getSegment().range().overlaps(filter.getRoutingRange())
                     && filter.mayMatchEventTime(slice)
                     && slice.firstOffset() < run.cursor.getEndOffset()
                     && slice.firstAppendTimeMicros() < filter.getTimes().toMicros();
-            if (needed && reservedBytes > 0 && !mayStartFetch(slice)) {
+            boolean overBudget =
+                    needed && (undecodedCount >= MAX_FETCH_COUNT || (reservedBytes > 0 && !mayStartFetch(slice)));
+            if (overBudget && !fetchOverdraft.admits(run, slice, slice.byteLength())) {
                 return;
             }
             if (needed && sharedMemory != null && !sharedMemory.tryStartFetch(slice.byteLength(), this::advanceReads)) {
@@ -185,6 +238,9 @@ final class SlicePipeline {
                 runsByTime.add(run);
             }
             run.reads.add(read);
+            if (overBudget) {
+                fetchOverdraft.addRead(read, read.slice.byteLength());
+            }
             if (needed) {
                 fetchSlice(run, read);
             } else {
@@ -202,6 +258,9 @@ final class SlicePipeline {
     private void resizeReservation(Read read, long byteCount) {
         reservedBytes += byteCount - read.reservedBytes;
         read.reservedBytes = byteCount;
+        if (byteCount == 0) {
+            decodingOverdraft.removeRead(read);
+        }
     }
 
     private void fetchSlice(Run run, Read read) {
@@ -216,11 +275,14 @@ final class SlicePipeline {
         undecodedBytes += read.slice.byteLength();
         readCountsByObject.merge(read.slice.objectKey(), 1, Integer::sum);
         KeyRange keys = filter.findPartialKeyRange(run.cursor.getSegment());
+        activeCount++;
         SliceFetcher.Fetch fetch = fetcher.startFetch(read.slice, keys, () -> {
+            activeCount--;
             offerFirstRead(run);
             scheduleAdvance();
         });
-        run.undecodedReads.add(new Undecoded(requestCount++, run, read, fetch, decoder));
+        long priority = reader.isPaced() ? read.slice.firstAppendTimeMicros() : 0;
+        run.undecodedReads.add(new Undecoded(priority, requestCount++, run, read, fetch, decoder));
         undecodedCount++;
     }
 
@@ -239,7 +301,9 @@ final class SlicePipeline {
             Undecoded next = decodableReads.first();
             Read read = next.read();
             long decodedBytes = (long) (estimateBytes(read.slice) * next.fetch().getFetchedFraction());
-            if (reservedBytes > undecodedBytes && reservedBytes - read.reservedBytes + decodedBytes > budgetBytes) {
+            boolean overBudget =
+                    reservedBytes > undecodedBytes && reservedBytes - read.reservedBytes + decodedBytes > budgetBytes;
+            if (overBudget && !decodingOverdraft.admits(next.run(), read.slice, decodedBytes)) {
                 break;
             }
             if (sharedMemory != null
@@ -252,7 +316,12 @@ final class SlicePipeline {
             offerFirstRead(next.run());
             readCountsByObject.computeIfPresent(read.slice.objectKey(), (key, count) -> count == 1 ? null : count - 1);
             undecodedBytes -= read.reservedBytes;
+            fetchOverdraft.removeRead(read);
+            if (overBudget) {
+                decodingOverdraft.addRead(read, decodedBytes);
+            }
             resizeReservation(read, decodedBytes);
+            activeCount++;
             batch.add(new Decoding(next.run(), read, decodedBytes, next.fetch().detachDecoding(next.decoder())));
             batchBytes += decodedBytes;
             if (batchBytes >= DECODING_TASK_BYTES) {
@@ -279,10 +348,11 @@ final class SlicePipeline {
     }
 
     private void finishDecoding(Decoding decoding, CompletableFuture<SliceDecoder.Result> result) {
+        activeCount--;
         Read read = decoding.read();
         try {
             read.result = result.join();
-            resizeReservation(read, read.result.byteCount());
+            resizeReservation(read, read.result.computeByteCount());
         } catch (CompletionException exception) {
             read.failure = Failures.unwrapError(exception);
         }
@@ -307,9 +377,14 @@ final class SlicePipeline {
             }
         }
         if (!run.abandoned && (run.cursor.isAtEnd() || (run.reads.isEmpty() && run.unrequested.isEmpty()))) {
-            run.abandoned = true;
+            abandonRun(run);
             reader.continueSegment(run.cursor);
         }
+    }
+
+    private void abandonRun(Run run) {
+        run.abandoned = true;
+        readingCursors.remove(run.cursor);
     }
 
     private void deliverRead(Run run, Read read) {
@@ -318,10 +393,11 @@ final class SlicePipeline {
             handleFailure(run, read.failure);
             return;
         }
-        List<Event> events = Objects.requireNonNull(read.result).events();
+        List<SliceDecoder.Part> parts = Objects.requireNonNull(read.result).parts();
+        read.result = SliceDecoder.Result.EMPTY; // A release action must not keep the released parts reachable.
         try {
-            if (!events.isEmpty()) {
-                run.cursor.checkRetained(events.get(0).appendTimeMicros());
+            if (!parts.isEmpty()) {
+                run.cursor.checkRetained(parts.get(0).events().get(0).appendTimeMicros());
             }
             if (run.firstSliceDelivered) {
                 run.cursor.skipOmittedSlices(read.slice.firstOffset());
@@ -332,15 +408,19 @@ final class SlicePipeline {
             reader.fail(error);
             return;
         }
-        reader.deliverEvents(events, read.reservedBytes, () -> {
-            resizeReservation(read, 0);
-            scheduleAdvance();
-        });
+        for (SliceDecoder.Part part : parts) {
+            long byteCount = part.byteCount();
+            // The listener may stop the segment after any part.
+            reader.deliverEvents(reader.isStarted(run.cursor) ? part.events() : List.of(), byteCount, () -> {
+                resizeReservation(read, read.reservedBytes - byteCount);
+                scheduleAdvance();
+            });
+        }
     }
 
     /** A missing object may have been rewritten, so the container is asked again where the events are. */
     private void handleFailure(Run run, TierstreamException error) {
-        run.abandoned = true;
+        abandonRun(run);
         if (error.getCode() == ErrorCode.OBJECT_NOT_FOUND && run.cursor.countMissingSlice() < MAX_MISSING_SLICE_COUNT) {
             loop.schedule(MISSING_SLICE_RETRY_DELAY_NANOS, () -> reader.continueSegment(run.cursor));
         } else {

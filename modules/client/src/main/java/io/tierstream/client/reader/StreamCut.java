@@ -46,8 +46,12 @@ public record StreamCut(SegmentMap segments, KeyRange range, Map<Long, SegmentTa
 
     /** Resolves the tail of all keys of a stream. */
     public static CompletableFuture<StreamCut> resolveTail(ClusterClient cluster, StreamInfo stream) {
+        return resolveTail(cluster, stream, KeyRange.ALL);
+    }
+
+    static CompletableFuture<StreamCut> resolveTail(ClusterClient cluster, StreamInfo stream, KeyRange range) {
         return cluster.fetchLayout(stream, false)
-                .thenCompose(latest -> resolveTail(cluster, SegmentMap.of(latest.segments()), KeyRange.ALL));
+                .thenCompose(latest -> resolveTail(cluster, SegmentMap.of(latest.segments()), range));
     }
 
     /** Returns the tails of {@code segments}, in any order, with one request to each of their containers. */

@@ -1,5 +1,6 @@
 package io.tierstream.client.reader;
 
+import io.tierstream.client.Event;
 import io.tierstream.client.GroupStart;
 import io.tierstream.client.ReaderOptions;
 import io.tierstream.client.cluster.ClusterClient;
@@ -12,6 +13,7 @@ import io.tierstream.protocol.message.ClockMessage.GetClusterTime;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.model.SegmentFrontier;
 import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.model.SegmentPosition;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.runtime.EventLoop;
@@ -94,40 +96,60 @@ public final class StreamReader {
                         streamName,
                         TimeBounds.of(options.fromTime(), null).fromMicros())
                 : cluster.fetchCurrentLayout(streamName, false);
-        return startLayout.thenCompose(layout -> {
-            var filter = new EventFilter(
-                    options, layout.stream().config().routing(), fromStart ? layout.startTimeMicros() : Long.MIN_VALUE);
-            SegmentMap segments = SegmentMap.ofOverlapping(layout.segments());
-            BiFunction<GroupStart.Cut, @Nullable StreamCut, StreamReader> startReader = (start, tail) -> {
-                var reader =
-                        new StreamReader(cluster, layout.stream(), workers, filter, options, segments, start, listener);
-                reader.segments.setStartTime(layout.startTimeMicros());
-                reader.start(start, options.follow() ? null : tail);
-                return reader;
-            };
-            long fromMicros = filter.getTimes().fromMicros();
-            if (options.fromTail()) {
-                return StreamCut.resolveTail(cluster, segments, filter.getRoutingRange())
-                        .thenApply(tail -> startReader.apply(
-                                GroupStart.Cut.ofStream(layout.stream(), tail.getPositions(), fromMicros), tail));
-            }
-            GroupStart.Cut cut = options.fromCut();
-            CompletableFuture<GroupStart.Cut> verifiedStart = cut == null
-                    ? CompletableFuture.completedFuture(GroupStart.Cut.ofLayout(layout, fromMicros))
-                    : CutVerifier.verifyCut(cluster, layout.stream(), cut).thenApply(ignored -> cut);
-            if (options.follow()) {
-                return verifiedStart.thenApply(start -> startReader.apply(start, null));
-            }
-            return verifiedStart.thenCompose(start -> cluster.fetchLayout(layout.stream(), false)
-                    .thenCompose(latest ->
-                            StreamCut.resolveTail(cluster, SegmentMap.of(latest.segments()), filter.getRoutingRange()))
-                    .thenApply(tail -> startReader.apply(start, tail)));
-        });
+        return startLayout.thenCompose(layout -> StreamStarts.detectDeletion(
+                cluster, layout.stream(), openAt(cluster, workers, layout, fromStart, options, listener)));
     }
 
-    /** Returns the cut that follows the batches that the listener has released. */
+    private static CompletableFuture<StreamReader> openAt(
+            ClusterClient cluster,
+            Executor workers,
+            Layout layout,
+            boolean fromStart,
+            ReaderOptions options,
+            Listener listener) {
+        var filter = new EventFilter(
+                options, layout.stream().config().routing(), fromStart ? layout.startTimeMicros() : Long.MIN_VALUE);
+        SegmentMap segments = SegmentMap.ofOverlapping(layout.segments());
+        BiFunction<GroupStart.Cut, @Nullable StreamCut, StreamReader> startReader = (start, tail) -> {
+            var reader =
+                    new StreamReader(cluster, layout.stream(), workers, filter, options, segments, start, listener);
+            reader.segments.setStartTime(layout.startTimeMicros());
+            reader.start(start, options.follow() ? null : tail);
+            return reader;
+        };
+        long fromMicros = filter.getTimes().fromMicros();
+        if (options.fromTail()) {
+            return StreamCut.resolveTail(cluster, segments, filter.getRoutingRange())
+                    .thenApply(tail -> startReader.apply(
+                            GroupStart.Cut.ofStream(layout.stream(), tail.getPositions(), fromMicros), tail));
+        }
+        GroupStart.Cut cut = options.fromCut();
+        CompletableFuture<GroupStart.Cut> verifiedStart = cut == null
+                ? CompletableFuture.completedFuture(GroupStart.Cut.ofLayout(layout, fromMicros))
+                : CutVerifier.verifyCut(cluster, layout.stream(), cut, filter.getRoutingRange())
+                        .thenApply(ignored -> cut);
+        if (options.follow()) {
+            return verifiedStart.thenApply(start -> startReader.apply(start, null));
+        }
+        return verifiedStart.thenCompose(
+                start -> StreamCut.resolveTail(cluster, layout.stream(), filter.getRoutingRange())
+                        .thenApply(tail -> startReader.apply(start, tail)));
+    }
+
+    /** Returns the cut that follows the batches that the listener has released, and the unselected events after them. */
     public GroupStart.Cut getCut() {
+        segments.reportPositions();
         return cutTracker.getCut();
+    }
+
+    /** Call it before the release of the batches for which {@link #getCutBefore} may be needed. */
+    public void startPoll() {
+        cutTracker.startPoll();
+    }
+
+    /** Returns the cut before {@code remainingEvents}, the last ones that were released since {@link #startPoll}. */
+    public GroupStart.Cut getCutBefore(List<Event> remainingEvents) {
+        return cutTracker.getCutBefore(remainingEvents);
     }
 
     /** Stops reading. The listener receives no further callback. */
@@ -139,6 +161,14 @@ public final class StreamReader {
     private void start(GroupStart.Cut start, @Nullable StreamCut endCut) {
         if (endCut != null) {
             segments.limitTo(endCut);
+            cutTracker.skipEarlierEvents(endCut);
+        } else if (start.fromMicros() != Long.MIN_VALUE) {
+            // A container skips the earlier events of an idle segment silently. After a failure, the cut only lags.
+            Futures.handleOutcome(
+                    loop,
+                    StreamCut.resolveTail(cluster, stream, filter.getRoutingRange()),
+                    cutTracker::skipEarlierEvents,
+                    error -> {});
         }
         Map<Long, Long> offsets = start.getOffsets();
         frontier.getSegments().stream()
@@ -201,6 +231,11 @@ public final class StreamReader {
         @Override
         public void onEvents(EventBatch batch) {
             listener.onEvents(cutTracker.trackBatch(batch));
+        }
+
+        @Override
+        public void onPosition(SegmentPosition position) {
+            cutTracker.skipEvents(position);
         }
 
         /** A segment that ends before its seal stays unfinished, since all its descendants are beyond the reader's end. */

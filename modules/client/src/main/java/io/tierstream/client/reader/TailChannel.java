@@ -84,6 +84,11 @@ final class TailChannel implements OwnerConnection.Listener {
         }
     }
 
+    /** Returns whether the container has credit, or will get some, without a release by the consumer. */
+    boolean hasFreeWindow() {
+        return queuedBytes < reader.getWindowBytes() / 2;
+    }
+
     void close() {
         closed = true;
         cursors.clear();

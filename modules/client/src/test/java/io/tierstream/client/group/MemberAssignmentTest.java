@@ -13,10 +13,12 @@ import io.tierstream.protocol.message.GroupMessage.Assignment;
 import io.tierstream.protocol.message.GroupMessage.Grant;
 import io.tierstream.protocol.message.GroupMessage.Progress;
 import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.SegmentPosition;
 import io.tierstream.protocol.model.TierstreamException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -123,6 +125,11 @@ class MemberAssignmentTest implements MemberAssignment.Listener {
     @Override
     public void onReadFailure(TierstreamException error) {
         throw error;
+    }
+
+    @Override
+    public CompletableFuture<Void> skipExpiredSegments(List<SegmentInfo> startSegments, KeyRange selectedRange) {
+        throw new AssertionError("no segment expires");
     }
 
     private void storeEvents(int eventCount) {

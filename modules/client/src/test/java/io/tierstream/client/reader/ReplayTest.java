@@ -3,6 +3,7 @@ package io.tierstream.client.reader;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tierstream.client.Event;
 import io.tierstream.client.GroupStart;
 import io.tierstream.client.ReaderOptions;
 import io.tierstream.client.fake.ClientFixture;
@@ -10,6 +11,7 @@ import io.tierstream.client.fake.FakeCluster;
 import io.tierstream.client.fake.FakeSegment;
 import io.tierstream.client.fake.RecordingReader;
 import io.tierstream.protocol.event.EventRecord;
+import io.tierstream.protocol.event.Header;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Slice;
@@ -21,10 +23,12 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Saved cuts, pacing and reads of a few keys. */
 class ReplayTest {
@@ -70,6 +74,178 @@ class ReplayTest {
 
         assertThat(groupByKey(events)).isNotEmpty().isEqualTo(groupByKey(expected));
         assertThat(fixture.readAll(options)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void cutPassesUnselectedEventsOnlyWithTheSelectedOnesBeforeThem(boolean tiered, boolean follow) {
+        FakeSegment segment = cluster.createStream().get(0);
+        List.of("a", "b", "b").forEach(key -> storeEventAt(0, key));
+        if (tiered) {
+            cluster.tierSegment(segment, 2);
+        }
+        RecordingReader reader =
+                fixture.openReader(ReaderOptions.DEFAULT.withKey("a").withFollow(follow));
+        reader.holdsBatches = true;
+        fixture.runForMillis(100);
+        assertThat(getCutOffset(reader)).isZero();
+
+        reader.resumeConsuming();
+
+        assertThat(getCutOffset(reader)).isEqualTo(3);
+        reader.reader.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void cutPassesNoEventFromTheEndTimeOn(boolean tiered) {
+        FakeSegment segment = cluster.createStream().get(0);
+        storeEventAt(1000, "b");
+        storeEventAt(2000, "b");
+        storeEventAt(3000, "b");
+        storeEventAt(4000, "a");
+        if (tiered) {
+            cluster.tierSegment(segment, 2);
+        }
+        ReaderOptions options = ReaderOptions.DEFAULT.withKey("a");
+        RecordingReader reader = fixture.openReader(options.withToTime(Instant.ofEpochSecond(4)));
+        fixture.awaitEnd(reader);
+
+        assertThat(getCutOffset(reader)).isEqualTo(tiered ? 2 : 3);
+        assertThat(fixture.readAll(options.withFromCut(reader.reader.getCut()))).containsExactly("a=4000");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void cutPassesAnIdleSegmentsEventsBeforeTheStartTime(boolean follow) {
+        cluster.createStream();
+        storeEventAt(1000, "a");
+
+        RecordingReader reader = fixture.openReader(
+                ReaderOptions.DEFAULT.withFromTime(Instant.ofEpochSecond(2)).withFollow(follow));
+        fixture.runForMillis(100);
+
+        assertThat(getCutOffset(reader)).isEqualTo(1);
+        reader.reader.close();
+    }
+
+    @Test
+    void deliversALargeSliceInBatchesThatEachAdvanceTheCut() {
+        FakeSegment segment = cluster.createStream().get(0);
+        storeLargeEvents("a", 300);
+        cluster.tierSegment(segment, 300);
+        RecordingReader reader = fixture.openReader(ReaderOptions.DEFAULT);
+        reader.holdsBatches = true;
+        assertThat(fixture.awaitEnd(reader)).hasSize(300);
+
+        long eventCount = 0;
+        for (EventBatch batch : reader.heldBatches) {
+            assertThat(batch.byteCount()).isLessThan(1 << 20);
+            batch.releaseAction().run();
+            eventCount += batch.events().size();
+            assertThat(getCutOffset(reader)).isEqualTo(eventCount);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 64", "true, 64", "false, 10000", "true, 10000"})
+    void chargesDecodedHeadersAndKeepsALongListEncoded(boolean tiered, int headerCount) {
+        FakeSegment segment = cluster.createStream().get(0);
+        List<Header> headers = IntStream.range(0, headerCount)
+                .mapToObj(index -> new Header("h" + index % 10, index % 2 == 0 ? null : new byte[] {(byte) index}))
+                .toList();
+        cluster.storeRecord(EventRecord.encode(new byte[1], new byte[1], EventRecord.NO_EVENT_TIME, headers));
+        if (tiered) {
+            cluster.tierSegment(segment, 1);
+        }
+        RecordingReader reader = fixture.openReader(ReaderOptions.DEFAULT);
+        reader.holdsBatches = true;
+        fixture.awaitEnd(reader);
+
+        EventBatch batch = reader.heldBatches.get(0);
+        List<Header> received = batch.events().get(0).headers();
+        assertThat(EventRecord.encodeHeaders(received)).isEqualTo(EventRecord.encodeHeaders(headers));
+        long bytesPerHeader = batch.byteCount() / headerCount;
+        if (headerCount == 64) {
+            assertThat(bytesPerHeader).isGreaterThanOrEqualTo(EventBatch.EVENT_OVERHEAD_BYTES);
+        } else {
+            assertThat(bytesPerHeader).isLessThan(20);
+            assertThat(received.get(0))
+                    .as("an object that the event does not retain")
+                    .isNotSameAs(received.get(0));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void pacesFromTheOldestEventAlthoughARecentOneArrivesFirst(boolean follow) {
+        List<FakeSegment> segments = cluster.createStream("m", "t");
+        storeEventAt(0, "a");
+        storeEventAt(10_000, "a");
+        storeEventAt(20_000, "m");
+        cluster.tierSegment(segments.get(0), 1);
+        RecordingReader reader =
+                fixture.openReader(ReaderOptions.DEFAULT.withSpeed(10).withFollow(follow));
+        cluster.silentContainerIds.add(segments.get(0).info.containerId());
+        fixture.runForMillis(1000);
+        assertThat(reader.events).isEmpty();
+
+        cluster.silentContainerIds.clear();
+        cluster.publishChanges();
+
+        fixture.runForMillis(500);
+        assertThat(reader.events).containsExactly("a=0");
+        fixture.runForMillis(2000);
+        assertThat(reader.events).containsExactly("a=0", "a=10000", "m=20000");
+        reader.reader.close();
+    }
+
+    @Test
+    void pacesASuccessorWhileLaterEventsOfAnotherSegmentFillTheBuffer() {
+        List<FakeSegment> segments = cluster.createStream("m");
+        storeEventAt(0, "a");
+        storeEventAt(1000, "a");
+        FakeSegment successor =
+                cluster.scaleSegments(segments.subList(0, 1), "c").get(0);
+        storeEventAt(2000, "a");
+        storeEventAt(5000, "a");
+        cluster.appendTimeMicros = TimeUnit.SECONDS.toMicros(30);
+        storeLargeEvents("z", 600);
+        cluster.tierSegment(successor, 1);
+        cluster.tierSegment(segments.get(1), 200);
+
+        RecordingReader reader =
+                fixture.openReader(ReaderOptions.DEFAULT.withSpeed(1).withBufferBytes(1 << 20));
+        fixture.runForMillis(5500);
+
+        assertThat(reader.events).containsExactly("a=0", "a=1000", "a=2000", "a=5000");
+        assertThat(fixture.awaitEnd(reader)).hasSize(604);
+    }
+
+    @Test
+    void resumesBeforeEveryEventOfAPollThatCrossesSplitsAndMerges() {
+        List<FakeSegment> segments = cluster.createStream("h", "p");
+        storeRandomEvents(0, 10);
+        FakeSegment merged = cluster.scaleSegments(segments.subList(0, 2)).get(0);
+        FakeSegment empty = cluster.scaleSegments(List.of(merged)).get(0);
+        storeRandomEvents(10, 20);
+        cluster.scaleSegments(List.of(empty, segments.get(2)), "c", "n");
+        storeRandomEvents(20, 30);
+        RecordingReader reader = fixture.openReader(ReaderOptions.DEFAULT);
+        reader.holdsBatches = true;
+        fixture.awaitEnd(reader);
+        List<Event> events = reader.heldBatches.stream()
+                .flatMap(batch -> batch.events().stream())
+                .toList();
+        reader.reader.startPoll();
+        reader.resumeConsuming();
+
+        assertThat(events).hasSize(30);
+        for (int index = 0; index <= events.size(); index++) {
+            GroupStart.Cut cut = reader.reader.getCutBefore(events.subList(index, events.size()));
+            assertThat(groupByKey(fixture.readAll(ReaderOptions.DEFAULT.withFromCut(cut))))
+                    .isEqualTo(groupByKey(reader.events.subList(index, events.size())));
+        }
     }
 
     @Test
@@ -166,6 +342,16 @@ class ReplayTest {
         assertThat(events).isEqualTo(groupByKey(cluster.getStoredEvents()).get("truck-42"));
         assertThat(cluster.fetchedSlices.stream().mapToInt(Slice::byteLength).sum())
                 .isLessThan(segment.slices.get(0).byteLength() / 8);
+    }
+
+    private static long getCutOffset(RecordingReader reader) {
+        return reader.reader.getCut().positions().get(0).offset();
+    }
+
+    private void storeLargeEvents(String key, int eventCount) {
+        for (int index = 0; index < eventCount; index++) {
+            cluster.storeEvent(key, "x".repeat(10_000));
+        }
     }
 
     private void storeRandomEvents(int startSecond, int endSecond) {

@@ -218,7 +218,14 @@ public final class AccessRules {
         rewrite(
                 GroupMessage.AttachMember.class,
                 (message, access) -> new GroupMessage.AttachMember(
-                        access.qualifyGroup(message.group()), message.member(), message.join()));
+                        access.qualifyGroup(message.group()), message.member(), message.join(), message.filter()));
+        rewrite(
+                GroupMessage.SkipExpiredSegments.class,
+                (message, access) -> new GroupMessage.SkipExpiredSegments(
+                        access.qualifyGroup(message.group()),
+                        message.memberId(),
+                        message.startSegments(),
+                        message.selectedRange()));
         allow(GroupMessage.ReportProgress.class, (message, access) -> access.checkAnyStream(READ));
         allow(GroupMessage.MemberHeartbeat.class, (message, access) -> access.checkAnyStream(READ));
 

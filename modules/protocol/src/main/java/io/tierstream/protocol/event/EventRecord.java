@@ -250,7 +250,14 @@ public final class EventRecord {
         return headers;
     }
 
-    private static byte[] encodeHeaders(List<Header> headers) {
+    /** Returns the index that follows the encoded header at {@code index}. */
+    public static int getHeaderEndIndex(ByteBuf buffer, int index) {
+        int valueIndex = index + Short.BYTES + buffer.getUnsignedShort(index) + Integer.BYTES;
+        return valueIndex + Math.max(buffer.getInt(valueIndex - Integer.BYTES), 0);
+    }
+
+    /** Returns the encoding that {@link #decodeHeaders} reads. */
+    public static byte[] encodeHeaders(List<Header> headers) {
         ByteBuf output = Unpooled.buffer();
         for (Header header : headers) {
             byte[] name = header.name().getBytes(StandardCharsets.UTF_8);

@@ -2,7 +2,10 @@ package io.tierstream.protocol.message;
 
 import io.tierstream.protocol.codec.Since;
 import io.tierstream.protocol.codec.TypeId;
+import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.EventTimeRanges;
+import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.SegmentPosition;
 import io.tierstream.protocol.model.TierstreamException;
@@ -37,6 +40,15 @@ public sealed interface GroupMessage extends Message {
      */
     record MemberInfo(long memberId, String name, long sessionTimeoutMillis) {}
 
+    /**
+     * The events that a group's members select. The others count as processed, so all members must have the same filter.
+     *
+     * @param eventTimes null if the members do not select by event time
+     */
+    record GroupFilter(Bytes keyPrefix, boolean exactKey, EventTimeRanges.@Nullable Range eventTimes) {
+        public static final GroupFilter ALL = new GroupFilter(Bytes.EMPTY, false, null);
+    }
+
     /** Creates a group unless it exists. The result is {@code Success}. */
     @TypeId(160)
     record CreateGroup(
@@ -70,6 +82,16 @@ public sealed interface GroupMessage extends Message {
     @TypeId(163)
     record LeaveGroup(GroupKey group, long memberId) implements GroupRequest {}
 
+    /**
+     * Replaces the group's segments that precede the stream's start by those of the start. The result is {@code Success}, or
+     * {@code DATA_EXPIRED} if one of them overlaps {@code selectedRange}. It has no effect once the member has left.
+     *
+     * @param selectedRange holds the routing bytes of every key of the group's filter
+     */
+    @TypeId(168)
+    record SkipExpiredSegments(GroupKey group, long memberId, List<SegmentInfo> startSegments, KeyRange selectedRange)
+            implements GroupRequest {}
+
     /** The result is {@link Groups}. */
     @TypeId(164)
     record ListGroups(long streamId) implements GroupRequest {}
@@ -90,10 +112,16 @@ public sealed interface GroupMessage extends Message {
      * @param startGeneration the generation of its creation or last reset
      * @param reset whether {@code startGeneration} is that of a reset
      * @param segments the known unfinished segments in id order, including those that wait for a predecessor
+     * @param filter null until a member joins, also after a reset without members
      */
     @TypeId(167)
     record GroupSnapshot(
-            GroupKey group, long startGeneration, boolean reset, List<MemberInfo> members, List<SegmentState> segments)
+            GroupKey group,
+            long startGeneration,
+            boolean reset,
+            List<MemberInfo> members,
+            List<SegmentState> segments,
+            @Since(3) @Nullable GroupFilter filter)
             implements GroupMessage {}
 
     /**
@@ -125,9 +153,10 @@ public sealed interface GroupMessage extends Message {
      * Binds the connection to a member, replacing its earlier connection. The answer is a complete {@link Assignment}.
      *
      * @param join whether to add the member if it is unknown; otherwise that is a {@code MEMBER_EXPIRED} failure
+     * @param filter a join is refused if the group has another one
      */
     @TypeId(170)
-    record AttachMember(GroupKey group, MemberInfo member, boolean join) implements MemberMessage {}
+    record AttachMember(GroupKey group, MemberInfo member, boolean join, GroupFilter filter) implements MemberMessage {}
 
     /**
      * Saves the changed positions of the attached member, and extends its session. Progress in an assignment that has ended

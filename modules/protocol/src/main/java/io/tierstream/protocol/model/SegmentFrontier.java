@@ -49,6 +49,20 @@ public final class SegmentFrontier {
         return oldestSegments.values().stream().distinct().toList();
     }
 
+    /** Returns whether {@code segment}, which overlaps the range, is older than all unfinished segments of its keys. */
+    public boolean hasFinished(SegmentInfo segment) {
+        return findSegments(clipRange(segment)).stream().allMatch(oldest -> oldest.segmentId() > segment.segmentId());
+    }
+
+    /** Returns the oldest unfinished segments of {@code keys}, which lie in the range, in key order. */
+    public List<SegmentInfo> findSegments(KeyRange keys) {
+        NavigableMap<Bytes, SegmentInfo> intervals =
+                oldestSegments.tailMap(Objects.requireNonNull(oldestSegments.floorKey(keys.start())), true);
+        Bytes end = keys.end();
+        return (end == null ? intervals : intervals.headMap(end, false))
+                .values().stream().distinct().toList();
+    }
+
     /** Returns whether {@code segment}, which overlaps the range, is known, unfinished and has no unfinished ancestor. */
     public boolean isReadable(SegmentInfo segment) {
         KeyRange keys = clipRange(segment);

@@ -2,25 +2,30 @@ package io.tierstream.store.group;
 
 import io.tierstream.protocol.message.GroupMessage.Assignment;
 import io.tierstream.protocol.message.GroupMessage.Grant;
+import io.tierstream.protocol.message.GroupMessage.GroupFilter;
 import io.tierstream.protocol.message.GroupMessage.GroupKey;
 import io.tierstream.protocol.message.GroupMessage.MemberInfo;
 import io.tierstream.protocol.message.GroupMessage.Progress;
 import io.tierstream.protocol.message.GroupMessage.ProgressResult;
 import io.tierstream.protocol.message.GroupMessage.ReportProgress;
 import io.tierstream.protocol.message.GroupMessage.SegmentState;
+import io.tierstream.protocol.message.GroupMessage.SkipExpiredSegments;
 import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Limits;
+import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.SegmentPosition;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.runtime.Connection;
 import io.tierstream.store.group.BalancePlanner.Move;
 import io.tierstream.store.group.BalancePlanner.WeightedSegment;
+import io.tierstream.store.state.GroupRecord.ExpiredSegmentsSkipped;
 import io.tierstream.store.state.GroupRecord.MemberJoined;
 import io.tierstream.store.state.GroupRecord.MemberRemoved;
 import io.tierstream.store.state.GroupRecord.ProgressSaved;
 import io.tierstream.store.state.GroupRecord.SegmentsAssigned;
 import io.tierstream.store.state.GroupState;
+import io.tierstream.store.state.RetentionState;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -111,7 +116,7 @@ final class GroupCoordinator {
     }
 
     /** Binds a member to {@code connection}, or throws a {@code TierstreamException}. */
-    void attachMember(Connection connection, MemberInfo member, boolean join) {
+    void attachMember(Connection connection, MemberInfo member, boolean join, GroupFilter filter) {
         Session session = sessions.get(member.memberId());
         if (session != null) {
             session.recordContact(tickCount);
@@ -122,9 +127,10 @@ final class GroupCoordinator {
                 throw createExpiredException(member);
             }
             GroupValidation.checkMember(member);
+            GroupValidation.checkFilter(getGroup(), filter);
             Limits.checkRange("the member count", sessions.size() + 1L, 1, Limits.MAX_MEMBERS_PER_GROUP);
             expireReplacedMembers(member.name());
-            log.appendRecord(key, new MemberJoined(member));
+            log.appendRecord(key, new MemberJoined(member, filter));
             session = new Session(member, tickCount);
             sessions.put(member.memberId(), session);
             membershipChanged = true;
@@ -190,6 +196,25 @@ final class GroupCoordinator {
             removalCount++;
             assignSegments();
         }
+    }
+
+    /** Moves the group past expired segments, or throws {@code DATA_EXPIRED} if one may have had a selected event. */
+    void skipExpiredSegments(SkipExpiredSegments request) {
+        List<SegmentInfo> expiredSegments = getGroup().findExpiredSegments(request.startSegments());
+        if (expiredSegments.isEmpty() || !sessions.containsKey(request.memberId())) {
+            return;
+        }
+        for (SegmentInfo segment : expiredSegments) {
+            if (segment.range().overlaps(request.selectedRange())) {
+                throw RetentionState.createRemovedException(segment.segmentId());
+            }
+        }
+        log.checkSpace();
+        log.appendRecord(key, new ExpiredSegmentsSkipped(request.startSegments()));
+        rates.clear();
+        expiredSegments.forEach(segment -> moveTargets.remove(segment.segmentId()));
+        sessions.values().forEach(this::sendCompleteAssignment);
+        assignSegments();
     }
 
     /** Called after the group's reset has been added to the log. */

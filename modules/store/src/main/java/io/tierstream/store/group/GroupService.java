@@ -4,6 +4,7 @@ import io.tierstream.protocol.message.GroupMessage.AttachMember;
 import io.tierstream.protocol.message.GroupMessage.CreateGroup;
 import io.tierstream.protocol.message.GroupMessage.DeleteGroup;
 import io.tierstream.protocol.message.GroupMessage.DescribeGroup;
+import io.tierstream.protocol.message.GroupMessage.GroupFilter;
 import io.tierstream.protocol.message.GroupMessage.GroupKey;
 import io.tierstream.protocol.message.GroupMessage.GroupRequest;
 import io.tierstream.protocol.message.GroupMessage.GroupSummary;
@@ -15,6 +16,7 @@ import io.tierstream.protocol.message.GroupMessage.MemberMessage;
 import io.tierstream.protocol.message.GroupMessage.ReportProgress;
 import io.tierstream.protocol.message.GroupMessage.ResetGroup;
 import io.tierstream.protocol.message.GroupMessage.SegmentState;
+import io.tierstream.protocol.message.GroupMessage.SkipExpiredSegments;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.Message.Success;
@@ -33,6 +35,7 @@ import io.tierstream.store.state.GroupCatalog;
 import io.tierstream.store.state.GroupRecord.GroupDeleted;
 import io.tierstream.store.state.GroupRecord.GroupStarted;
 import io.tierstream.store.state.GroupState;
+import io.tierstream.store.state.RetentionState;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -80,6 +83,7 @@ public final class GroupService {
                 case ResetGroup reset -> resetGroup(reset);
                 case DeleteGroup delete -> deleteGroup(delete);
                 case LeaveGroup leave -> leaveGroup(leave);
+                case SkipExpiredSegments skip -> getCoordinator(skip.group()).skipExpiredSegments(skip);
             }
             return new Success();
         } catch (TierstreamException exception) {
@@ -138,7 +142,8 @@ public final class GroupService {
                     .getSegments().stream()
                             .map(segment -> Objects.requireNonNull(positionsById.get(segment.segmentId())))
                             .toList();
-            log.appendRecord(group.getKey(), new GroupStarted(true, positions, group.findStartTime()));
+            log.appendRecord(
+                    group.getKey(), new GroupStarted(true, positions, group.findStartTime(), group.getFilter()));
         }
     }
 
@@ -162,7 +167,7 @@ public final class GroupService {
                 throw createDeletedException(request.group().streamId());
             }
             GroupCoordinator coordinator = getCoordinator(request.group());
-            coordinator.attachMember(connection, request.member(), request.join());
+            coordinator.attachMember(connection, request.member(), request.join(), request.filter());
             attachments.put(
                     connection, new Attachment(coordinator, request.member().memberId()));
         } catch (TierstreamException exception) {
@@ -182,14 +187,15 @@ public final class GroupService {
 
     private void createGroup(CreateGroup request) {
         if (catalog.findGroup(request.group()) == null) {
-            startGroup(request.group(), new GroupStarted(false, request.positions(), request.startTime()));
+            startGroup(request.group(), new GroupStarted(false, request.positions(), request.startTime(), null));
         }
     }
 
     private void resetGroup(ResetGroup request) {
         GroupState group = catalog.findGroup(request.group());
         if (group == null || !group.isResetAfter(request.knownGeneration())) {
-            startGroup(request.group(), new GroupStarted(true, request.positions(), null));
+            GroupFilter filter = group == null || group.getMembers().isEmpty() ? null : group.getFilter();
+            startGroup(request.group(), new GroupStarted(true, request.positions(), null, filter));
             GroupCoordinator coordinator = coordinators.get(request.group());
             if (coordinator != null) {
                 coordinator.onReset();
@@ -208,6 +214,14 @@ public final class GroupService {
                     record.positions().size());
         }
         if (context.state().findLiveStream(key.streamId()) == null) {
+            if (context.state().findStream(key.streamId()) != null) {
+                throw createDeletedException(key.streamId());
+            }
+            // The stream's first segment is in this container, and its id is at most that of any position.
+            long segmentId = record.positions().getFirst().getSegmentId();
+            if (context.state().getRetention().isRemoved(segmentId)) {
+                throw RetentionState.createRemovedException(segmentId);
+            }
             throw new TierstreamException(
                     ErrorCode.SEGMENT_NOT_READY, "streamId=%d is not in this container yet".formatted(key.streamId()));
         }

@@ -1,9 +1,13 @@
 package io.tierstream.store.group;
 
+import io.tierstream.protocol.event.EventRecord;
+import io.tierstream.protocol.message.GroupMessage.GroupFilter;
 import io.tierstream.protocol.message.GroupMessage.MemberInfo;
 import io.tierstream.protocol.message.GroupMessage.Progress;
 import io.tierstream.protocol.message.GroupMessage.SegmentState;
+import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.EventTimeRanges;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.Limits;
 import io.tierstream.protocol.model.SegmentFrontier;
@@ -12,6 +16,8 @@ import io.tierstream.protocol.model.SegmentPosition;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.model.TokenInfo;
 import io.tierstream.store.state.GroupState;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -41,6 +47,36 @@ final class GroupValidation {
                 member.sessionTimeoutMillis(),
                 Limits.MIN_SESSION_TIMEOUT.toMillis(),
                 Limits.MAX_SESSION_TIMEOUT.toMillis());
+    }
+
+    /** A member with another filter would commit events that the others select, without delivering them. */
+    static void checkFilter(GroupState group, GroupFilter filter) {
+        Limits.checkRange(
+                "the length of the key filter", filter.keyPrefix().getArray().length, 0, Limits.MAX_KEY_BYTES);
+        GroupFilter expected = group.getFilter();
+        if (expected != null && !expected.equals(filter)) {
+            throw createError(
+                    ("group='%s' selects %s, but this member selects %s; read without a group or with another,"
+                                    + " or reset the group while it has no members")
+                            .formatted(group.getKey().name(), describeFilter(expected), describeFilter(filter)));
+        }
+    }
+
+    private static String describeFilter(GroupFilter filter) {
+        String keys = filter.exactKey() || !filter.keyPrefix().equals(Bytes.EMPTY)
+                ? "%s='%s'".formatted(filter.exactKey() ? "key" : "keyPrefix", filter.keyPrefix())
+                : "all keys";
+        EventTimeRanges.Range times = filter.eventTimes();
+        if (times == null) {
+            return keys;
+        }
+        boolean hasStart = times.minMicros() > EventRecord.NO_EVENT_TIME + 1;
+        return keys + " with event times" + (hasStart ? " from " + convertTime(times.minMicros()) : "")
+                + (times.maxMicros() < Long.MAX_VALUE ? " before " + convertTime(times.maxMicros() + 1) : "");
+    }
+
+    private static Instant convertTime(long timeMicros) {
+        return Instant.EPOCH.plus(timeMicros, ChronoUnit.MICROS);
     }
 
     /** Checks that {@code positions} cover all keys, and that none is beyond the start of a segment that must wait. */

@@ -1,12 +1,15 @@
 package io.tierstream.store.state;
 
+import io.tierstream.protocol.message.GroupMessage.GroupFilter;
 import io.tierstream.protocol.message.GroupMessage.GroupKey;
 import io.tierstream.protocol.message.GroupMessage.GroupSnapshot;
 import io.tierstream.protocol.message.GroupMessage.MemberInfo;
 import io.tierstream.protocol.message.GroupMessage.Progress;
 import io.tierstream.protocol.message.GroupMessage.SegmentState;
 import io.tierstream.protocol.message.GroupMessage.StartTime;
+import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.SegmentPosition;
+import io.tierstream.store.state.GroupRecord.ExpiredSegmentsSkipped;
 import io.tierstream.store.state.GroupRecord.GroupDeleted;
 import io.tierstream.store.state.GroupRecord.GroupStarted;
 import io.tierstream.store.state.GroupRecord.MemberJoined;
@@ -32,21 +35,29 @@ public final class GroupCatalog {
 
     public void applyRecord(GroupKey key, GroupRecord record) {
         switch (record) {
-            case GroupStarted(boolean reset, List<SegmentPosition> positions, StartTime startTime) -> {
+            case GroupStarted(
+                    boolean reset,
+                    List<SegmentPosition> positions,
+                    StartTime startTime,
+                    GroupFilter filter) -> {
                 GroupState previous = findGroup(key);
                 addGroup(new GroupSnapshot(
                         key,
                         ++generation,
                         reset,
                         previous == null ? List.of() : List.copyOf(previous.getMembers()),
-                        createSegments(positions, startTime)));
+                        createSegments(positions, startTime),
+                        filter));
             }
             case GroupDeleted _ ->
                 groupsByStream.computeIfPresent(key.streamId(), (_, groups) -> {
                     groups.remove(key.name());
                     return groups.isEmpty() ? null : groups;
                 });
-            case MemberJoined(MemberInfo member) -> getGroup(key).addMember(member);
+            case MemberJoined(MemberInfo member, GroupFilter filter) ->
+                getGroup(key).addMember(member, filter);
+            case ExpiredSegmentsSkipped(List<SegmentInfo> startSegments) ->
+                getGroup(key).skipExpiredSegments(startSegments);
             case MemberRemoved(long memberId) -> getGroup(key).removeMember(memberId);
             case SegmentsAssigned(long memberId, List<Long> segmentIds) ->
                 getGroup(key).assignSegments(memberId, segmentIds, ++generation);

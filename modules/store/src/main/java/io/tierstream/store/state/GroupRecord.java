@@ -2,9 +2,11 @@ package io.tierstream.store.state;
 
 import io.tierstream.protocol.codec.Since;
 import io.tierstream.protocol.codec.TypeId;
+import io.tierstream.protocol.message.GroupMessage.GroupFilter;
 import io.tierstream.protocol.message.GroupMessage.MemberInfo;
 import io.tierstream.protocol.message.GroupMessage.Progress;
 import io.tierstream.protocol.message.GroupMessage.StartTime;
+import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.SegmentPosition;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,13 +18,17 @@ public sealed interface GroupRecord {
     record GroupStarted(
             boolean reset,
             List<SegmentPosition> positions,
-            @Since(2) @Nullable StartTime startTime) implements GroupRecord {}
+            @Since(2) @Nullable StartTime startTime,
+            @Since(3) @Nullable GroupFilter filter)
+            implements GroupRecord {}
 
     @TypeId(2)
     record GroupDeleted() implements GroupRecord {}
 
+    /** Adds a member, and sets the group's filter. */
     @TypeId(3)
-    record MemberJoined(MemberInfo member) implements GroupRecord {}
+    record MemberJoined(
+            MemberInfo member, @Since(3) @Nullable GroupFilter filter) implements GroupRecord {}
 
     /** Removes a member and ends its assignments. */
     @TypeId(4)
@@ -35,4 +41,8 @@ public sealed interface GroupRecord {
     /** Applies progress in current assignments. */
     @TypeId(6)
     record ProgressSaved(List<Progress> segments) implements GroupRecord {}
+
+    /** Replaces the segments that precede {@code startSegments} by those of them that they overlap. */
+    @TypeId(7)
+    record ExpiredSegmentsSkipped(List<SegmentInfo> startSegments) implements GroupRecord {}
 }

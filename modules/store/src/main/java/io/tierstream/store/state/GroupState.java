@@ -1,5 +1,6 @@
 package io.tierstream.store.state;
 
+import io.tierstream.protocol.message.GroupMessage.GroupFilter;
 import io.tierstream.protocol.message.GroupMessage.GroupKey;
 import io.tierstream.protocol.message.GroupMessage.GroupSnapshot;
 import io.tierstream.protocol.message.GroupMessage.MemberInfo;
@@ -34,18 +35,16 @@ public final class GroupState {
     private final Map<Long, MemberInfo> members = new LinkedHashMap<>();
     private final Map<Long, SegmentState> segments = new TreeMap<>();
     private final Set<Long> unassignedSegmentIds = new TreeSet<>();
-    private final SegmentFrontier frontier;
+    private SegmentFrontier frontier;
+    private @Nullable GroupFilter filter;
 
     GroupState(GroupSnapshot snapshot) {
         key = snapshot.group();
         startGeneration = snapshot.startGeneration();
         reset = snapshot.reset();
-        frontier = new SegmentFrontier(
-                KeyRange.ALL,
-                snapshot.segments().stream()
-                        .map(segment -> segment.position().segment())
-                        .toList());
-        snapshot.members().forEach(this::addMember);
+        filter = snapshot.filter();
+        frontier = createFrontier(snapshot.segments());
+        snapshot.members().forEach(member -> members.put(member.memberId(), member));
         snapshot.segments().forEach(this::putSegment);
     }
 
@@ -59,6 +58,11 @@ public final class GroupState {
 
     public boolean isResetAfter(long generation) {
         return reset && startGeneration > generation;
+    }
+
+    /** Returns the filter of the members, or null if the next member sets it. */
+    public @Nullable GroupFilter getFilter() {
+        return filter;
     }
 
     public Collection<MemberInfo> getMembers() {
@@ -105,13 +109,38 @@ public final class GroupState {
                                 .toList());
     }
 
-    public GroupSnapshot createSnapshot() {
-        return new GroupSnapshot(
-                key, startGeneration, reset, List.copyOf(members.values()), List.copyOf(segments.values()));
+    /** Returns the known unfinished segments that are ancestors of {@code startSegments}, which cover all keys. */
+    public List<SegmentInfo> findExpiredSegments(List<SegmentInfo> startSegments) {
+        var start = new SegmentFrontier(KeyRange.ALL, startSegments);
+        return segments.values().stream()
+                .map(state -> state.position().segment())
+                .filter(start::hasFinished)
+                .toList();
     }
 
-    void addMember(MemberInfo member) {
+    public GroupSnapshot createSnapshot() {
+        return new GroupSnapshot(
+                key, startGeneration, reset, List.copyOf(members.values()), List.copyOf(segments.values()), filter);
+    }
+
+    void addMember(MemberInfo member, @Nullable GroupFilter memberFilter) {
         members.put(member.memberId(), member);
+        filter = memberFilter;
+    }
+
+    /** All expired segments go in one step: one that stayed could wait for a predecessor that another has skipped. */
+    void skipExpiredSegments(List<SegmentInfo> startSegments) {
+        var start = new SegmentFrontier(KeyRange.ALL, startSegments);
+        for (SegmentInfo expired : findExpiredSegments(startSegments)) {
+            segments.remove(expired.segmentId());
+            for (SegmentInfo successor : start.findSegments(expired.range())) {
+                segments.putIfAbsent(
+                        successor.segmentId(), SegmentState.ofUnassigned(new SegmentPosition(successor, 0), null));
+            }
+        }
+        frontier = createFrontier(segments.values());
+        unassignedSegmentIds.clear();
+        List.copyOf(segments.values()).forEach(this::putSegment);
     }
 
     void removeMember(long memberId) {
@@ -143,6 +172,12 @@ public final class GroupState {
         for (SegmentInfo successor : frontier.finishSegment(segment, progress.successors())) {
             putSegment(SegmentState.ofUnassigned(new SegmentPosition(successor, 0), null));
         }
+    }
+
+    private static SegmentFrontier createFrontier(Collection<SegmentState> states) {
+        return new SegmentFrontier(
+                KeyRange.ALL,
+                states.stream().map(state -> state.position().segment()).toList());
     }
 
     private void putSegment(SegmentState segment) {

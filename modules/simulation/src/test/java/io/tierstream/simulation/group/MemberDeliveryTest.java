@@ -1,0 +1,90 @@
+package io.tierstream.simulation.group;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tierstream.client.Event;
+import io.tierstream.client.GroupOptions;
+import io.tierstream.client.GroupStart;
+import io.tierstream.client.ReaderOptions;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.TierstreamException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a member delivers and commits around a reset or a failure. */
+class MemberDeliveryTest extends GroupFixture {
+    private static final Duration SECOND = Duration.ofSeconds(1);
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void commitsTheDeliveryThatReturnedTheEvent(boolean commitsRedelivery) {
+        createStream(List.of());
+        storeKeys(List.of("a", "a"));
+        var member = new Member(GroupOptions.DEFAULT.withManualCommit(true));
+        List<Event> first = member.pollOnce();
+        awaitResult(groups.resetGroup(STREAM, GROUP, GroupStart.Boundary.START));
+        List<Event> second = member.pollOnce();
+
+        awaitResult(member.member.commit((commitsRedelivery ? second : first).getLast()));
+        awaitResult(member.member.commit(first.getFirst()));
+        awaitResult(member.member.commitAndClose());
+
+        assertThat(readToEnd()).hasSize(commitsRedelivery ? 0 : 2);
+    }
+
+    @Test
+    void failsTheFinalCommitOfATerminatedMember() {
+        createStream(List.of());
+        storeKeys(List.of("a"));
+        var member = new Member(GroupOptions.DEFAULT);
+        member.pollOnce();
+
+        member.member.terminate(new TierstreamException(ErrorCode.CLOSED, "the client is closed"));
+
+        assertThatThrownBy(() -> awaitResult(member.member.commitAndClose())).hasMessageContaining("client is closed");
+    }
+
+    @Test
+    void deliversAndCommitsTheEventsBeforeAMissingChunk() {
+        createStream(List.of());
+        storeKeys(List.of("a", "a", "a"));
+        awaitResult(admin.flushStream(STREAM));
+        List<String> earlierKeys = cluster.getObjectStore().getKeys();
+        storeKeys(List.of("a"));
+        awaitResult(admin.flushStream(STREAM));
+        cluster.getObjectStore().removeObjects(key -> key.contains(".parquet") && !earlierKeys.contains(key));
+        var member = new Member(GroupOptions.DEFAULT.withMaxPollEventCount(1));
+        world.runFor(Duration.ofSeconds(20));
+
+        member.pollContinuously();
+        world.runUntil(() -> member.failure != null, TIMEOUT);
+        awaitResult(member.member.close());
+
+        assertThat(member.failure.getCode()).isEqualTo(ErrorCode.OBJECT_NOT_FOUND);
+        assertThat(delivered).containsExactly("a=1", "a=2", "a=3");
+        assertThat(describeGroup().lagEventCount()).isEqualTo(1);
+    }
+
+    @Test
+    void pacesFromTheNewPositionAfterEachReset() {
+        createStream(List.of("b"));
+        storeKeys(List.of("a"));
+        world.runFor(Duration.ofSeconds(100));
+        storeKeys(List.of("b"));
+        new Member(GroupOptions.DEFAULT.withSelection(ReaderOptions.DEFAULT.withSpeed(1))).pollContinuously();
+        world.runFor(SECOND);
+
+        awaitResult(groups.resetGroup(STREAM, GROUP, GroupStart.Boundary.TAIL));
+        storeKeys(List.of("a"));
+        world.runFor(SECOND);
+        assertThat(delivered).containsExactly("a=1", "a=2");
+
+        awaitResult(groups.resetGroup(STREAM, GROUP, GroupStart.Boundary.START));
+        world.runFor(Duration.ofSeconds(50));
+        assertThat(delivered).containsExactly("a=1", "a=2", "a=1");
+    }
+}
