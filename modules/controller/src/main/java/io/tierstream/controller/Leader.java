@@ -152,6 +152,8 @@ final class Leader {
             case ConfigureStream(
                     long requestToken,
                     String name,
+                    long streamId,
+                    long configVersion,
                     Long target,
                     Long retentionMillis,
                     Priority priority,
@@ -162,7 +164,14 @@ final class Leader {
                         new Command.ApplyOnce(
                                 requestToken,
                                 new Command.ChangeStreamConfig(
-                                        name, target, retentionMillis, priority, retentionBytes, quota)),
+                                        name,
+                                        target,
+                                        retentionMillis,
+                                        priority,
+                                        retentionBytes,
+                                        quota,
+                                        streamId,
+                                        configVersion)),
                         result -> {
                             if (result instanceof Layout layout
                                     && (retentionMillis != null || retentionBytes != null)) {
@@ -283,13 +292,8 @@ final class Leader {
     }
 
     private void truncateStream(TruncateStream request, Consumer<Message> reply) {
-        StreamState stream = state.getStreams().getStream(request.name());
         long streamId = request.streamId();
-        if (stream.getInfo().streamId() != streamId) {
-            throw new TierstreamException(
-                    ErrorCode.STREAM_NOT_FOUND,
-                    "stream name='%s' with streamId=%d has been deleted".formatted(request.name(), streamId));
-        }
+        StreamState stream = state.getStreams().getStream(request.name(), streamId);
         retention.truncateStream(
                 stream,
                 request.beforeMicros(),

@@ -76,7 +76,7 @@ final class StreamRequests {
 
     /** Starts or continues a manual scale. The caller has confirmed that the state is current. */
     void scaleStream(ScaleStream request, Consumer<Message> reply) {
-        StreamState stream = catalog.getStream(request.name());
+        StreamState stream = catalog.getStream(request.name(), request.streamId());
         Runnable continuation = () -> scaleStream(request, reply);
         ScaleRecord record = stream.findScaleRecord(request.requestToken());
         if (record != null && catalog.isComplete(record)) {
@@ -84,7 +84,7 @@ final class StreamRequests {
             return;
         }
         Message outcome = record == null ? requests.findOutcome(request.requestToken()) : null;
-        if (outcome != null) { // It was refused, scaled an earlier stream of this name, or is older than the records.
+        if (outcome != null) { // It was refused, or is older than the records.
             reply.accept(outcome instanceof Success ? stream.getLayout(false) : outcome);
             return;
         }

@@ -4,7 +4,6 @@ import static io.tierstream.controller.TestCluster.toKeys;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.protocol.message.ControllerMessage.ChangeVoters;
-import io.tierstream.protocol.message.ControllerMessage.ConfigureStream;
 import io.tierstream.protocol.message.ControllerMessage.CreateStream;
 import io.tierstream.protocol.message.ControllerMessage.DeclareNodeLost;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
@@ -21,6 +20,7 @@ import io.tierstream.protocol.message.SecurityMessage.RevokeToken;
 import io.tierstream.protocol.message.SecurityMessage.Tokens;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ClusterView.NodeState;
+import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Permission;
 import io.tierstream.protocol.model.StreamConfig;
 import java.time.Duration;
@@ -34,14 +34,41 @@ class DelayedRepeatTest {
     @Test
     void keepsALaterRetentionAcrossAChangeOfLeader() {
         cluster.createStream("fleet");
-        var shorten = new ConfigureStream(11, "fleet", null, 1000L, null, null, null);
+        var shorten = cluster.createRetentionRequest("fleet", 1000);
         cluster.callController(shorten);
-        cluster.callController(new ConfigureStream(12, "fleet", null, 9000L, null, null, null));
+        cluster.callController(cluster.createRetentionRequest("fleet", 9000));
         cluster.getLeader().process.kill();
 
         assertThat(cluster.callController(shorten)).isInstanceOf(Layout.class);
         assertThat(cluster.getLayout("fleet").stream().config().retentionMillis())
                 .isEqualTo(9000);
+    }
+
+    @Test
+    void refusesAFirstAttemptAfterALaterUpdateThatChangedNothing() {
+        cluster.createStream("fleet");
+        var shorten = cluster.createRetentionRequest("fleet", 1000);
+        cluster.callController(cluster.createRetentionRequest("fleet", 0));
+
+        assertThat(cluster.callController(shorten))
+                .isInstanceOfSatisfying(
+                        Failure.class, failure -> assertThat(failure.code()).isEqualTo(ErrorCode.FENCED));
+        assertThat(cluster.getLayout("fleet").stream().config().retentionMillis())
+                .isZero();
+    }
+
+    @Test
+    void refusesAFirstAttemptForAnEarlierStreamOfTheSameName() {
+        cluster.createStream("fleet");
+        List<Message> requests = List.of(
+                cluster.createScaleRequest("fleet", toKeys("m"), List.of()),
+                cluster.createRetentionRequest("fleet", 1000));
+        deleteStream();
+        Layout recreated = cluster.createStream("fleet");
+
+        requests.forEach(cluster::callController);
+
+        assertThat(cluster.getLayout("fleet")).isEqualTo(recreated);
     }
 
     @Test
@@ -60,7 +87,7 @@ class DelayedRepeatTest {
         cluster.createStream("fleet");
         List<Message> requests = List.of(
                 cluster.createScaleRequest("fleet", toKeys("m"), List.of()),
-                new ConfigureStream(11, "fleet", null, 1000L, null, null, null));
+                cluster.createRetentionRequest("fleet", 1000));
         requests.forEach(cluster::callController);
         deleteStream();
         Layout recreated = cluster.createStream("fleet");

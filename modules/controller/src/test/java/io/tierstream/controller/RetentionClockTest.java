@@ -3,7 +3,6 @@ package io.tierstream.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.protocol.message.ClockMessage.ConfirmClocks;
-import io.tierstream.protocol.message.ControllerMessage.ConfigureStream;
 import io.tierstream.protocol.message.ControllerMessage.SetNodeDraining;
 import io.tierstream.protocol.runtime.EventLoop;
 import java.time.Duration;
@@ -23,7 +22,7 @@ class RetentionClockTest {
     @BeforeEach
     void createStreamWithRetention() {
         cluster.createStream("fleet");
-        cluster.callController(new ConfigureStream(cluster.createToken(), "fleet", null, 5000L, null, null, null));
+        cluster.callController(cluster.createRetentionRequest("fleet", 5000));
     }
 
     @Test

@@ -1,6 +1,7 @@
 package io.tierstream.controller;
 
 import io.tierstream.controller.config.ControllerConfig;
+import io.tierstream.protocol.message.ControllerMessage.ConfigureStream;
 import io.tierstream.protocol.message.ControllerMessage.CreateStream;
 import io.tierstream.protocol.message.ControllerMessage.GetCurrentLayout;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
@@ -12,6 +13,7 @@ import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ClusterView.Member;
 import io.tierstream.protocol.model.ClusterView.NodeState;
 import io.tierstream.protocol.model.StreamConfig;
+import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.rpc.ControllerClient;
 import io.tierstream.protocol.rpc.RequestChannel;
 import io.tierstream.protocol.runtime.ConsensusLog;
@@ -22,6 +24,7 @@ import io.tierstream.testkit.SimulatedWorld;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -41,6 +44,7 @@ final class TestCluster {
     final Map<Integer, TestNode> nodes = new TreeMap<>();
     final EventLoop clientLoop;
     private final ControllerClient client;
+    private final Map<String, Long> streamIdsByName = new HashMap<>();
 
     /** Of the nodes that start from now on. */
     int containerCapacity = TestNode.CONTAINER_CAPACITY;
@@ -152,7 +156,12 @@ final class TestCluster {
 
     CompletableFuture<Message> sendRequest(Message request) {
         var result = new CompletableFuture<Message>();
-        client.sendRequest(request, ControllerClient.NO_TIMEOUT, result::complete);
+        client.sendRequest(request, ControllerClient.NO_TIMEOUT, response -> {
+            if (request instanceof CreateStream && response instanceof Layout layout) {
+                streamIdsByName.put(layout.stream().name(), layout.stream().streamId());
+            }
+            result.complete(response);
+        });
         return result;
     }
 
@@ -184,7 +193,22 @@ final class TestCluster {
     }
 
     ScaleStream createScaleRequest(String name, List<Bytes> splits, List<Bytes> merges) {
-        return new ScaleStream(world.getRandom().nextLong(), name, splits, merges);
+        return new ScaleStream(world.getRandom().nextLong(), name, streamIdsByName.get(name), splits, merges);
+    }
+
+    /** Creates an update of the retention that is conditional on the present settings. */
+    ConfigureStream createRetentionRequest(String name, long retentionMillis) {
+        StreamInfo stream = getLayout(name).stream();
+        return new ConfigureStream(
+                createToken(),
+                name,
+                stream.streamId(),
+                stream.configVersion(),
+                null,
+                retentionMillis,
+                null,
+                null,
+                null);
     }
 
     Layout getLayout(String name) {

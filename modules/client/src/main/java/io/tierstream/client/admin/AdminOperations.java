@@ -101,6 +101,8 @@ public final class AdminOperations {
         var request = new ConfigureStream(
                 createToken(),
                 stream.name(),
+                stream.streamId(),
+                stream.configVersion(),
                 update.segmentTargetBytesPerSecond(),
                 update.retentionMillis(),
                 update.priority(),
@@ -176,7 +178,11 @@ public final class AdminOperations {
         return getLayoutForChange(name).thenCompose(layout -> {
             Routing routing = layout.stream().config().routing();
             var request = new ScaleStream(
-                    createToken(), name, convertKeys(routing, splitKeys), convertKeys(routing, mergeKeys));
+                    createToken(),
+                    name,
+                    layout.stream().streamId(),
+                    convertKeys(routing, splitKeys),
+                    convertKeys(routing, mergeKeys));
             return cluster.callController(request, Layout.class);
         });
     }
@@ -194,7 +200,8 @@ public final class AdminOperations {
             }
             List<Bytes> starts = partitions.stream().map(Partitions::getStart).toList();
             return cluster.callController(
-                    new ScaleStream(createToken(), name, List.of(), List.of(), starts), Layout.class);
+                    new ScaleStream(createToken(), name, layout.stream().streamId(), List.of(), List.of(), starts),
+                    Layout.class);
         });
     }
 

@@ -3,6 +3,7 @@ package io.tierstream.client.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.client.StreamDescription;
+import io.tierstream.client.StreamUpdate;
 import io.tierstream.client.fake.ClientFixture;
 import io.tierstream.client.fake.FakeCluster;
 import io.tierstream.client.fake.FakeSegment;
@@ -11,6 +12,7 @@ import io.tierstream.protocol.message.ControllerMessage.ListStreams;
 import io.tierstream.protocol.message.ControllerMessage.ScaleStream;
 import io.tierstream.protocol.message.ControllerMessage.Streams;
 import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.Message.Success;
 import io.tierstream.protocol.message.RestoreMessage.SegmentIds;
 import io.tierstream.protocol.message.SegmentMessage.AwaitTiered;
@@ -23,6 +25,7 @@ import io.tierstream.protocol.message.SegmentMessage.ListChunks;
 import io.tierstream.protocol.message.SegmentMessage.SegmentList;
 import io.tierstream.protocol.message.SegmentMessage.StreamTotals;
 import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.Routing;
 import io.tierstream.protocol.model.StreamConfig;
@@ -68,6 +71,19 @@ class AdminOperationsTest {
                         ScaleStream.class,
                         request -> assertThat(request.splitBoundaries())
                                 .containsExactly(Routing.HASHED.getRoutingBytes(key.getArray())));
+    }
+
+    @Test
+    void repeatsAnUpdateThatAConcurrentOneHasFenced() {
+        cluster.createStream();
+        Layout layout = fixture.awaitResult(admin.getLayout(FakeCluster.STREAM_NAME));
+        var results = List.<Message>of(new Failure(ErrorCode.FENCED, "another configVersion"), layout)
+                .iterator();
+        cluster.controllerScript = request -> results.next();
+
+        assertThat(fixture.awaitResult(
+                        admin.updateStream(FakeCluster.STREAM_NAME, new StreamUpdate(5L, null, null, null, null))))
+                .isEqualTo(layout);
     }
 
     @Test

@@ -65,7 +65,11 @@ public sealed interface Command {
     /** A segment that extends from {@code start} to the start of the next one. */
     record NewSegment(Bytes start, int containerId) {}
 
-    /** Changes the settings that are not null. */
+    /**
+     * Changes the settings that are not null.
+     *
+     * @param streamId with {@code configVersion}, the settings that must still be current; 0 before format version 3
+     */
     @TypeId(7)
     record ChangeStreamConfig(
             String name,
@@ -73,7 +77,9 @@ public sealed interface Command {
             @Nullable Long retentionMillis,
             @Nullable Priority priority,
             @Nullable Long retentionBytes,
-            @Nullable Long quotaBytesPerSecond)
+            @Nullable Long quotaBytesPerSecond,
+            @Since(3) long streamId,
+            @Since(3) long configVersion)
             implements Command {}
 
     /**

@@ -86,6 +86,17 @@ public final class StreamCatalog {
         return requireStream(streamsByName.get(name), "name='" + name + "'");
     }
 
+    /** Also throws {@code STREAM_NOT_FOUND} if {@code name} belongs to a stream with another id. */
+    public StreamState getStream(String name, long streamId) {
+        StreamState stream = getStream(name);
+        if (stream.getInfo().streamId() != streamId) {
+            throw new TierstreamException(
+                    ErrorCode.STREAM_NOT_FOUND,
+                    "stream name='%s' with streamId=%d has been deleted".formatted(name, streamId));
+        }
+        return stream;
+    }
+
     public StreamState getStream(long streamId) {
         StreamState stream = streamsById.get(streamId);
         return stream != null ? stream : requireStream(null, "streamId=" + streamId);
@@ -234,8 +245,15 @@ public final class StreamCatalog {
     }
 
     Layout changeConfig(ChangeStreamConfig command) {
-        StreamState stream = getStream(command.name());
+        boolean conditional = command.streamId() != 0;
+        StreamState stream = conditional ? getStream(command.name(), command.streamId()) : getStream(command.name());
         StreamInfo info = stream.getInfo();
+        if (conditional && command.configVersion() != info.configVersion()) {
+            throw new TierstreamException(
+                    ErrorCode.FENCED,
+                    "stream name='%s' has configVersion=%d, expected %d"
+                            .formatted(info.name(), info.configVersion(), command.configVersion()));
+        }
         long target = Objects.requireNonNullElse(
                 command.segmentTargetBytesPerSecond(), info.config().segmentTargetBytesPerSecond());
         long retentionMillis = Objects.requireNonNullElse(
@@ -259,7 +277,7 @@ public final class StreamCatalog {
                 info.config().partitionCount(),
                 retentionBytes,
                 quota);
-        if (!config.equals(info.config())) {
+        if (conditional || !config.equals(info.config())) { // An update that changes nothing still fences earlier ones.
             stream.setInfo(
                     new StreamInfo(info.streamId(), info.name(), config, info.configVersion() + 1, info.nonce()));
             startConfigDelivery(stream);

@@ -197,7 +197,7 @@ class MetadataStateTest {
             case 3 ->
                 new Command.AddStream(
                         random.nextInt(2), name, StreamConfig.DEFAULT, drawSuccessors(Bytes.EMPTY, random), 1);
-            case 4 -> new Command.ChangeStreamConfig(name, random.nextLong(3), null, Priority.HIGH, null, null);
+            case 4 -> new Command.ChangeStreamConfig(name, random.nextLong(3), null, Priority.HIGH, null, null, 0, 0);
             default -> new Command.IncrementSessionEpoch();
         };
     }

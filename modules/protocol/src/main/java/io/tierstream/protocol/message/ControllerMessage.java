@@ -168,11 +168,18 @@ public sealed interface ControllerMessage extends Message {
     record CreateStream(long requestToken, String name, StreamConfig config, List<Bytes> boundaries)
             implements ControllerMessage {}
 
-    /** Changes the settings that are not null. The result is {@link Layout}; for a retention, once the containers have it. */
+    /**
+     * Changes the settings that are not null. The result is {@link Layout}; for a retention, once the containers have it.
+     *
+     * @param configVersion the result is {@code FENCED} unless the stream still has it, so that a delayed first attempt cannot
+     *     undo a later update
+     */
     @TypeId(111)
     record ConfigureStream(
             long requestToken,
             String name,
+            long streamId,
+            long configVersion,
             @Nullable Long segmentTargetBytesPerSecond,
             @Nullable Long retentionMillis,
             @Nullable Priority priority,
@@ -232,18 +239,25 @@ public sealed interface ControllerMessage extends Message {
      * the request is a repeat.
      *
      * @param requestToken a random value that identifies repeats of this request
+     * @param streamId keeps a delayed attempt from scaling a later stream of the same name
      * @param movedBoundaries the starts of segments to replace by successors of the same range, on another store if one is up
      */
     @TypeId(116)
     record ScaleStream(
             long requestToken,
             String name,
+            long streamId,
             List<Bytes> splitBoundaries,
             List<Bytes> mergeBoundaries,
             List<Bytes> movedBoundaries)
             implements ControllerMessage {
-        public ScaleStream(long requestToken, String name, List<Bytes> splitBoundaries, List<Bytes> mergeBoundaries) {
-            this(requestToken, name, splitBoundaries, mergeBoundaries, List.of());
+        public ScaleStream(
+                long requestToken,
+                String name,
+                long streamId,
+                List<Bytes> splitBoundaries,
+                List<Bytes> mergeBoundaries) {
+            this(requestToken, name, streamId, splitBoundaries, mergeBoundaries, List.of());
         }
     }
 

@@ -112,7 +112,12 @@ final class AdminActor implements Actor {
                         .filter(boundary -> !boundaries.contains(boundary))
                         .sorted()
                         .toList();
-        var request = new ScaleStream(choices.getRandom().nextLong(), stream.name, splitBoundaries, mergeBoundaries);
+        var request = new ScaleStream(
+                choices.getRandom().nextLong(),
+                stream.name,
+                layout.stream().streamId(),
+                splitBoundaries,
+                mergeBoundaries);
         return client.cluster().callController(request, Layout.class);
     }
 
