@@ -27,6 +27,7 @@ end of a data file does not reach them. A directory of an earlier release has no
 `RecoveryTest.waitsWhenOneCopyOfTheLastEntryIsWipedAndTheOtherIsCorrupt` fail without the fix.
 `RecoveryTest.recoversUnattendedWhenAPowerLossTearsAWriteOnEveryReplica` guards against the first option.
 
-**Cost.** A commit waits for two synced writes instead of one. A small one took [about 0.15 ms](../journal-disk-io.md) on the measured disk. A partial
-batch waits for the preceding mark, so a busy disk gets larger batches instead of more writes. The file takes 4 KiB for each data file.
+**Cost.** A commit waits for two synced writes instead of one. In three alternating runs of `bench ingest --rate 100000 --warmup 10s --duration 12s`
+on an idle machine with 32 cores, append p50 rose from 5.9-6.1 ms to 7.0-7.1 ms, and p99 from 9.4-10.4 ms to 11.1-11.3 ms. Server CPU did not change. The
+highest rate was not measured. A partial batch waits for the preceding mark, so a busy disk gets larger batches instead of more writes. The file takes 4 KiB for each data file.
 If the mark is destroyed as well as the batch, within 500 ms of the acknowledgement, the replica is like one on an old copy of its disk.
