@@ -214,6 +214,7 @@ class HttpIT {
                         Route.GET_ICEBERG_TABLE,
                         Route.CHECK_ICEBERG_TABLE,
                         Route.READ_EVENTS,
+                        Route.READ_FROM_CUT,
                         Route.DESCRIBE_STREAM,
                         Route.LIST_FILES,
                         Route.LIST_SEGMENTS,
@@ -411,6 +412,11 @@ class HttpIT {
             String body = switch (route) {
                 case SCALE_STREAM -> "{\"split_at\":[\"m\"]}";
                 case TRUNCATE_STREAM -> "{\"before\":\"now\"}";
+                case READ_FROM_CUT ->
+                    http.fetchText("GET /v1/streams/private/events?cuts", "")
+                            .lines()
+                            .toList()
+                            .getLast();
                 case RESET_GROUP -> "{\"from\":\"start\"}";
                 default -> Set.of("GET", "HEAD").contains(route.getMethod()) ? "" : "{}";
             };

@@ -17,6 +17,7 @@ import io.tierstream.protocol.model.ProblemCode;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.simulation.cluster.SimulatedNode;
+import io.tierstream.testkit.ExpectedFailure;
 import io.tierstream.testkit.SimulatedProcess;
 import java.time.Duration;
 import java.time.Instant;
@@ -160,6 +161,17 @@ class ClockFaultTest {
 
         assertThat(script.readEvents()).hasSize(32 * KEYS.size());
         assertThat(listProblemCodes()).isEmpty();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "most-clocks-wrong-at-restart", message = "Expecting actual:\\s+1[78]\\d{9}L")
+    void ignoresMostClocksAfterARestartOfTheWholeCluster() {
+        appendForSeconds(2);
+        restartNodes(nodes.subList(0, 2), CLOCK_ERROR);
+        restartNodes(nodes.subList(2, 3), Duration.ZERO);
+        appendForSeconds(15);
+
+        assertAllEventsHaveCorrectTimes();
     }
 
     @Test
