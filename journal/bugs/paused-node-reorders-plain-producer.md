@@ -7,7 +7,11 @@
 **Cause.** The resumed node read the request from the closed socket, and ran it as it does for `acks=0`.
 
 **Fix.** `ProduceRequests.checkProducer` applies the [guard](abandoned-admin-request.md) to a request that expects an answer and has no sequences,
-and closes its connection. A batch that had already reached a writer when the node paused can still be stored late; only idempotence orders that one.
+and closes its connection.
+
+**Still open.** A batch that had already reached its `PartitionWriter` when the node paused is sent, or sent again, when it resumes. The writer's
+session is shared by all producers of the loop, so dropping one batch must not leave a gap in its sequences. That was not attempted. The expected failure
+`AbandonedKafkaRequestTest.doesNotAppendARecordThatHadReachedItsWriterBeforeAPauseAfterLaterOnes` shows it.
 
 **Test.** `AbandonedKafkaRequestTest.appendsARecordThatWaitedThroughAPauseOnlyIfItsProducerExpectsNoAnswer`.
 

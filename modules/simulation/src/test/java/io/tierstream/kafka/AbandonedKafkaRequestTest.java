@@ -11,6 +11,7 @@ import io.tierstream.client.partition.TableHandle;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.security.EdgeSecurity;
 import io.tierstream.simulation.cluster.SimulatedNode;
+import io.tierstream.testkit.ExpectedFailure;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
@@ -108,12 +109,7 @@ class AbandonedKafkaRequestTest {
     @ParameterizedTest
     @ValueSource(shorts = {-1, 0, 1})
     void appendsARecordThatWaitedThroughAPauseOnlyIfItsProducerExpectsNoAnswer(short acks) {
-        var records = MemoryRecords.withRecords(Compression.NONE, new SimpleRecord("7".getBytes(UTF_8)));
-        var request = new ProduceRequestData().setAcks(acks);
-        request.topicData()
-                .add(new TopicProduceData()
-                        .setName(TOPIC)
-                        .setPartitionData(List.of(new PartitionProduceData().setRecords(records))));
+        ProduceRequestData request = createProduce(acks, 7);
         listeners.processes.getFirst().pause();
         listeners.world.runFor(Duration.ofSeconds(3));
         listeners.processes.getFirst().resume();
@@ -175,6 +171,34 @@ class AbandonedKafkaRequestTest {
 
         assertThat(listeners.readValues()).isEmpty();
         channel.finishAndReleaseAll();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "paused-node-reorders-plain-producer", message = "the last value of the partition")
+    void doesNotAppendARecordThatHadReachedItsWriterBeforeAPauseAfterLaterOnes() {
+        assertThat(exchangeRequest(createProduce((short) -1, 1))).containsExactly(Errors.NONE);
+        EmbeddedChannel channel = sendRequest(createProduce((short) -1, 2));
+        listeners.processes.getFirst().pause();
+        channel.finishAndReleaseAll();
+        listeners.world.runFor(Duration.ofSeconds(3));
+        listeners.awaitResult(listeners.sendBatch(1, 0, 0, List.of(2, 3)));
+        listeners.processes.getFirst().resume();
+        listeners.world.runFor(Duration.ofSeconds(2));
+
+        assertThat(listeners.readValues().getLast())
+                .as("the last value of the partition")
+                .isEqualTo(3);
+    }
+
+    private static ProduceRequestData createProduce(short acks, int value) {
+        var records = MemoryRecords.withRecords(
+                Compression.NONE, new SimpleRecord(String.valueOf(value).getBytes(UTF_8)));
+        var request = new ProduceRequestData().setAcks(acks);
+        request.topicData()
+                .add(new TopicProduceData()
+                        .setName(TOPIC)
+                        .setPartitionData(List.of(new PartitionProduceData().setRecords(records))));
+        return request;
     }
 
     private List<Object> describeState() {
