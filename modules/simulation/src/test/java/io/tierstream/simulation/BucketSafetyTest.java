@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -256,53 +257,27 @@ class BucketSafetyTest {
     @Test
     void clusterKeepsTheManifestsOfAnOldCopyOfItsBucket() {
         RestoreScenario scenario = createHistory(1);
-        SimulatedObjectStore bucket = scenario.getCluster().getObjectStore();
         scenario.world.runFor(Duration.ofSeconds(10));
-        Map<String, List<Long>> expected = readHistory(scenario);
-        String clusterId = scenario.fetchClusterId();
-        var backup = new SimulatedObjectStore(scenario.world);
-        backup.copyObjects(bucket);
-        extendHistory(scenario);
-        scenario.world.runFor(Duration.ofSeconds(10));
-        scenario.stopCluster();
-
-        bucket.removeObjects(_ -> true);
-        bucket.copyObjects(backup);
-        scenario.startCluster(scenario.getCluster());
-        scenario.world.runFor(OBSERVATION_TIME);
-
-        assertThat(bucket.getKeys())
-                .containsAll(backup.getKeys().stream()
-                        .filter(key -> key.startsWith("data/"))
-                        .toList());
-        assertThat(describeProblems(scenario)).contains("BUCKET_INCOMPLETE");
-        restoreHistory(scenario, clusterId, expected);
+        checkOldCopyIsKept(scenario, replaceBucket -> {
+            scenario.world.runFor(Duration.ofSeconds(10));
+            scenario.stopCluster();
+            replaceBucket.run();
+            scenario.startCluster(scenario.getCluster());
+            scenario.world.runFor(OBSERVATION_TIME);
+        });
     }
 
     @Test
     void runningClusterKeepsTheHistoryOfAnOldCopyOfItsBucket() {
         RestoreScenario scenario = createHistory(1);
-        SimulatedObjectStore bucket = scenario.getCluster().getObjectStore();
-        Map<String, List<Long>> expected = readHistory(scenario);
-        String clusterId = scenario.fetchClusterId();
-        var backup = new SimulatedObjectStore(scenario.world);
-        backup.copyObjects(bucket);
-        extendHistory(scenario);
-        scenario.world.runFor(OBSERVATION_TIME);
-
-        bucket.removeObjects(_ -> true);
-        bucket.copyObjects(backup);
-        for (int count = 0; count < 30; count++) {
-            scenario.appendEvents(STREAM_NAME);
-            scenario.world.runFor(Duration.ofSeconds(3));
-        }
-
-        assertThat(bucket.getKeys())
-                .containsAll(backup.getKeys().stream()
-                        .filter(key -> key.startsWith("data/"))
-                        .toList());
-        assertThat(describeProblems(scenario)).contains("BUCKET_INCOMPLETE");
-        restoreHistory(scenario, clusterId, expected);
+        checkOldCopyIsKept(scenario, replaceBucket -> {
+            scenario.world.runFor(OBSERVATION_TIME);
+            replaceBucket.run();
+            for (int count = 0; count < 30; count++) {
+                scenario.appendEvents(STREAM_NAME);
+                scenario.world.runFor(Duration.ofSeconds(3));
+            }
+        });
     }
 
     @Test
@@ -419,6 +394,28 @@ class BucketSafetyTest {
         scenario.world.runFor(Duration.ofSeconds(20));
 
         assertThat(refusals).isNotEmpty().allMatch(message -> message.contains("If-None-Match"));
+    }
+
+    /** Copies the bucket and extends the history. {@code fault} gets the action that replaces the bucket by the copy. */
+    private static void checkOldCopyIsKept(RestoreScenario scenario, Consumer<Runnable> fault) {
+        SimulatedObjectStore bucket = scenario.getCluster().getObjectStore();
+        Map<String, List<Long>> expected = readHistory(scenario);
+        String clusterId = scenario.fetchClusterId();
+        var backup = new SimulatedObjectStore(scenario.world);
+        backup.copyObjects(bucket);
+        extendHistory(scenario);
+
+        fault.accept(() -> {
+            bucket.removeObjects(_ -> true);
+            bucket.copyObjects(backup);
+        });
+
+        assertThat(bucket.getKeys())
+                .containsAll(backup.getKeys().stream()
+                        .filter(key -> key.startsWith("data/"))
+                        .toList());
+        assertThat(describeProblems(scenario)).contains("BUCKET_INCOMPLETE");
+        restoreHistory(scenario, clusterId, expected);
     }
 
     private static RestoreScenario createHistory(long seed) {
