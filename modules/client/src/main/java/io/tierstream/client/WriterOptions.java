@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param callerSequences whether events are appended with {@code appendWithSequence}, which needs a {@code writerId}
  * @param bufferBytes the limit on unacknowledged events. An empty buffer admits one event of any valid size.
  * @param bufferTimeout how long an append waits for buffer space before it fails with {@code THROTTLED}
- * @param deliveryTimeout how long an event may stay unacknowledged before the writer fails with {@code TIMEOUT}
+ * @param deliveryTimeout how long a segment's pending events may make no progress before the writer fails with {@code TIMEOUT}.
+ *     Waiting for a quota, or for earlier events to cross a slow link, is progress.
  * @param dedicatedConnections whether the writer opens its own connections. By default the writers of one client thread
  *     share connections and requests, which costs the servers less.
  */

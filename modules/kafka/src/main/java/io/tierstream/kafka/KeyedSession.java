@@ -46,6 +46,7 @@ final class KeyedSession {
 
     /** {@code progress} is null for the producers without idempotence. */
     KeyedSession(StreamWriter writer, @Nullable ProducerProgress progress) {
+        writer.makeDeliveryTimeoutAbsolute(); // A producer repeats a request after its own timeout, however far it got.
         this.writer = writer;
         this.progress = progress;
         this.nextSequence = progress == null ? 0 : progress.getStoredEndSequence();

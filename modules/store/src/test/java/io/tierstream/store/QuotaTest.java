@@ -3,6 +3,7 @@ package io.tierstream.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.protocol.event.EventRecord;
+import io.tierstream.protocol.message.AppendMessage.BatchPaced;
 import io.tierstream.protocol.message.PartitionMessage;
 import io.tierstream.protocol.message.PartitionMessage.AppendToPartitions;
 import io.tierstream.protocol.message.PartitionMessage.PartitionBatch;
@@ -24,6 +25,37 @@ import org.junit.jupiter.api.Test;
 class QuotaTest extends StoreFixture {
     private static final SegmentInfo SEGMENT = new SegmentInfo(9, KeyRange.ALL, 0);
     private static final StreamConfig LIMITED = StreamConfig.DEFAULT.withQuota(10_000);
+
+    @Test
+    void chargesNoQuotaForDuplicates() {
+        createSegments(new StreamInfo(2, "limited", LIMITED, 0), true, SEGMENT);
+        String[] events =
+                IntStream.range(0, 150).mapToObj(sequence -> "a:" + sequence).toArray(String[]::new);
+        assertThat(connect().openWriter(new WriterSession("import", 1, true)).append(SEGMENT.segmentId(), events))
+                .isNull();
+        world.runFor(Duration.ofSeconds(4));
+        TestConnection repeat = connect().openWriter(new WriterSession("import", 2, true));
+
+        assertThat(repeat.append(SEGMENT.segmentId(), events)).isNull();
+        assertThat(repeat.append(SEGMENT.segmentId(), "a:150")).isNull();
+        assertThat(repeat.append(SEGMENT.segmentId(), events)).isNull();
+        assertThat(repeat.append(SEGMENT.segmentId(), "a:151")).isNull();
+    }
+
+    @Test
+    void reportsAQuotaRefusalAsPacing() {
+        createSegments(new StreamInfo(2, "limited", LIMITED, 0), true, SEGMENT);
+        TestConnection writer = connect().openWriter(SESSION);
+        writer.append(
+                SEGMENT.segmentId(),
+                IntStream.range(0, 150).mapToObj(sequence -> "a:" + sequence).toArray(String[]::new));
+
+        assertThat(writer.append(SEGMENT.segmentId(), "a:150")).isEqualTo(ErrorCode.THROTTLED);
+
+        assertThat(writer.received.getMessages(BatchPaced.class))
+                .extracting(BatchPaced::batchNumber)
+                .containsExactly(0L, 1L);
+    }
 
     @Test
     void refusesNativeBatchesUntilTheRateHasCoveredTheEarlierOnes() {

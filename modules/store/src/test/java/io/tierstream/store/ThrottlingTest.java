@@ -12,6 +12,7 @@ import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.StreamInfo;
+import io.tierstream.protocol.model.WriterSession;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -22,6 +23,24 @@ class ThrottlingTest extends StoreFixture {
     private static final String[] LARGE_BATCH = IntStream.rangeClosed(1, 100)
             .mapToObj(sequence -> "a".repeat(1000) + ":" + sequence)
             .toArray(String[]::new);
+
+    @Test
+    void admitsAnOversizedBatchBesideSteadyAppendsOnceTheEarlierWindowsAreTiered() {
+        TestConnection steady = connect().openWriter(new WriterSession("steady", 1, false));
+        TestConnection writer = connect().openWriter(SESSION);
+        journal.capacityBytes = 1_000_000;
+        journal.freeBytes = 600_000;
+        assertThat(steady.append(ROOT, "b:1")).isNull();
+        for (int attempt = 0; attempt < 3; attempt++) {
+            assertThat(writer.append(ROOT, LARGE_BATCH)).isEqualTo(ErrorCode.THROTTLED);
+        }
+
+        flushStream();
+        assertThat(steady.append(ROOT, "b:2")).isNull();
+
+        assertThat(writer.append(ROOT, LARGE_BATCH)).isEqualTo(ErrorCode.THROTTLED);
+        assertThat(writer.append(ROOT, LARGE_BATCH)).isNull();
+    }
 
     @Test
     void reportsAFullLoopWhileItHoldsBackASurgeForLackOfCpu() {

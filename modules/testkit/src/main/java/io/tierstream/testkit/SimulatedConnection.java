@@ -31,6 +31,7 @@ final class SimulatedConnection implements Connection {
     private final Queue<Frame> receivedFrames = new ArrayDeque<>();
     private @Nullable SimulatedConnection peer; // Null until the OPEN frame is accepted.
     private @Nullable ConnectionHandler handler; // Null until the acceptor has run.
+    private long transferProgress;
     private boolean readPaused;
     private boolean readScheduled;
     private boolean closed;
@@ -86,6 +87,17 @@ final class SimulatedConnection implements Connection {
     @Override
     public long getQueuedBytes() {
         return closed ? 0 : output.getQueuedBytes();
+    }
+
+    /** Frames arrive whole, so the count is the latest time at which a call found one in transfer. */
+    @Override
+    public long getTransferProgress() {
+        if (peer != null
+                && peer.getProcess().isRunning()
+                && (peer.output.isTransferring() || (output.isTransferring() && !peer.readPaused))) {
+            transferProgress = world.getNanos();
+        }
+        return transferProgress;
     }
 
     @Override

@@ -47,6 +47,7 @@ final class SimulatedPipe {
     private final Deque<Transmission> frames = new ArrayDeque<>();
     private long unreadBytes;
     private long stalledUntilNanos;
+    private long transferEndNanos;
     private boolean transmissionPending;
     private boolean firstFrameTransferred;
     private boolean shutDown;
@@ -108,6 +109,15 @@ final class SimulatedPipe {
         unreadBytes -= byteCount;
     }
 
+    /** Returns whether a frame is crossing a link with a bandwidth limit. */
+    boolean isTransferring() {
+        return firstFrameTransferred
+                && !frames.isEmpty()
+                && world.getNanos() < transferEndNanos
+                && network.isReachable(source, destination)
+                && network.isReachable(destination, source);
+    }
+
     long getQueuedBytes() {
         return Math.max(0, unreadBytes - network.getSocketBufferBytes());
     }
@@ -134,7 +144,8 @@ final class SimulatedPipe {
             }
             if (!firstFrameTransferred) {
                 firstFrameTransferred = true;
-                stalledUntilNanos = network.reserveTransfer(source, destination, frames.getFirst().frame.bytes.length);
+                transferEndNanos = network.reserveTransfer(source, destination, frames.getFirst().frame.bytes.length);
+                stalledUntilNanos = transferEndNanos;
                 continue;
             }
             firstFrameTransferred = false;

@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
 /**
  * A connection that follows the owner of one container. While its listener is waiting for the container, it reconnects
  * after the connection closes, after the view names a new owner epoch, after a long silence and when its {@link Route} changes; and it has the view polled.
- * An unused one has no timer. Confined to its event loop.
+ * The transfer of a part of a message ends a silence. An unused connection has no timer. Confined to its event loop.
  */
 public final class OwnerConnection implements ConnectionHandler, ViewTracker.Listener {
     private static final Logger LOGGER = LoggerFactory.getLogger(OwnerConnection.class);
@@ -47,6 +47,8 @@ public final class OwnerConnection implements ConnectionHandler, ViewTracker.Lis
     private @Nullable Timer retryTimer;
     private boolean checkScheduled;
     private long silenceStartNanos;
+    private long progressNanos;
+    private long transferProgress;
     private long silenceTimeoutNanos = INITIAL_SILENCE_TIMEOUT_NANOS;
     private boolean closed;
 
@@ -84,7 +86,13 @@ public final class OwnerConnection implements ConnectionHandler, ViewTracker.Lis
         this.listener = listener;
         this.backoff = new Backoff(loop, INITIAL_RETRY_DELAY_NANOS, MAX_RETRY_DELAY_NANOS);
         this.ownership = findOwnership(viewTracker.getView());
+        this.progressNanos = loop.getNanos();
         viewTracker.addListener(this);
+    }
+
+    /** Returns when an owner last sent a message or transferred a part of one; before that, the creation time. */
+    public long getProgressNanos() {
+        return progressNanos;
     }
 
     public boolean isConnected() {
@@ -130,10 +138,16 @@ public final class OwnerConnection implements ConnectionHandler, ViewTracker.Lis
             retryLater(failure.message());
             return;
         }
-        silenceStartNanos = loop.getNanos();
+        recordProgress(source);
         silenceTimeoutNanos = INITIAL_SILENCE_TIMEOUT_NANOS;
         backoff.reset();
         listener.onMessage(message);
+    }
+
+    private void recordProgress(Connection source) {
+        transferProgress = source.getTransferProgress();
+        progressNanos = loop.getNanos();
+        silenceStartNanos = progressNanos;
     }
 
     @Override
@@ -176,7 +190,11 @@ public final class OwnerConnection implements ConnectionHandler, ViewTracker.Lis
         if (listener.isWaiting() && loop.getNanos() - silenceStartNanos >= PROBE_SILENCE_NANOS) {
             viewTracker.probeNode(destination.address());
         }
-        if (!viewTracker.getRouteSelector().selectRoute(destination).equals(route)) {
+        // A transfer that saturates the link makes view polls time out, although the owner is reachable.
+        boolean ownerReached =
+                destination.equals(route) && loop.getNanos() - progressNanos < RouteSelector.FORWARDING_DELAY_NANOS;
+        if (!ownerReached
+                && !viewTracker.getRouteSelector().selectRoute(destination).equals(route)) {
             reconnect("the route changed");
         }
     }
@@ -199,6 +217,7 @@ public final class OwnerConnection implements ConnectionHandler, ViewTracker.Lis
         }
         route = viewTracker.getRouteSelector().selectRoute(destination);
         connection = loop.connect(route.address(), route.service(), this);
+        transferProgress = 0;
         connection.send(new ExpectCluster(viewTracker.getView().clusterId()));
         silenceStartNanos = loop.getNanos();
         listener.onConnected();
@@ -236,6 +255,9 @@ public final class OwnerConnection implements ConnectionHandler, ViewTracker.Lis
 
     private void checkSilence() {
         checkScheduled = false;
+        if (connection != null && connection.getTransferProgress() != transferProgress) {
+            recordProgress(connection);
+        }
         checkRoute();
         if (closed || !listener.isWaiting()) {
             return;

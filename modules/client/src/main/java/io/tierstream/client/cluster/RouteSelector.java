@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RouteSelector implements Route.Selector {
     /** The cluster replaces a node that has crashed sooner than this. */
-    private static final long FORWARDING_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+    static final long FORWARDING_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final EventLoop loop;
     private final Consumer<Address> prober;

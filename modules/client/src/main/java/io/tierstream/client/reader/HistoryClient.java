@@ -15,6 +15,7 @@ import io.tierstream.protocol.model.NodeInfo.Role;
 import io.tierstream.protocol.model.Slice;
 import io.tierstream.protocol.rpc.Backoff;
 import io.tierstream.protocol.rpc.RequestChannel;
+import io.tierstream.protocol.rpc.RequestChannel.SentRequest;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.Service;
 import java.util.LinkedHashMap;
@@ -27,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Fetches slices from the history services of the store nodes, on one reader's own connections. It prefers the node with the
  * fewest of its requested bytes, and moves a request when its node fails, is declared down or stays silent. A node that
- * answers other requests is only busy, and repeating those in its queue would add to its load. Retryable failures are
+ * answers other requests is only busy, and repeating those in its queue would add to its load. Nor is a node silent
+ * while a part of a slice arrives, so a transfer has no time limit. Retryable failures are
  * retried without limit. Confined to its event loop.
  */
 final class HistoryClient implements ViewTracker.Listener {
@@ -63,10 +65,15 @@ final class HistoryClient implements ViewTracker.Listener {
 
     private static final class Source {
         final RequestChannel channel;
+
+        /** In the order of their requests. */
+        final Map<Fetch, SentRequest> requests = new LinkedHashMap<>();
+
+        long transferProgress;
         long requestedBytes;
         long avoidanceEndNanos;
 
-        /** The time of the last result, or of the request that ended an idle period. */
+        /** The time of the last input, or of the request that ended an idle period. */
         long silenceStartNanos;
 
         Source(RequestChannel channel, long nowNanos) {
@@ -157,11 +164,30 @@ final class HistoryClient implements ViewTracker.Listener {
     }
 
     private void checkSilence(Source source) {
-        long timeoutNanos = Math.max(minTimeoutNanos, 3 * peakLatencyNanos);
+        long transferProgress = source.channel.getTransferProgress();
+        if (transferProgress != source.transferProgress) {
+            source.transferProgress = transferProgress;
+            source.silenceStartNanos = loop.getNanos();
+        }
+        long timeoutNanos = Math.max(minTimeoutNanos, Math.min(3 * peakLatencyNanos, MAX_TIMEOUT_NANOS));
         if (source.requestedBytes > 0 && loop.getNanos() - source.silenceStartNanos >= timeoutNanos) {
             minTimeoutNanos = Math.min(2 * minTimeoutNanos, MAX_TIMEOUT_NANOS);
             source.channel.failRequests();
             source.avoidanceEndNanos = loop.getNanos() + SILENT_NODE_AVOIDANCE_NANOS;
+        }
+    }
+
+    /** Moves the requests that {@code source} has left unanswered, although it has answered one that was sent much later. */
+    private static void expireOvertakenRequests(Source source, long answeredStartNanos) {
+        while (!source.requests.isEmpty()) {
+            Map.Entry<Fetch, SentRequest> oldest =
+                    source.requests.entrySet().iterator().next();
+            Fetch fetch = oldest.getKey();
+            if (answeredStartNanos - fetch.startNanos < MAX_TIMEOUT_NANOS) {
+                return;
+            }
+            oldest.getValue().cancel();
+            fetch.handleResult(source, new Failure(ErrorCode.TIMEOUT, "later requests were answered first"));
         }
     }
 
@@ -170,6 +196,7 @@ final class HistoryClient implements ViewTracker.Listener {
         private final Consumer<Message> callback;
         private final Backoff backoff = new Backoff(loop, INITIAL_RETRY_DELAY_NANOS, MAX_RETRY_DELAY_NANOS);
         private int permanentFailureCount;
+        private long startNanos;
 
         Fetch(Slice slice, Consumer<Message> callback) {
             this.slice = slice;
@@ -185,16 +212,20 @@ final class HistoryClient implements ViewTracker.Listener {
                 backoff.scheduleRetry(this::sendAttempt);
                 return;
             }
-            long startNanos = loop.getNanos();
+            startNanos = loop.getNanos();
             if (source.requestedBytes == 0) {
                 source.silenceStartNanos = startNanos;
             }
             source.requestedBytes += slice.byteLength();
-            source.channel.sendRequest(
-                    new FetchSlice(slice), MAX_TIMEOUT_NANOS, result -> handleResult(source, startNanos, result));
+            source.requests.put(this, source.channel.sendRequest(new FetchSlice(slice), Long.MAX_VALUE, result -> {
+                expireOvertakenRequests(source, startNanos);
+                handleResult(source, result);
+            }));
         }
 
-        private void handleResult(Source source, long startNanos, Message result) {
+        private void handleResult(Source source, Message result) {
+            source.requests.remove(this);
+            source.transferProgress = source.channel.getTransferProgress();
             source.requestedBytes -= slice.byteLength();
             source.silenceStartNanos = loop.getNanos();
             if (result instanceof Failure failure && failure.code() != ErrorCode.OBJECT_NOT_FOUND) {

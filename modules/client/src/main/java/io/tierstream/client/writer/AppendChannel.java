@@ -45,7 +45,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The append protocol towards one container, for one or many writers. It packs batches of its segment queues into requests,
  * round-robin, and routes the results back. After a lost connection it sends one small request and waits for the result, so
- * that an unreachable owner does not cost a resend of the backlog on every retry. A new owner gets the backlog at once. Confined to its event loop.
+ * that an unreachable owner does not cost a resend of the backlog on every retry. A new owner gets a full window at once. Confined to its event loop.
  */
 final class AppendChannel implements OwnerConnection.Listener {
 
@@ -111,6 +111,11 @@ final class AppendChannel implements OwnerConnection.Listener {
     /** Returns the number of connections that have ended. */
     int getConnectionNumber() {
         return connectionNumber;
+    }
+
+    /** See {@link OwnerConnection#getProgressNanos}. */
+    long getProgressNanos() {
+        return connection.getProgressNanos();
     }
 
     int getStamp() {
@@ -182,9 +187,6 @@ final class AppendChannel implements OwnerConnection.Listener {
 
     @Override
     public void onOwnerChanged() {
-        if (connectionNumber > 0) { // Otherwise this is the first known owner.
-            sizer.raiseToMaximum();
-        }
         probing = false;
     }
 
@@ -218,6 +220,9 @@ final class AppendChannel implements OwnerConnection.Listener {
         stampRequested = false;
         openHandles.clear();
         dictionariesByHandle.clear();
+        if (!probing && !sentRequests.isEmpty()) {
+            sizer.halveLimit();
+        }
         sentRequests.clear();
         queuesWithEarlyReady.clear();
         probing = true;

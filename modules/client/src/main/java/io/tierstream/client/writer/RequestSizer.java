@@ -20,16 +20,16 @@ final class RequestSizer {
         return maxBytes;
     }
 
-    /** A new owner gets the backlog of its predecessor's downtime at once. */
-    void raiseToMaximum() {
-        maxBytes = MAX_BYTES;
+    /** A link that breaks before a request has crossed it needs smaller ones. So does a new owner, to which all writers resend. */
+    void halveLimit() {
+        maxBytes = Math.max(MIN_BYTES, maxBytes / 2);
     }
 
     /** {@code filled} tells whether a request since the previous result left events behind. */
     void recordResult(AppendResult result, boolean filled) {
         AppendTimes times = result.times();
         if (times.containerMicros() > TOLERATED_WAIT_MICROS + 2L * times.replicaMicros() + 2L * times.syncMicros()) {
-            maxBytes = Math.max(MIN_BYTES, maxBytes / 2);
+            halveLimit();
         } else if (filled && result.refusals().isEmpty()) {
             maxBytes = Math.min(MAX_BYTES, maxBytes + maxBytes / 4);
         }

@@ -63,6 +63,12 @@ final class SegmentQueue {
     private @Nullable Timer retryTimer;
     private @Nullable Failure lastRefusal;
 
+    /** Whether a batch was refused or lost since the last acknowledgement or pacing, or the queue is superseded. */
+    private boolean stalled;
+
+    /** The time of the last progress before the latest stall, or else the creation time. */
+    private long progressNanos;
+
     /** Whether the queue is in its channel's send order. Owned by the channel. */
     boolean scheduled;
 
@@ -74,6 +80,7 @@ final class SegmentQueue {
         this.writer = writer;
         this.segment = segment;
         this.channel = channel;
+        this.progressNanos = loop.getNanos();
         channel.addQueue();
     }
 
@@ -97,6 +104,17 @@ final class SegmentQueue {
     /** Returns when the first event of the next batch was appended. */
     long getUnsentStartNanos() {
         return Objects.requireNonNull(firstUnsent).startNanos;
+    }
+
+    /** Returns when the queue last made progress. Unless it is stalled, its turn comes nearer with any progress of its channel. */
+    long getProgressNanos() {
+        long channelNanos = channel.getProgressNanos();
+        return stalled || channelNanos - progressNanos < 0 ? progressNanos : channelNanos;
+    }
+
+    private void markStalled() {
+        progressNanos = getProgressNanos();
+        stalled = true;
     }
 
     /** Describes why the oldest event is not acknowledged. */
@@ -215,6 +233,7 @@ final class SegmentQueue {
         }
         backoff = null;
         lastRefusal = null;
+        stalled = false;
         sealedAncestorCount = 0;
         if (state == State.PROBE_SENT && Objects.equals(head, firstUnsent)) {
             resume();
@@ -224,6 +243,7 @@ final class SegmentQueue {
 
     /** Handles a retryable refusal of the current attempt: waits, and then probes with one small batch. */
     void onRefused(Failure refusal) {
+        markStalled();
         lastRefusal = refusal;
         probeBytes = PROBE_BYTES;
         startAttempt();
@@ -237,6 +257,7 @@ final class SegmentQueue {
 
     /** Handles the container's request for a delay. The batches in flight remain valid, and the next one's size adapts. */
     void onPaced(int delayMicros) {
+        stalled = false;
         if (delayMicros == 0) {
             probeBytes = Math.min(probeBytes + PROBE_BYTES, MAX_PACED_BYTES);
         } else if (delayMicros > MAX_EFFICIENT_DELAY_MICROS) {
@@ -263,6 +284,7 @@ final class SegmentQueue {
 
     /** Handles the loss of a connection on which the current attempt had a batch in flight. */
     void onDisconnected() {
+        markStalled();
         startAttempt();
         if (state == State.PROBE_SENT) {
             state = State.PROBE_DUE;
@@ -297,6 +319,7 @@ final class SegmentQueue {
 
     /** Stops sending for good, and moves all events to {@code destination}. */
     void supersede(List<PendingEvent> destination) {
+        markStalled();
         startAttempt();
         for (PendingEvent event = head; event != null; event = event.next) {
             destination.add(event);

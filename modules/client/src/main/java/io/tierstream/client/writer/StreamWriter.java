@@ -54,6 +54,7 @@ public final class StreamWriter {
     private final WriterSession session;
     private final long deliveryTimeoutNanos;
     private final long maxStampAgeNanos;
+    private boolean deliveryTimeoutAbsolute;
     private final int handle;
     private final EventRouter router;
     private final Prefetcher prefetcher = new Prefetcher();
@@ -114,6 +115,11 @@ public final class StreamWriter {
                 session.isAnonymous() ? TimeUnit.SECONDS.toNanos(session.windowSeconds()) / 6 : Long.MAX_VALUE;
         this.packer = new ValuePacker(loop, stream.streamId());
         this.handle = channels.acquireHandle(packer);
+    }
+
+    /** Measures the delivery timeout from each event's acceptance, even while its queue makes progress. */
+    public void makeDeliveryTimeoutAbsolute() {
+        deliveryTimeoutAbsolute = true;
     }
 
     /** Returns the encoder of this writer's events. May be called from any thread. */
@@ -447,8 +453,15 @@ public final class StreamWriter {
         long maxAgeNanos = -1;
         for (SegmentQueue queue : queues.values()) {
             PendingEvent event = queue.getOldestEvent();
-            if (event != null && nowNanos - event.startNanos > maxAgeNanos) {
-                maxAgeNanos = nowNanos - event.startNanos;
+            if (event == null) {
+                continue;
+            }
+            long ageNanos = nowNanos - event.startNanos;
+            if (!deliveryTimeoutAbsolute) {
+                ageNanos = Math.min(ageNanos, nowNanos - queue.getProgressNanos());
+            }
+            if (ageNanos > maxAgeNanos) {
+                maxAgeNanos = ageNanos;
                 oldestQueue = queue;
             }
         }

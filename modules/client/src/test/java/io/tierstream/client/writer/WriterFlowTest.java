@@ -258,7 +258,7 @@ class WriterFlowTest {
     }
 
     @Test
-    void movesToTheNewOwnerOfAKilledNodeAndResendsTheBacklogInOneRequest() {
+    void movesToTheNewOwnerOfAKilledNodeAndResendsTheBacklogWithoutAProbe() {
         cluster.createStream("m");
         RecordingWriter writer = openConnectedWriter();
         fixture.nodes.get(0).kill();
@@ -271,7 +271,9 @@ class WriterFlowTest {
         cluster.moveContainer(0, 2);
 
         fixture.world.runUntil(writer::isFullyAcknowledged, Duration.ofMillis(60));
-        assertThat(cluster.appendRequestSizes).singleElement().matches(size -> size > 499_000);
+        assertThat(cluster.appendRequestSizes.subList(0, 4)).allMatch(size -> size > 31_000 && size <= 32 << 10);
+        assertThat(cluster.appendRequestSizes.stream().mapToInt(size -> size).sum())
+                .isLessThan(520_000);
     }
 
     @Test

@@ -84,7 +84,8 @@ public sealed interface AppendMessage extends Message {
 
     /**
      * Asks the writer of an accepted batch to send nothing more to its segment for {@code delayMicros}, and then one
-     * batch of limited size. It precedes the batch's result, and acknowledges nothing.
+     * batch of limited size. It precedes the batch's result, and acknowledges nothing. A batch that is refused for its stream's
+     * quota gets one too, so that the wait does not count against the writer's delivery timeout.
      */
     @TypeId(15)
     record BatchPaced(long batchNumber, int delayMicros) implements AppendMessage {}

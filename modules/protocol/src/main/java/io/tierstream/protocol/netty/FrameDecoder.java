@@ -24,6 +24,7 @@ final class FrameDecoder {
     private @Nullable ByteBuf frame;
     private int reservedBytes;
     private boolean largeFrameExpected;
+    private boolean emptyFramesAllowed;
     private int maxFrameBytes = Limits.MAX_FRAME_BYTES;
     private int maxLaterFrameBytes = Limits.MAX_FRAME_BYTES;
     private int maxListElements = Integer.MAX_VALUE;
@@ -37,6 +38,11 @@ final class FrameDecoder {
         maxFrameBytes = firstFrameBytes;
         maxLaterFrameBytes = laterFrameBytes;
         maxListElements = listElements;
+    }
+
+    /** Skips the empty frames that the accepting end of a connection may send. */
+    void allowEmptyFrames() {
+        emptyFramesAllowed = true;
     }
 
     /** Returns the memory that an incomplete frame holds. */
@@ -106,11 +112,14 @@ final class FrameDecoder {
     }
 
     private boolean readLength(ByteBuf input) {
-        for (; lengthByteCount < FrameEncoder.LENGTH_BYTES; lengthByteCount++) {
+        while (lengthByteCount < FrameEncoder.LENGTH_BYTES) {
             if (!input.isReadable()) {
                 return false;
             }
             frameBytes = frameBytes << Byte.SIZE | input.readUnsignedByte();
+            if (++lengthByteCount == FrameEncoder.LENGTH_BYTES && frameBytes == 0 && emptyFramesAllowed) {
+                lengthByteCount = 0;
+            }
         }
         if (frameBytes < 1 || frameBytes > maxFrameBytes) {
             throw new TierstreamException(

@@ -42,6 +42,11 @@ final class FrameEncoder {
         Preamble.write(getSharedBuffer(), service);
     }
 
+    /** Adds a frame without a message, which only shows that the sender is reading. */
+    void addEmptyFrame() {
+        getSharedBuffer().writeInt(0);
+    }
+
     /**
      * Takes ownership of the payload of {@code message}. A response beyond the frame limit becomes a failure, since the peer
      * would close the connection and repeat its request.

@@ -41,6 +41,9 @@ final class SocketConnection extends AbstractConnection implements ChannelInput.
     private static final Logger LOG = LoggerFactory.getLogger(SocketConnection.class);
     private static final long LINGER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+    /** Below the silence after which a client probes a node. */
+    private static final long READ_NOTICE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
     /** Such a peer may be a node, whose largest messages hold about a million elements. */
     private static final int MAX_UNKNOWN_PEER_LIST_ELEMENTS = 1 << 22;
 
@@ -72,6 +75,12 @@ final class SocketConnection extends AbstractConnection implements ChannelInput.
     private boolean outputBacklogged;
     private long flushedBytes;
     private long receivedFrameCount;
+    private long readCount;
+
+    /** The {@link #receivedFrameCount} at the last read that left a frame incomplete. */
+    private long incompleteFrameNumber = -1;
+
+    private long nextReadNoticeNanos;
 
     /** The output that a {@link BulkWrite} holds. Later output waits for it. */
     private long bulkBytes;
@@ -87,6 +96,7 @@ final class SocketConnection extends AbstractConnection implements ChannelInput.
         var connection = new SocketConnection(loop);
         connection.setHandler(handler);
         connection.encoder.addPreamble(service);
+        connection.decoder.allowEmptyFrames();
         connection.restartTimeout(loop.getRuntime().getConnectTimeout().toNanos());
         loop.getRuntime()
                 .getHostResolver()
@@ -236,13 +246,22 @@ final class SocketConnection extends AbstractConnection implements ChannelInput.
     }
 
     @Override
+    public long getTransferProgress() {
+        return readCount;
+    }
+
+    @Override
     public void onRead(ByteBuf input) {
+        readCount++;
         try {
             while (isOpen()) {
                 Message message = decoder.readMessage(input);
                 if (message == null) {
                     if (!watched && decoder.getHeldBytes() > 0) {
                         watchBacklog();
+                    }
+                    if (peerKind != null && decoder.getHeldBytes() > 0) {
+                        reportIncompleteFrame();
                     }
                     return;
                 }
@@ -253,6 +272,19 @@ final class SocketConnection extends AbstractConnection implements ChannelInput.
             refuseInput(exception);
         }
         decoder.releaseFrame();
+    }
+
+    /** Tells the peer that its frame is being read. Its own writes do not show that: kernels also buffer for a paused process. */
+    private void reportIncompleteFrame() {
+        long nowNanos = loop.getNanos();
+        if (incompleteFrameNumber != receivedFrameCount) {
+            incompleteFrameNumber = receivedFrameCount;
+            nextReadNoticeNanos = nowNanos + READ_NOTICE_INTERVAL_NANOS;
+        } else if (nowNanos - nextReadNoticeNanos >= 0 && getQueuedBytes() == 0) {
+            nextReadNoticeNanos = nowNanos + READ_NOTICE_INTERVAL_NANOS;
+            encoder.addEmptyFrame();
+            requestFlush();
+        }
     }
 
     @Override

@@ -59,6 +59,11 @@ public final class RequestChannel {
         return address;
     }
 
+    /** Returns the {@link Connection#getTransferProgress} of the connection that gets new requests. */
+    public long getTransferProgress() {
+        return currentLink == null ? 0 : currentLink.connection.getTransferProgress();
+    }
+
     /** Restricts later requests to nodes of {@code expectedClusterId}, or to none in particular if it is empty. */
     public void setClusterId(String expectedClusterId) {
         clusterId = expectedClusterId;
@@ -66,10 +71,11 @@ public final class RequestChannel {
 
     /**
      * Sends {@code body}. Unless the channel is closed first, {@code callback} runs once, and owns the result. A lost
-     * connection gives an {@code UNAVAILABLE} failure, and no response within {@code timeoutNanos} a {@code TIMEOUT}.
+     * connection gives an {@code UNAVAILABLE} failure, and no response within {@code timeoutNanos} a {@code TIMEOUT}. The
+     * timeout is unlimited if it is {@link Long#MAX_VALUE}.
      */
-    public void sendRequest(Message body, long timeoutNanos, Consumer<Message> callback) {
-        sendRequest(body, timeoutNanos, callback, 0, Message::release);
+    public SentRequest sendRequest(Message body, long timeoutNanos, Consumer<Message> callback) {
+        return sendRequest(body, timeoutNanos, callback, 0, Message::release);
     }
 
     /**
@@ -187,13 +193,15 @@ public final class RequestChannel {
             long requestId = nextRequestId++;
             String requestName = body.getClass().getSimpleName();
             var request = new PendingRequest(this, requestId, callback, lateNanos, lateCallback);
-            request.timer = loop.schedule(timeoutNanos, () -> {
-                retireLink();
-                request.expire(new Failure(
-                        ErrorCode.TIMEOUT,
-                        "%s to address=%s had no response within %d ms"
-                                .formatted(requestName, address, timeoutNanos / 1_000_000)));
-            });
+            if (timeoutNanos != Long.MAX_VALUE) {
+                request.timer = loop.schedule(timeoutNanos, () -> {
+                    retireLink();
+                    request.expire(new Failure(
+                            ErrorCode.TIMEOUT,
+                            "%s to address=%s had no response within %d ms"
+                                    .formatted(requestName, address, timeoutNanos / 1_000_000)));
+                });
+            }
             pendingRequests.put(requestId, request);
             connection.send(new Request(requestId, body));
             return request;

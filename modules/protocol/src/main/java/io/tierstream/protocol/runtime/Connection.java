@@ -19,6 +19,14 @@ public interface Connection {
     /** Returns the bytes that were sent but not yet accepted by the network, or by an in-process peer. */
     long getQueuedBytes();
 
+    /**
+     * Returns a count that changes while the peer is sending a message, or is reading one of an outgoing connection. A timeout
+     * that restarts at each change does not depend on the size of a message, and still detects a paused peer.
+     */
+    default long getTransferProgress() {
+        return 0;
+    }
+
     /** Returns whether the peer has {@code right} on a stream. A service that defers a message asks when it resolves its ids. */
     default boolean hasRight(Right right, String streamName) {
         return true;

@@ -2,6 +2,7 @@ package io.tierstream.protocol.netty;
 
 import static io.tierstream.protocol.netty.TransportFixture.HOST;
 import static io.tierstream.protocol.netty.TransportFixture.TIMEOUT;
+import static io.tierstream.protocol.netty.TransportFixture.callOnLoop;
 import static io.tierstream.protocol.netty.TransportFixture.runOnLoop;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
@@ -17,11 +18,14 @@ import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.Limits;
 import io.tierstream.protocol.netty.TransportFixture.Endpoint;
 import io.tierstream.protocol.netty.TransportFixture.Transport;
+import io.tierstream.protocol.runtime.Connection;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.Service;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.UnknownHostException;
 import java.nio.charset.StandardCharsets;
@@ -45,6 +49,52 @@ class SocketConnectionTest {
     @AfterEach
     void closeFixture() {
         fixture.close();
+    }
+
+    @Test
+    void sendsAnEmptyFrameWhileItReadsAnIncompleteOne() throws IOException {
+        try (var socket = new Socket(
+                InetAddress.getLoopbackAddress(), fixture.server.getAddress().port())) {
+            socket.setTcpNoDelay(true);
+            socket.getOutputStream().write(ByteBufUtil.getBytes(createPreamble().writeInt(1 << 20)));
+            var input = new DataInputStream(socket.getInputStream());
+
+            TransportFixture.waitUntil(() -> {
+                try {
+                    socket.getOutputStream().write(0);
+                    return input.available() > 0;
+                } catch (IOException exception) {
+                    throw new UncheckedIOException(exception);
+                }
+            });
+
+            assertThat(input.readInt()).isZero();
+        }
+    }
+
+    @Test
+    void countsEmptyAndIncompleteFramesAsProgress() throws IOException {
+        try (var listener = new ServerSocket(0, 1, InetAddress.getByName(HOST))) {
+            var client = new Endpoint(fixture.clientLoop);
+            var address = new Address(HOST, listener.getLocalPort());
+            Connection connection =
+                    callOnLoop(client.loop, () -> client.loop.connect(address, Service.JOURNAL, client));
+            byte[] message = RecordCodec.encodeToArray(Message.class, new Success());
+            try (Socket socket = listener.accept()) {
+                for (byte next : ByteBufUtil.getBytes(Unpooled.buffer()
+                        .writeInt(0)
+                        .writeInt(0)
+                        .writeInt(message.length)
+                        .writeBytes(message))) {
+                    long progress = callOnLoop(client.loop, connection::getTransferProgress);
+                    socket.getOutputStream().write(next);
+                    TransportFixture.waitUntil(
+                            () -> callOnLoop(client.loop, connection::getTransferProgress) != progress);
+                }
+
+                assertThat(client.takeMessage()).isEqualTo(new Success());
+            }
+        }
     }
 
     @Test

@@ -150,7 +150,7 @@ public final class AppendConnection implements InputGate.Input {
         return connection;
     }
 
-    /** Delays the writer of the batch that is accepted next. */
+    /** Delays the writer of the batch that is accepted or refused next. */
     void paceBatch(long delayNanos) {
         connection.send(new BatchPaced(batchCount, (int) TimeUnit.NANOSECONDS.toMicros(delayNanos)));
     }

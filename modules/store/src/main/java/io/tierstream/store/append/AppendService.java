@@ -46,6 +46,8 @@ public final class AppendService {
 
     private static final long MAX_CUT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
+    private static final long OVER_QUOTA_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private static final long HOUR_MICROS = TimeUnit.HOURS.toMicros(1);
 
     private static final Failure OUT_OF_ORDER =
@@ -294,6 +296,9 @@ public final class AppendService {
         }
         Failure failure = checkBatch(segment, writer, handle, batches, index);
         if (failure != null) {
+            if (failure.code() == ErrorCode.THROTTLED && throttle.isOverQuota(segment.getStream())) {
+                connection.paceBatch(OVER_QUOTA_DELAY_NANOS);
+            }
             connection.refuseBatch(failure, List.of());
             return;
         }
@@ -307,10 +312,6 @@ public final class AppendService {
             return;
         }
         lastStreamId = segment.getStream().streamId();
-        long delayNanos = throttle.chargeBatch(segment.getStream(), endIndex - index);
-        if (delayNanos != AppendThrottle.NOT_PACED) {
-            connection.paceBatch(delayNanos);
-        }
         int attempt = AppendBatch.getAttempt(batches, index);
         int counter = AppendBatch.getCounter(batches, index);
         int eventCount = AppendBatch.getEventCount(batches, index);
@@ -327,9 +328,11 @@ public final class AppendService {
         writer.recordBatch(attempt, counter);
         long firstSequence = AppendBatch.getSequence(batches, index, 0);
         if (writer.mayHaveStored(firstSequence)) {
-            connection.acceptBatch(appendNewEvents(new AcceptedBatch(session, segment, writer, batches, index)));
+            connection.acceptBatch(
+                    appendNewEvents(connection, new AcceptedBatch(session, segment, writer, batches, index)));
             return;
         }
+        chargeBatch(connection, segment, endIndex - index);
         long lastSequence = AppendBatch.getSequence(batches, index, eventCount - 1);
         appendEvents(
                 session,
@@ -349,6 +352,13 @@ public final class AppendService {
         connection.acceptBatch(0);
         trainer.recordBatch(
                 connection.getConnection(), handle, segment.getStream().streamId(), batches, index, nowNanos);
+    }
+
+    private void chargeBatch(AppendConnection connection, Segment segment, int byteCount) {
+        long delayNanos = throttle.chargeBatch(segment.getStream(), byteCount);
+        if (delayNanos != AppendThrottle.NOT_PACED) {
+            connection.paceBatch(delayNanos);
+        }
     }
 
     private @Nullable Failure checkBatch(
@@ -422,11 +432,13 @@ public final class AppendService {
         return admitted;
     }
 
-    /** Appends the runs of events between the duplicates of a batch, and returns the number that an earlier session had stored. */
-    private int appendNewEvents(AcceptedBatch batch) {
+    /** Appends the runs of events between the duplicates of a batch, and returns the number that an earlier session had stored.
+     * Duplicates use no quota, so that a repeated upload reaches its new events at once. */
+    private int appendNewEvents(AppendConnection connection, AcceptedBatch batch) {
         ByteBuf batches = batch.buffer;
         int eventCount = AppendBatch.getEventCount(batches, batch.index);
         int earlierSessionCount = 0;
+        int newBytes = 0;
         int recordIndex = AppendBatch.getRecordsIndex(batches, batch.index);
         int runEventIndex = 0;
         int runRecordIndex = recordIndex;
@@ -440,10 +452,15 @@ public final class AppendService {
                 earlierSessionCount += storedBy == StoredBy.EARLIER_SESSION ? 1 : 0;
                 runEventIndex = eventIndex + 1;
                 runRecordIndex = nextRecordIndex;
+            } else {
+                newBytes += Long.BYTES + nextRecordIndex - recordIndex;
             }
             recordIndex = nextRecordIndex;
         }
         appendRun(batch, runEventIndex, eventCount, runRecordIndex, recordIndex);
+        if (newBytes > 0) {
+            chargeBatch(connection, batch.segment, AppendBatch.HEADER_BYTES + newBytes);
+        }
         return earlierSessionCount;
     }
 

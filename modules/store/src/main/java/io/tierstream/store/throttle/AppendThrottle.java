@@ -54,11 +54,15 @@ public final class AppendThrottle {
         long uncommittedBytes = context.writer().getUncommittedBytes();
         if (uncommittedBytes > MAX_UNCOMMITTED_OVERSHOOT * context.config().maxUncommittedBytes()
                 || level.pacer.isOverLimit()
-                || quotas.isOverLimit(stream, nowNanos)) {
+                || isOverQuota(stream)) {
             return false;
         }
         return uncommittedBytes + batchBytes <= level.admissibleBytes
                 || oversizedBatchGate.admitBatch(batchBytes, level.admissibleBytes > 0);
+    }
+
+    public boolean isOverQuota(StreamInfo stream) {
+        return quotas.isOverLimit(stream, nowNanos);
     }
 
     /** Counts an accepted batch, and returns how long its writer must wait before the next one to that segment. */

@@ -1,6 +1,8 @@
 package io.tierstream.store.throttle;
 
 import io.tierstream.store.log.ContainerContext;
+import io.tierstream.store.state.Window;
+import java.util.Deque;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -33,18 +35,22 @@ final class OversizedBatchGate {
     private final ContainerContext context;
     private @Nullable Reservation reservation;
 
+    /** The first index of the newest window at the first request since the last admission, or -1. */
+    private long awaitedWindowIndex = -1;
+
     OversizedBatchGate(ContainerContext context) {
         this.context = context;
     }
 
     /**
-     * Returns whether the batch may be appended now. Only a container with nothing untiered admits one.
+     * Returns whether the batch may be appended now. It first waits for the tiering of the windows that it finds, so that such
+     * batches cannot fill the journal in an outage of the object store. Later windows do not delay it.
      *
      * @param priorityAdmissible whether the batch's priority may append at all, which a reservation itself can change
      */
     boolean admitBatch(int batchBytes, boolean priorityAdmissible) {
         Reservation current = reservation;
-        if (!context.state().getWindows().isEmpty()) {
+        if (isAwaitingTiering()) {
             return false;
         }
         if (current == null) {
@@ -61,9 +67,21 @@ final class OversizedBatchGate {
             return false;
         }
         current.state = State.ADMITTED;
+        awaitedWindowIndex = -1;
         // The caller appends the batch first. After its commit, the replicas count it as used space.
         context.loop().execute(() -> context.writer().runAfterCommit(() -> releaseReservation(current)));
         return true;
+    }
+
+    private boolean isAwaitingTiering() {
+        Deque<Window> windows = context.state().getWindows();
+        if (windows.isEmpty()) {
+            return false;
+        }
+        if (awaitedWindowIndex < 0) {
+            awaitedWindowIndex = windows.getLast().getFirstIndex();
+        }
+        return windows.getFirst().getFirstIndex() <= awaitedWindowIndex;
     }
 
     private void requestReservation(int batchBytes) {
