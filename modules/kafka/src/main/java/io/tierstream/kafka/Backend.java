@@ -36,6 +36,8 @@ final class Backend {
     private final PartitionClient partitions;
     private final WriterFactory writerFactory;
     private final SequenceGaps sequenceGaps;
+    private final SearchPositions searchPositions = new SearchPositions();
+    private final PeerProbe peerProbe;
     private final Map<PartitionKey, PartitionWriter> partitionWriters = new HashMap<>();
     private final Map<ProducerKey, KeyedProducer> keyedProducers = new LinkedHashMap<>(16, 0.75f, true);
     private Set<Long> recentStreamIds = new HashSet<>();
@@ -51,6 +53,7 @@ final class Backend {
                 List.of(loop.getConfig().self().address()),
                 REQUEST_TIMEOUT);
         cluster.getViewTracker().offerView(loop.getBrokers().view());
+        this.peerProbe = new PeerProbe(loop, cluster.getLoop());
         this.layouts = new LayoutCache(cluster);
         this.partitions = new PartitionClient(cluster, layouts);
         this.writerFactory = new WriterFactory(cluster, MAX_BATCH_DELAY);
@@ -83,6 +86,14 @@ final class Backend {
 
     WriterFactory getWriterFactory() {
         return writerFactory;
+    }
+
+    SearchPositions getSearchPositions() {
+        return searchPositions;
+    }
+
+    PeerProbe getPeerProbe() {
+        return peerProbe;
     }
 
     SequenceGaps getSequenceGaps() {

@@ -268,7 +268,7 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
             case MetadataRequestData data ->
                 new MetadataRequests(getBackend()).describeCluster(data, header.apiVersion());
             case FindCoordinatorRequestData data ->
-                completedFuture(new MetadataRequests(getBackend()).findCoordinator(data, clientKind));
+                new MetadataRequests(getBackend()).findCoordinator(data, clientKind);
             case CreateTopicsRequestData data -> new TopicRequests(getBackend()).createTopics(data, createGuard());
             case DeleteTopicsRequestData data -> new TopicRequests(getBackend()).deleteTopics(data, createGuard());
             case DescribeConfigsRequestData data -> new TopicRequests(getBackend()).describeConfigs(data);

@@ -21,6 +21,7 @@ final class KafkaErrors {
             case STREAM_NOT_FOUND -> Errors.UNKNOWN_TOPIC_OR_PARTITION;
             case STREAM_EXISTS -> Errors.TOPIC_ALREADY_EXISTS;
             case INVALID_ARGUMENT -> Errors.INVALID_REQUEST;
+            case DATA_CORRUPT, OBJECT_NOT_FOUND -> Errors.CORRUPT_MESSAGE;
             case EVENT_TOO_LARGE -> Errors.MESSAGE_TOO_LARGE;
             case PERMISSION_DENIED, UNAUTHENTICATED -> Errors.TOPIC_AUTHORIZATION_FAILED;
             default -> Errors.NOT_LEADER_OR_FOLLOWER;

@@ -32,18 +32,25 @@ record MetadataRequests(Backend backend) {
         }
         boolean allTopics =
                 request.topics() == null || (version == 0 && request.topics().isEmpty());
+        return backend.getPeerProbe()
+                .selectBrokers()
+                .thenCompose(brokers -> describeTopics(request, allTopics, brokers));
+    }
+
+    private CompletableFuture<MetadataResponseData> describeTopics(
+            MetadataRequestData request, boolean allTopics, Brokers brokers) {
         CompletableFuture<List<MetadataResponseTopic>> topics = allTopics
                 ? new AdminOperations(backend.getCluster())
                         .listStreams()
-                        .thenCompose(streams -> Futures.collectResults(
-                                streams.stream().map(this::describeStream).toList()))
+                        .thenCompose(streams -> Futures.collectResults(streams.stream()
+                                .map(stream -> describeStream(stream, brokers))
+                                .toList()))
                 : Futures.collectResults(request.topics().stream()
                         .map(MetadataRequestTopic::name)
                         .distinct()
-                        .map(this::describeTopic)
+                        .map(name -> describeTopic(name, brokers))
                         .toList());
         return topics.thenApply(results -> {
-            Brokers brokers = backend.getLoop().getBrokers();
             if (brokers.nodes().isEmpty()) {
                 throw Errors.BROKER_NOT_AVAILABLE.exception("the node has not joined its cluster yet");
             }
@@ -62,7 +69,15 @@ record MetadataRequests(Backend backend) {
         });
     }
 
-    FindCoordinatorResponseData findCoordinator(FindCoordinatorRequestData request, ClientKind clientKind) {
+    CompletableFuture<FindCoordinatorResponseData> findCoordinator(
+            FindCoordinatorRequestData request, ClientKind clientKind) {
+        return backend.getPeerProbe()
+                .selectBrokers()
+                .thenApply(brokers -> describeCoordinator(request, clientKind, brokers));
+    }
+
+    private static FindCoordinatorResponseData describeCoordinator(
+            FindCoordinatorRequestData request, ClientKind clientKind, Brokers brokers) {
         var response =
                 new FindCoordinatorResponseData().setNodeId(Brokers.NO_BROKER).setPort(-1);
         if (request.keyType() != FindCoordinatorRequest.CoordinatorType.GROUP.id()) {
@@ -74,7 +89,6 @@ record MetadataRequests(Backend backend) {
             return response.setErrorCode(error.code())
                     .setErrorMessage("tierstream does not support transactions; remove transactional.id");
         }
-        Brokers brokers = backend.getLoop().getBrokers();
         NodeInfo node = brokers.findNode(brokers.chooseCoordinator(request.key()));
         return node == null
                 ? response.setErrorCode(Errors.COORDINATOR_NOT_AVAILABLE.code())
@@ -83,17 +97,17 @@ record MetadataRequests(Backend backend) {
                         .setPort(node.kafkaPort());
     }
 
-    private CompletableFuture<MetadataResponseTopic> describeStream(StreamInfo stream) {
+    private CompletableFuture<MetadataResponseTopic> describeStream(StreamInfo stream, Brokers brokers) {
         return stream.config().isPartitioned()
-                ? describeTopic(stream.name())
-                : completedFuture(describePartitions(stream, List.of()));
+                ? describeTopic(stream.name(), brokers)
+                : completedFuture(describePartitions(stream, List.of(), brokers));
     }
 
     /** Prefers the controller's answer, but does not leave a client without leaders while the controller has none. */
-    private CompletableFuture<MetadataResponseTopic> describeTopic(String name) {
+    private CompletableFuture<MetadataResponseTopic> describeTopic(String name, Brokers brokers) {
         return backend.getLayouts().getRecentLayout(name).handle((layout, error) -> {
             if (error == null) {
-                return describePartitions(layout.stream(), layout.segments());
+                return describePartitions(layout.stream(), layout.segments(), brokers);
             }
             Errors code = KafkaErrors.convertTopicError(error).error();
             Errors topicCode = switch (code) {
@@ -105,8 +119,7 @@ record MetadataRequests(Backend backend) {
         });
     }
 
-    private MetadataResponseTopic describePartitions(StreamInfo stream, List<SegmentInfo> segments) {
-        Brokers brokers = backend.getLoop().getBrokers();
+    private MetadataResponseTopic describePartitions(StreamInfo stream, List<SegmentInfo> segments, Brokers brokers) {
         var topic = new MetadataResponseTopic().setName(stream.name());
         for (int partition = 0; partition < backend.getConfig().countPartitions(stream); partition++) {
             int leaderId = stream.config().isPartitioned()

@@ -2,14 +2,20 @@ package io.tierstream.kafka;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.tierstream.client.ReaderOptions;
 import io.tierstream.client.cluster.Futures;
 import io.tierstream.client.cluster.StreamStarts;
 import io.tierstream.client.partition.PartitionClient.Link;
 import io.tierstream.kafka.TimestampSearch.Match;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
+import io.tierstream.protocol.model.FutureEventTimes;
 import io.tierstream.protocol.model.StreamInfo;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.TopicPartition;
@@ -24,15 +30,21 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.ListOffsetsResponse;
 
-/** Resolves partition offsets for ListOffsets and Fetch. Every bound that it reports is confirmed by the owner. */
-record OffsetQueries(Backend backend) {
-    /** Each search can hold a decoded slice. */
-    private static final int MAX_PARALLEL_SEARCHES = 4;
-
+/** Resolves the partition offsets of one ListOffsets or Fetch request. Every bound that it reports is confirmed by the owner. */
+final class OffsetQueries {
     private static final long MAX_TIMESTAMP = Long.MAX_VALUE / 1000;
+
+    private final Backend backend;
+    private final SearchQueue searches;
+    private final Map<Long, CompletableFuture<Layout>> startsByStreamId = new HashMap<>();
 
     /** The segment that holds an offset, or that will, and the end of the partition. */
     record Location(Layout layout, Link link, long endOffset) {}
+
+    OffsetQueries(Backend backend) {
+        this.backend = backend;
+        this.searches = new SearchQueue(backend.getCluster().getLoop());
+    }
 
     /**
      * Finds {@code offset}, or fails with {@code OFFSET_OUT_OF_RANGE}.
@@ -74,11 +86,8 @@ record OffsetQueries(Backend backend) {
             for (ListOffsetsPartition partition : topic.partitions()) {
                 var result = new ListOffsetsPartitionResponse().setPartitionIndex(partition.partitionIndex());
                 topicResponse.partitions().add(result);
-                CompletableFuture<?> turn = results.size() < MAX_PARALLEL_SEARCHES
-                        ? CompletableFuture.allOf()
-                        : results.get(results.size() - MAX_PARALLEL_SEARCHES);
                 results.add(layout.thenCompose(known ->
-                                findOffset(known, partition.partitionIndex(), partition.timestamp(), turn, clientKind))
+                                findOffset(known, partition.partitionIndex(), partition.timestamp(), clientKind))
                         .handleAsync(
                                 (match, error) -> error == null
                                         ? result.setOffset(match.offset()).setTimestamp(match.timestamp())
@@ -106,9 +115,7 @@ record OffsetQueries(Backend backend) {
                         new ListOffsetsPartitionResponse().setErrorCode(Errors.TOPIC_AUTHORIZATION_FAILED.code())));
     }
 
-    /** A search through records waits for {@code turn}. */
-    private CompletableFuture<Match> findOffset(
-            Layout layout, int partition, long timestamp, CompletableFuture<?> turn, ClientKind clientKind) {
+    private CompletableFuture<Match> findOffset(Layout layout, int partition, long timestamp, ClientKind clientKind) {
         if (!layout.stream().config().isPartitioned() && clientKind != ClientKind.JAVA) {
             // These consumers retry an error here without end. This lets them fetch, and that error reaches the
             // application.
@@ -123,15 +130,18 @@ record OffsetQueries(Backend backend) {
             if (timestamp == ListOffsetsRequest.EARLIEST_TIMESTAMP) {
                 return (layout.startTimeMicros() == Long.MIN_VALUE
                                 ? completedFuture(0L)
-                                : turn.thenCompose(_ -> findStartOffset(end, partition)))
+                                : findStartOffset(end, partition))
                         .thenApply(offset -> new Match(offset, RecordBatch.NO_TIMESTAMP));
             }
             if (timestamp < 0) {
                 throw Errors.UNSUPPORTED_VERSION.exception("timestamp=%d is not supported".formatted(timestamp));
             }
-            long fromMicros =
-                    end.link.tail().futureTimes().computeMinAppendTime(Math.min(timestamp, MAX_TIMESTAMP) * 1000);
-            return turn.thenCompose(_ -> searchRecords(end, partition, fromMicros, timestamp))
+            FutureEventTimes times = end.link.tail().futureTimes();
+            long minMicros = Math.min(timestamp, MAX_TIMESTAMP) * 1000;
+            // The timestamp of a record without an event time is its append time, which no slice's event times cover.
+            ReaderOptions options =
+                    ReaderOptions.DEFAULT.withEventTimes(times.allEventsTimed() ? toInstant(minMicros) : null, null);
+            return searchRecords(end, partition, options, times.computeMinAppendTime(minMicros), timestamp)
                     .thenApply(match ->
                             match.orElse(new Match(ListOffsetsResponse.UNKNOWN_OFFSET, RecordBatch.NO_TIMESTAMP)));
         });
@@ -144,17 +154,31 @@ record OffsetQueries(Backend backend) {
                 .thenApply(last -> new Location(layout, last, last.getEndOffset()));
     }
 
+    /** Reads no record if the first segment is retained whole. */
     private CompletableFuture<Long> findStartOffset(Location end, int partition) {
-        return searchRecords(end, partition, 0, Long.MIN_VALUE)
-                .thenApply(match -> match.map(Match::offset).orElse(end.endOffset));
+        return fetchStart(end)
+                .thenCompose(start -> backend.getPartitions()
+                        .findLink(start.stream(), start.segments().get(partition), -1)
+                        .thenCompose(first -> first.tail().endOffset() > 0
+                                        && first.tail().usage().firstAppendTimeMicros() >= start.startTimeMicros()
+                                ? completedFuture(first.getBaseOffset())
+                                : searchRecords(end, partition, ReaderOptions.DEFAULT, 0, Long.MIN_VALUE)
+                                        .thenApply(match ->
+                                                match.map(Match::offset).orElse(end.endOffset))));
     }
 
     private CompletableFuture<Optional<Match>> searchRecords(
-            Location end, int partition, long fromMicros, long minTimestamp) {
-        return fetchStart(end, fromMicros)
+            Location end, int partition, ReaderOptions options, long fromMicros, long minTimestamp) {
+        return searches.submitSearch(() -> fetchStart(end)
+                .thenCompose(start -> StreamStarts.seekTime(backend.getCluster(), start, fromMicros))
                 .thenCompose(start -> new TimestampSearch(
-                                backend, start.stream(), Math.max(fromMicros, start.startTimeMicros()), minTimestamp)
-                        .findRecord(start.segments().get(partition), end.link, end.layout));
+                                backend,
+                                start.stream(),
+                                partition,
+                                options.withFromTime(toInstant(Math.max(fromMicros, start.startTimeMicros()))),
+                                minTimestamp)
+                        .findRecord(
+                                start.segments().get(partition), end.link, end.layout, searches.getRemainingNanos())));
     }
 
     private CompletableFuture<Location> locateSealedOffset(Location end, TopicPartition partition, long offset) {
@@ -173,10 +197,17 @@ record OffsetQueries(Backend backend) {
                         }));
     }
 
-    private CompletableFuture<Layout> fetchStart(Location end, long fromMicros) {
+    private CompletableFuture<Layout> fetchStart(Location end) {
         StreamInfo stream = end.layout.stream();
-        return StreamStarts.resolve(backend.getCluster(), stream.name(), fromMicros)
-                .thenApply(start -> StreamStarts.checkSameStream(stream, start));
+        return startsByStreamId.computeIfAbsent(
+                stream.streamId(),
+                _ -> backend.getCluster()
+                        .fetchCurrentLayout(stream.name(), true)
+                        .thenApply(start -> StreamStarts.checkSameStream(stream, start)));
+    }
+
+    private static Instant toInstant(long timeMicros) {
+        return Instant.EPOCH.plus(timeMicros, ChronoUnit.MICROS);
     }
 
     private static void checkRange(boolean inRange, TopicPartition partition, long offset) {

@@ -186,7 +186,19 @@ final class PartitionReader implements SegmentReader.Listener {
                 });
     }
 
-    /** The failure may concern any partition, so each gets a retryable error and is then located again. */
+    /** Reports a damaged or missing chunk to its own partition, behind the records before it. */
+    @Override
+    public boolean onSegmentFailure(SegmentInfo segment, TierstreamException error) {
+        PartitionCursor cursor = cursorsBySegment.get(segment.segmentId());
+        if (cursor == null || !KafkaErrors.convertTopicError(error).is(Errors.CORRUPT_MESSAGE)) {
+            return false;
+        }
+        LOGGER.warn("A Kafka consumer cannot continue: {}", error.getMessage());
+        failCursor(cursor, error);
+        return true;
+    }
+
+    /** The failure may concern any partition, so each gets an error and is then located again. */
     @Override
     public void onFailure(TierstreamException error) {
         LOGGER.warn("A Kafka consumer must fetch again: {}", error.getMessage());
@@ -194,8 +206,10 @@ final class PartitionReader implements SegmentReader.Listener {
             possiblyExpired.addAll(cursors.keySet());
         }
         closeReader();
+        // Damage that names no segment, such as that of an index page, must not be retried silently either.
+        boolean damaged = KafkaErrors.convertTopicError(error).is(Errors.CORRUPT_MESSAGE);
         for (PartitionCursor cursor : List.copyOf(cursorsBySegment.values())) {
-            failCursor(cursor, Errors.NOT_LEADER_OR_FOLLOWER.exception(error.getMessage()));
+            failCursor(cursor, damaged ? error : Errors.NOT_LEADER_OR_FOLLOWER.exception(error.getMessage()));
         }
     }
 

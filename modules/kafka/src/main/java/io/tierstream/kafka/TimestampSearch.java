@@ -1,5 +1,7 @@
 package io.tierstream.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tierstream.client.ReaderOptions;
 import io.tierstream.client.cluster.Futures;
 import io.tierstream.client.cluster.SegmentMap;
@@ -8,6 +10,7 @@ import io.tierstream.client.reader.EventBatch;
 import io.tierstream.client.reader.EventFilter;
 import io.tierstream.client.reader.SegmentReader;
 import io.tierstream.client.reader.StreamCut;
+import io.tierstream.kafka.SearchPositions.Position;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Routing;
@@ -15,54 +18,68 @@ import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.runtime.Timer;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
-/** Reads one partition from an append time until it finds a record with at least a timestamp, or reaches the end. */
+/**
+ * Reads one partition from an append time until it finds a record with at least a timestamp, or reaches the end. After a
+ * timeout, the next search for that timestamp continues from its position.
+ */
 final class TimestampSearch implements SegmentReader.Listener {
     private static final long BUFFER_BYTES = 1 << 20;
 
+    /** A search that has timed out is long, so it reads ahead. */
+    private static final long RESUMED_BUFFER_BYTES = 32 << 20;
+
     private final Backend backend;
     private final StreamInfo stream;
+    private final SearchPositions.Key key;
     private final long minTimestamp;
     private final SegmentReader reader;
     private final CompletableFuture<Optional<Match>> result = new CompletableFuture<>();
+    private @Nullable Position position;
     private long baseOffset;
 
     record Match(long offset, long timestamp) {}
 
-    TimestampSearch(Backend backend, StreamInfo stream, long fromMicros, long minTimestamp) {
+    /** {@code options} select the records that can match. */
+    TimestampSearch(Backend backend, StreamInfo stream, int partition, ReaderOptions options, long minTimestamp) {
         this.backend = backend;
         this.stream = stream;
+        this.key = new SearchPositions.Key(stream.streamId(), partition, minTimestamp);
         this.minTimestamp = minTimestamp;
-        ReaderOptions options = ReaderOptions.DEFAULT.withFromTime(Instant.EPOCH.plus(fromMicros, ChronoUnit.MICROS));
+        this.position = backend.getSearchPositions().removePosition(key);
         this.reader = new SegmentReader(
                 backend.getCluster(),
                 backend.getLoop().openReadShare(),
                 new EventFilter(options, Routing.PARTITIONED),
-                BUFFER_BYTES,
+                position == null ? BUFFER_BYTES : RESUMED_BUFFER_BYTES,
                 this);
     }
 
     /** Searches the chain from {@code first} to the tail of {@code last}, which is not older than {@code layout}. */
-    CompletableFuture<Optional<Match>> findRecord(SegmentInfo first, Link last, Layout layout) {
+    CompletableFuture<Optional<Match>> findRecord(SegmentInfo first, Link last, Layout layout, long timeoutNanos) {
         reader.limitTo(new StreamCut(
                 SegmentMap.of(layout.segments()).overlaySegments(List.of(last.segment())),
                 last.segment().range(),
                 Map.of(last.segment().segmentId(), last.tail())));
-        startSegment(first);
-        Timer timer = backend.getCluster()
-                .getLoop()
-                .schedule(
-                        Backend.REQUEST_TIMEOUT.toNanos(),
-                        () -> onFailure(new TierstreamException(
-                                ErrorCode.TIMEOUT,
-                                "the search for timestamp=%d did not end within %s"
-                                        .formatted(minTimestamp, Backend.REQUEST_TIMEOUT))));
+        // The saved segment can have expired, or follow an end that this request read earlier.
+        boolean resumable = position != null
+                && position.segment().segmentId() >= first.segmentId()
+                && position.segment().segmentId() <= last.segment().segmentId();
+        startSegment(resumable ? requireNonNull(position) : new Position(first, 0));
+        Timer timer = backend.getCluster().getLoop().schedule(timeoutNanos, () -> {
+            if (!new Position(first, 0).equals(position)) {
+                backend.getSearchPositions().savePosition(key, requireNonNull(position));
+            }
+            onFailure(new TierstreamException(
+                    ErrorCode.TIMEOUT,
+                    "the search for timestamp=%d did not end within %s"
+                            .formatted(minTimestamp, Backend.REQUEST_TIMEOUT)));
+        });
         return result.whenComplete((_, _) -> {
             timer.cancel();
             reader.close();
@@ -76,6 +93,8 @@ final class TimestampSearch implements SegmentReader.Listener {
                 .findFirst()
                 .ifPresent(event -> result.complete(
                         Optional.of(new Match(baseOffset + event.offset(), FetchedBatch.getTimestamp(event)))));
+        position = new Position(
+                requireNonNull(position).segment(), batch.events().getLast().offset() + 1);
         batch.releaseAction().run();
     }
 
@@ -84,7 +103,7 @@ final class TimestampSearch implements SegmentReader.Listener {
         if (successors.isEmpty()) {
             result.complete(Optional.empty());
         } else {
-            startSegment(successors.getFirst());
+            startSegment(new Position(successors.getFirst(), 0));
         }
     }
 
@@ -93,13 +112,14 @@ final class TimestampSearch implements SegmentReader.Listener {
         result.completeExceptionally(error);
     }
 
-    private void startSegment(SegmentInfo segment) {
+    private void startSegment(Position start) {
+        position = start;
         Futures.handleOutcome(
                 backend.getCluster().getLoop(),
-                backend.getPartitions().findLink(stream, segment, -1),
+                backend.getPartitions().findLink(stream, start.segment(), -1),
                 link -> {
                     baseOffset = link.getBaseOffset();
-                    reader.startSegment(segment, 0);
+                    reader.startSegment(start.segment(), start.offset());
                 },
                 this::onFailure);
     }

@@ -137,7 +137,7 @@ class AbandonedKafkaRequestTest {
         listeners.cluster.getNodes().forEach(node -> node.getProcess().pause());
         for (int epoch = 1; epoch < 5; epoch++) {
             EmbeddedChannel channel = sendRequest(listeners.createProduceRequest(0, epoch, 0, List.of(8)));
-            listeners.world.runFor(Duration.ofSeconds(1));
+            listeners.world.runFor(Duration.ofMillis(50));
             channel.finishAndReleaseAll();
         }
         listeners.cluster.getNodes().forEach(node -> node.getProcess().resume());

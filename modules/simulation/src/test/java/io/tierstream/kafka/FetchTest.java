@@ -4,14 +4,21 @@ import static io.tierstream.kafka.SimulatedListeners.TOPIC;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierstream.simulation.cluster.SimulatedNode;
+import io.tierstream.testkit.SimulatedObjectStore;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FetchTest {
     private final SimulatedListeners listeners = new SimulatedListeners(1, true);
@@ -38,6 +45,36 @@ class FetchTest {
         assertThat(fetchRecords(0).highWatermark()).isEqualTo(-1);
         listeners.world.runFor(Backend.REQUEST_TIMEOUT.plusSeconds(5));
         assertThat(fetchRecords(0).errorCode()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void reportsADamagedChunkAfterTheRecordsBeforeIt(boolean missing) {
+        SimulatedObjectStore bucket = listeners.cluster.getObjectStore();
+        listeners.awaitResult(listeners.sendBatch(0, 0, 0, List.of(0)));
+        listeners.awaitResult(listeners.admin.flushStream(TOPIC));
+        List<String> intactKeys = bucket.getKeys();
+        listeners.awaitResult(listeners.sendBatch(0, 0, 1, List.of(1)));
+        listeners.awaitResult(listeners.admin.flushStream(TOPIC));
+        listeners.cluster.getNodes().forEach(SimulatedNode::restart);
+        Predicate<String> isDamaged = key -> key.endsWith(".parquet") && !intactKeys.contains(key);
+        if (missing) {
+            bucket.removeObjects(isDamaged);
+        } else {
+            bucket.getKeys().stream().filter(isDamaged).forEach(key -> Arrays.fill(bucket.findObject(key), (byte) 0));
+        }
+
+        assertThat(fetchUntilAnswer(0).records().sizeInBytes()).isPositive();
+        assertThat(fetchUntilAnswer(1).errorCode()).isEqualTo(Errors.CORRUPT_MESSAGE.code());
+    }
+
+    private PartitionData fetchUntilAnswer(long offset) {
+        return Stream.generate(() -> fetchRecords(offset))
+                .limit(60)
+                .filter(data ->
+                        data.errorCode() != Errors.NONE.code() || data.records().sizeInBytes() > 0)
+                .findFirst()
+                .orElseThrow();
     }
 
     private PartitionData fetchRecords(long offset) {

@@ -7,16 +7,20 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The answers to producers without idempotence. */
 class UnsequencedProduceTest {
     private static final int BATCH_COUNT = 15;
 
-    private final SimulatedListeners listeners = new SimulatedListeners(1, true);
+    private SimulatedListeners listeners;
 
-    @Test
-    void returnsEveryOffsetAfterLostAnswersAmongTheBatchesOfAnotherWriter() {
+    /** The seed decides how many answers the reset loses. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+    void returnsEveryOffsetAfterLostAnswersAmongTheBatchesOfAnotherWriter(long seed) {
+        listeners = new SimulatedListeners(seed, true);
         listeners.awaitResult(sendValues(0, List.of(-1)));
         var listenerAddress = listeners.processes.getFirst().getAddress();
         listeners

@@ -56,6 +56,11 @@ public final class SegmentReader {
         /** Every selected event before {@code position} has been passed to {@link #onEvents}. */
         default void onPosition(SegmentPosition position) {}
 
+        /** Returns true if only {@code segment}, of which a slice cannot be read, is to be stopped. Otherwise the reader fails. */
+        default boolean onSegmentFailure(SegmentInfo segment, TierstreamException error) {
+            return false;
+        }
+
         /** The reader has failed, and is closed. */
         void onFailure(TierstreamException error);
     }
@@ -242,6 +247,14 @@ public final class SegmentReader {
             return;
         }
         finishSegment(cursor, List.of());
+    }
+
+    void failSegment(SegmentCursor cursor, TierstreamException error) {
+        if (!listener.onSegmentFailure(cursor.getSegment(), error)) {
+            fail(error);
+        } else if (isStarted(cursor)) {
+            stopSegment(cursor.getSegmentId());
+        }
     }
 
     void fail(TierstreamException error) {

@@ -424,11 +424,13 @@ final class SlicePipeline {
         if (error.getCode() == ErrorCode.OBJECT_NOT_FOUND && run.cursor.countMissingSlice() < MAX_MISSING_SLICE_COUNT) {
             loop.schedule(MISSING_SLICE_RETRY_DELAY_NANOS, () -> reader.continueSegment(run.cursor));
         } else {
-            reader.fail(new TierstreamException(
-                    error.getCode(),
-                    "cannot read segmentId=%d at offset=%d: %s"
-                            .formatted(run.cursor.getSegmentId(), run.cursor.getOffset(), error.getMessage()),
-                    error));
+            reader.failSegment(
+                    run.cursor,
+                    new TierstreamException(
+                            error.getCode(),
+                            "cannot read segmentId=%d at offset=%d: %s"
+                                    .formatted(run.cursor.getSegmentId(), run.cursor.getOffset(), error.getMessage()),
+                            error));
         }
     }
 }

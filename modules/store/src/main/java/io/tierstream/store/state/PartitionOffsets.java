@@ -175,7 +175,11 @@ public final class PartitionOffsets {
         for (int index = blockIndex + EventBlock.HEADER_BYTES;
                 index < endIndex;
                 index += EventRecord.getLength(buffer, index)) {
-            maxEventTimeMicros = Math.max(maxEventTimeMicros, EventRecord.getEventTimeMicros(buffer, index));
+            long eventTimeMicros = EventRecord.getEventTimeMicros(buffer, index);
+            maxEventTimeMicros = Math.max(maxEventTimeMicros, eventTimeMicros);
+            if (eventTimeMicros == EventRecord.NO_EVENT_TIME) {
+                futureTimes = futureTimes.addUntimedEvent();
+            }
         }
         futureTimes = futureTimes.addEvent(maxEventTimeMicros, EventBlock.getAppendTimeMicros(buffer, blockIndex));
         if (session.writerId().startsWith(PartitionMessage.WRITER_ID_PREFIX)) {

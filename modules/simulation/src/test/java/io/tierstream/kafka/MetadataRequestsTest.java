@@ -1,0 +1,59 @@
+package io.tierstream.kafka;
+
+import static io.tierstream.kafka.SimulatedListeners.TOPIC;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierstream.protocol.model.ClusterView;
+import io.tierstream.protocol.model.ClusterView.Member;
+import io.tierstream.protocol.model.NodeInfo;
+import java.time.Duration;
+import java.util.List;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
+import org.junit.jupiter.api.Test;
+
+class MetadataRequestsTest {
+    private final SimulatedListeners listeners = new SimulatedListeners(1, true);
+
+    @Test
+    void nodeThatReachesNoOtherBrokerNamesAnotherLeaderUntilItDoes() {
+        listeners.loops.forEach(MetadataRequestsTest::addAllBrokers);
+        int ownerId = fetchLeaderId(0);
+        int listenerIndex = ownerId - 1;
+        assertThat(fetchLeaderId(listenerIndex)).isEqualTo(ownerId);
+
+        listeners
+                .world
+                .getNetwork()
+                .partition(
+                        List.of(listeners.processes.get(listenerIndex).getAddress()), listeners.cluster.getAddresses());
+        listeners.world.runFor(Backend.REQUEST_TIMEOUT);
+        assertThat(fetchLeaderId(listenerIndex)).isPositive().isNotEqualTo(ownerId);
+
+        listeners.world.getNetwork().heal();
+        listeners.world.runFor(Duration.ofSeconds(10));
+        assertThat(fetchLeaderId(listenerIndex)).isEqualTo(ownerId);
+    }
+
+    private static void addAllBrokers(KafkaLoop loop) {
+        ClusterView view = loop.getBrokers().view();
+        List<Member> members = view.members().stream()
+                .map(member -> new Member(
+                        new NodeInfo(member.node().nodeId(), 0, member.node().address(), "", List.of(), 0, 9092, null),
+                        member.state()))
+                .toList();
+        loop.setView(new ClusterView(view.clusterId(), view.version(), view.voters(), members, view.containers()));
+    }
+
+    private int fetchLeaderId(int listenerIndex) {
+        var request = new MetadataRequestData().setTopics(List.of(new MetadataRequestTopic().setName(TOPIC)));
+        return listeners
+                .awaitResult(listeners.callListener(
+                        listenerIndex, backend -> new MetadataRequests(backend).describeCluster(request, (short) 8)))
+                .topics()
+                .find(TOPIC)
+                .partitions()
+                .getFirst()
+                .leaderId();
+    }
+}
