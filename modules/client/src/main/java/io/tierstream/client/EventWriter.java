@@ -79,7 +79,8 @@ public interface EventWriter extends AutoCloseable {
     /**
      * Appends an event on a writer opened {@link WriterOptions#withCallerSequences}. An event that an earlier writer with
      * the same id stored is acknowledged without being stored again, provided that every writer resends the same events
-     * in the same order, from no later than the first one that was not acknowledged.
+     * in the same order, from no later than the first one that was not acknowledged. Another key or value for the first
+     * sequence that the id has stored in a segment fails the writer with {@code SEQUENCE_REUSED}; other sequences are not compared.
      *
      * @param sequence not negative, and greater than the previous one of this writer. After {@code THROTTLED} or
      *     {@code INTERRUPTED}, repeat that sequence: once a greater one skips it, every append throws {@code THROTTLED}, and a new

@@ -23,7 +23,7 @@ final class HttpErrors {
             case UNAUTHENTICATED -> HttpResponseStatus.UNAUTHORIZED;
             case PERMISSION_DENIED -> HttpResponseStatus.FORBIDDEN;
             case STREAM_NOT_FOUND, GROUP_NOT_FOUND -> HttpResponseStatus.NOT_FOUND;
-            case STREAM_EXISTS, SESSION_SUPERSEDED -> HttpResponseStatus.CONFLICT;
+            case STREAM_EXISTS, SESSION_SUPERSEDED, SEQUENCE_REUSED -> HttpResponseStatus.CONFLICT;
             case DATA_EXPIRED -> HttpResponseStatus.GONE;
             case EVENT_TOO_LARGE -> HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;
             case THROTTLED -> HttpResponseStatus.TOO_MANY_REQUESTS;

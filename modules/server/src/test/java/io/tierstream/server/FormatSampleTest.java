@@ -141,7 +141,10 @@ class FormatSampleTest {
             for (var stream : cluster.admin.listStreams()) {
                 try (EventWriter writer = cluster.client.createWriter(stream.name(), options)) {
                     for (int index = 0; index < 4; index++) {
-                        writer.appendWithSequence(index, ("key-" + index).getBytes(UTF_8), null)
+                        writer.appendWithSequence(
+                                        index,
+                                        ("key-" + index).getBytes(UTF_8),
+                                        FormatSampleWriter.createValue(index, 10))
                                 .join();
                     }
                     assertThat(writer.getDuplicateCount()).as(stream.name()).isEqualTo(4);

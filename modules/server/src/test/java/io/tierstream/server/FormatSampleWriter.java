@@ -237,7 +237,7 @@ class FormatSampleWriter {
     }
 
     /** Small values are incompressible, which selects another layout of their slice. */
-    private static byte[] createValue(int sequence, int valueBytes) {
+    static byte[] createValue(int sequence, int valueBytes) {
         byte[] value = "value-%04d".formatted(sequence).repeat(valueBytes / 10).getBytes(UTF_8);
         if (valueBytes <= 100) {
             new Random(sequence).nextBytes(value);

@@ -6,11 +6,13 @@ import io.tierstream.protocol.message.SegmentMessage.ActivateSegment;
 import io.tierstream.protocol.message.SegmentMessage.SealSegment;
 import io.tierstream.protocol.message.SegmentMessage.SegmentSealed;
 import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.EventDigest;
 import io.tierstream.protocol.model.Handoff;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.Limits;
 import io.tierstream.protocol.model.WriterEntry;
 import io.tierstream.protocol.model.WriterSession;
+import io.tierstream.testkit.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -18,6 +20,68 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DeduplicationTest extends StoreFixture {
+    @ParameterizedTest
+    @ValueSource(strings = {"none", "checkpoint", "split", "merge"})
+    void refusesACounterThatStartsAgainAndAcceptsAResend(String change) {
+        connect().openWriter(new WriterSession("import", 1, true)).append(ROOT, "a:0", "k:1");
+        connect().openWriter(new WriterSession("import", 2, true)).append(ROOT, "k:2");
+        long segmentId = ROOT;
+        if (change.equals("checkpoint")) {
+            journal.requestTruncation(1);
+            world.runFor(Duration.ofSeconds(1));
+            startNextEpoch();
+        } else if (!change.equals("none")) {
+            scale(List.of(ROOT), LEFT, RIGHT);
+            segmentId = LEFT.segmentId();
+        }
+        if (change.equals("merge")) {
+            scale(List.of(LEFT.segmentId(), RIGHT.segmentId()), MERGED);
+            segmentId = MERGED.segmentId();
+        }
+        TestConnection otherKey = connect().openWriter(new WriterSession("import", 3, true));
+        TestConnection resend = connect().openWriter(new WriterSession("import", 4, true));
+        resend.eventTimeFunction = sequence -> 1000 + sequence;
+
+        assertThat(otherKey.append(segmentId, "d:0", "d:1")).isEqualTo(ErrorCode.SEQUENCE_REUSED);
+        assertThat(otherKey.append(segmentId, "a:00")).as("another value").isEqualTo(ErrorCode.SEQUENCE_REUSED);
+        assertThat(resend.append(segmentId, "a:0", "k:1", "k:2", "d:3")).isNull();
+
+        assertThat(resend.getDuplicateCount()).isEqualTo(3);
+        assertThat(readEvents(segmentId)).containsOnlyOnce("d:3").doesNotContain("d:0", "d:1");
+    }
+
+    @Test
+    void acceptsARestartedCounterAndItsResendAfterTheEntriesHaveExpired() {
+        long windowMillis = Limits.DEDUPLICATION_WINDOW.toMillis();
+        var expiring = new WriterEntry(
+                new WriterSession("import", 1, true), KeyRange.ALL, 5, windowMillis - 1000, 0, new EventDigest(0, 1));
+        var generated = new WriterEntry(new WriterSession("import", 2, false), KeyRange.ALL, 5, 0);
+        createSegments(STREAM, false, MERGED);
+        connect()
+                .sendRequest(new ActivateSegment(
+                        MERGED.segmentId(), List.of(new Handoff(ROOT, 0, List.of(expiring, generated)))));
+        world.runFor(Duration.ofSeconds(2));
+        TestConnection writer = connect().openWriter(new WriterSession("import", 3, true));
+
+        assertThat(writer.append(MERGED.segmentId(), "a:0")).isNull();
+        assertThat(writer.append(MERGED.segmentId(), "a:0")).isNull();
+
+        assertThat(readEvents(MERGED.segmentId())).containsExactly("a:0");
+    }
+
+    @Test
+    @ExpectedFailure(bug = "reused-sequence-drops-other-key", message = "d:1 was acknowledged and not stored")
+    void storesOrRefusesANewEventThatReusesALaterSequence() {
+        connect().openWriter(new WriterSession("import", 1, true)).append(ROOT, "a:0", "a:1", "k:2");
+
+        ErrorCode refusal =
+                connect().openWriter(new WriterSession("import", 2, true)).append(ROOT, "d:1");
+
+        assertThat(refusal != null || readEvents(ROOT).contains("d:1"))
+                .as("d:1 was acknowledged and not stored")
+                .isTrue();
+    }
+
     @Test
     void acceptsOnlyTheNextBatchOfAnAttempt() {
         TestConnection writer = connect().openWriter(SESSION);

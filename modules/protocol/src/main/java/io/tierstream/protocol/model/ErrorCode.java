@@ -48,7 +48,7 @@ public enum ErrorCode {
     DATA_EXPIRED(false),
     /** The bucket belongs to another cluster. */
     FOREIGN_BUCKET(false),
-    /** A Kafka batch has sequences that are already used, and is not one of its producer's latest batches. */
+    /** A caller's sequence is already used for another event, or a Kafka batch with used sequences is not one of its producer's latest. */
     SEQUENCE_REUSED(false),
     /** The container no longer has the dictionary of a batch's packed values. The writer sets it again, and resends. */
     UNKNOWN_DICTIONARY(true);

@@ -7,6 +7,7 @@ import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.SegmentMessage.QuotaShare;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.EventDigest;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.Limits;
 import io.tierstream.protocol.model.Right;
@@ -333,6 +334,9 @@ public final class AppendService {
             return;
         }
         chargeBatch(connection, segment, endIndex - index);
+        if (writer.needsDigest()) {
+            writer.setDigest(EventDigest.computeDigest(firstSequence, batches, recordsIndex));
+        }
         long lastSequence = AppendBatch.getSequence(batches, index, eventCount - 1);
         appendEvents(
                 session,
@@ -389,6 +393,14 @@ public final class AppendService {
                     "the batch was first sent more than windowSeconds=%d ago by the store's clock; the events may or may not be stored"
                             .formatted(session.windowSeconds()));
         }
+        EventDigest digest =
+                session.callerSequences() ? writer.findDigest(AppendBatch.getSequence(batches, index, 0)) : null;
+        if (digest != null && contradictsDigest(digest, batches, index)) {
+            return new Failure(
+                    ErrorCode.SEQUENCE_REUSED,
+                    "writerId=%s has already stored another key or value with sequence=%d; use a new writer id for sequences that start again"
+                            .formatted(session.writerId(), digest.sequence()));
+        }
         if (!throttle.hasSpaceFor(segment.getStream(), AppendBatch.getEndIndex(batches, index) - index)) {
             return new Failure(
                     ErrorCode.THROTTLED,
@@ -403,6 +415,20 @@ public final class AppendService {
                     ageSeconds);
         }
         return null;
+    }
+
+    /** Returns whether a batch has the sequence of {@code digest} for another event. */
+    private static boolean contradictsDigest(EventDigest digest, ByteBuf batches, int index) {
+        int recordIndex = AppendBatch.getRecordsIndex(batches, index);
+        for (int eventIndex = 0; eventIndex < AppendBatch.getEventCount(batches, index); eventIndex++) {
+            long sequence = AppendBatch.getSequence(batches, index, eventIndex);
+            if (sequence >= digest.sequence()) {
+                return sequence == digest.sequence()
+                        && !digest.equals(EventDigest.computeDigest(sequence, batches, recordIndex));
+            }
+            recordIndex += EventRecord.getLength(batches, recordIndex);
+        }
+        return false;
     }
 
     /** Returns whether earlier sessions have stored every event of a batch whose session the segment does not know. */

@@ -1,10 +1,12 @@
 package io.tierstream.store.state;
 
+import io.tierstream.protocol.model.EventDigest;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.WriterEntry;
 import io.tierstream.protocol.model.WriterSession;
 import java.util.List;
 import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link WriterEntry} outside a slot, with the time of its last append on this process's monotonic clock. */
 record FrozenEntry(WriterSession session, KeyRange range, long lastSequence, long lastAppendMillis, int stamp) {
@@ -13,8 +15,14 @@ record FrozenEntry(WriterSession session, KeyRange range, long lastSequence, lon
                 entry.session(), entry.range(), entry.lastSequence(), nowMillis - entry.idleMillis(), entry.stamp());
     }
 
-    WriterEntry toWriterEntry(long nowMillis) {
-        return new WriterEntry(session, range, lastSequence, Math.max(0, nowMillis - lastAppendMillis), stamp);
+    WriterEntry toWriterEntry(long nowMillis, @Nullable EventDigest digest) {
+        return new WriterEntry(
+                session,
+                range,
+                lastSequence,
+                Math.max(0, nowMillis - lastAppendMillis),
+                stamp,
+                session.callerSequences() ? digest : null);
     }
 
     long getExpiryMillis() {

@@ -10,6 +10,7 @@ import static io.tierstream.store.state.WriterSlots.STAMP;
 import static io.tierstream.store.state.WriterSlots.WINDOW_SECONDS;
 import static io.tierstream.store.state.WriterSlots.WRITER_NUMBER;
 
+import io.tierstream.protocol.model.EventDigest;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.WriterSession;
 import io.tierstream.store.state.WriterShard.Overflow;
@@ -37,6 +38,8 @@ public final class SegmentWriter {
     /** The own entry's sequence was appended to this segment, rather than inherited. */
     private static final int APPENDED = 1 << 5;
 
+    private static final int DIGEST = 1 << 6;
+
     private final WriterRegistry registry;
     private @Nullable WriterShard shard;
     private byte[] slots = new byte[0];
@@ -61,7 +64,9 @@ public final class SegmentWriter {
             }
             List<FrozenEntry> entries = new ArrayList<>();
             listEntries().forEach(entry -> entry.addUncovered(entries, FrozenEntry::covers));
+            EventDigest digest = getDigest();
             resetSession(candidate);
+            inheritDigest(digest);
             setFrozenEntries(entries);
         }
         return candidate.epoch() == getEpoch();
@@ -78,7 +83,7 @@ public final class SegmentWriter {
 
     /** Makes {@code session} the latest one, and forgets all entries. */
     public void resetSession(WriterSession session) {
-        if (hasFlag(LONG_RANGE | FROZEN_ENTRIES)) {
+        if (hasFlag(LONG_RANGE | FROZEN_ENTRIES | DIGEST)) {
             getShard().setOverflow(getWriterNumber(), Overflow.NONE);
         }
         slots[slotIndex + FLAGS] = 0;
@@ -149,6 +154,38 @@ public final class SegmentWriter {
     /** Returns false when no event with {@code sequence} or a later one can be a duplicate. */
     public boolean mayHaveStored(long sequence) {
         return sequence <= getMaxStoredSequence();
+    }
+
+    /**
+     * Returns the digest of the earliest known event with a caller's sequence, unless {@code firstSequence} is beyond all that
+     * are stored. A counter that starts again reaches that event first.
+     */
+    public @Nullable EventDigest findDigest(long firstSequence) {
+        return hasFlag(CALLER_SEQUENCES) && mayHaveStored(firstSequence) ? getDigest() : null;
+    }
+
+    /** Returns whether the next stored event must provide the digest. One that has outlived its entries is replaced. */
+    public boolean needsDigest() {
+        return hasFlag(CALLER_SEQUENCES) && !(hasFlag(DIGEST) && mayHaveStored(0));
+    }
+
+    public void setDigest(EventDigest digest) {
+        Overflow overflow = getOverflow();
+        getShard().setOverflow(getWriterNumber(), new Overflow(overflow.longRange(), overflow.frozenEntries(), digest));
+        setFlag(DIGEST, true);
+    }
+
+    @Nullable
+    EventDigest getDigest() {
+        return hasFlag(DIGEST) ? getOverflow().digest() : null;
+    }
+
+    /** Keeps the digest with the lower sequence. */
+    void inheritDigest(@Nullable EventDigest inherited) {
+        EventDigest digest = getDigest();
+        if (inherited != null && (digest == null || inherited.sequence() < digest.sequence())) {
+            setDigest(inherited);
+        }
     }
 
     /** Tests the event with {@code sequence} whose key is loaded in {@code scanner}. */
@@ -327,7 +364,7 @@ public final class SegmentWriter {
             getShard()
                     .setOverflow(
                             getWriterNumber(),
-                            new Overflow(longRange, getOverflow().frozenEntries()));
+                            new Overflow(longRange, getOverflow().frozenEntries(), getDigest()));
             setFlag(LONG_RANGE, longRange != null);
         }
     }
@@ -339,7 +376,7 @@ public final class SegmentWriter {
     }
 
     private void setFrozenEntries(List<FrozenEntry> entries) {
-        getShard().setOverflow(getWriterNumber(), new Overflow(getOverflow().longRange(), entries));
+        getShard().setOverflow(getWriterNumber(), new Overflow(getOverflow().longRange(), entries, getDigest()));
         setFlag(FROZEN_ENTRIES, !entries.isEmpty());
     }
 

@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tierstream.protocol.codec.Varints;
 import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.EventDigest;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.WriterEntry;
 import io.tierstream.protocol.model.WriterSession;
@@ -21,13 +22,16 @@ import org.jspecify.annotations.Nullable;
  * key only where it differs from the preceding one. Not thread-safe.
  *
  * <pre>
- * entry: sessionIndex, key (start), key (end), lastSequence, idleMillis, stamp if the session is anonymous
+ * entry: sessionIndex, key (start), key (end), lastSequence, idle, stamp if the session is anonymous
+ * idle:  idleMillis; or, since format 3, -1, the digest's sequence and checksum, and idleMillis
  * key:   0 for null, or 1 + sharedLength, suffixLength, suffix
  * </pre>
  *
  * Integers are varints. A start shares its prefix with the segment's start, and an end with the entry's start.
  */
 final class WriterEntryPacker {
+    private static final int DIGEST_MARKER = -1;
+
     private final Object2IntMap<WriterSession> sessionIndexes = new Object2IntLinkedOpenHashMap<>();
     private final ByteBuf output = Unpooled.buffer();
 
@@ -47,6 +51,12 @@ final class WriterEntryPacker {
             writeKey(entry.range().start(), segmentStart);
             writeKey(entry.range().end(), entry.range().start());
             Varints.writeSigned(entry.lastSequence(), output);
+            EventDigest digest = entry.digest();
+            if (digest != null) {
+                Varints.writeSigned(DIGEST_MARKER, output);
+                Varints.writeSigned(digest.sequence(), output);
+                Varints.writeSigned(digest.checksum(), output);
+            }
             Varints.writeSigned(entry.idleMillis(), output);
             if (entry.session().isAnonymous()) {
                 Varints.writeUnsigned(entry.stamp(), output);
@@ -62,12 +72,15 @@ final class WriterEntryPacker {
             WriterSession session = sessions.get((int) Varints.readUnsigned(input));
             Bytes start = Objects.requireNonNull(readKey(input, segmentStart));
             var range = new KeyRange(start, readKey(input, start));
-            entries.add(new WriterEntry(
-                    session,
-                    range,
-                    Varints.readSigned(input),
-                    Varints.readSigned(input),
-                    session.isAnonymous() ? (int) Varints.readUnsigned(input) : 0));
+            long lastSequence = Varints.readSigned(input);
+            long idleMillis = Varints.readSigned(input);
+            EventDigest digest = null;
+            if (idleMillis == DIGEST_MARKER) {
+                digest = new EventDigest(Varints.readSigned(input), (int) Varints.readSigned(input));
+                idleMillis = Varints.readSigned(input);
+            }
+            int stamp = session.isAnonymous() ? (int) Varints.readUnsigned(input) : 0;
+            entries.add(new WriterEntry(session, range, lastSequence, idleMillis, stamp, digest));
         }
         return entries;
     }

@@ -3,6 +3,7 @@ package io.tierstream.store.state;
 import static io.tierstream.store.state.WriterSlots.SLOT_BYTES;
 import static io.tierstream.store.state.WriterSlots.WRITER_NUMBER;
 
+import io.tierstream.protocol.model.EventDigest;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.WriterEntry;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -53,12 +54,16 @@ final class WriterShard {
      *
      * @param longRange the range of the slot's own entry, if its bounds are too long
      * @param frozenEntries the writer's other entries
+     * @param digest see {@link SegmentWriter#findDigest}
      */
-    record Overflow(@Nullable KeyRange longRange, List<FrozenEntry> frozenEntries) {
-        static final Overflow NONE = new Overflow(null, List.of());
+    record Overflow(
+            @Nullable KeyRange longRange,
+            List<FrozenEntry> frozenEntries,
+            @Nullable EventDigest digest) {
+        static final Overflow NONE = new Overflow(null, List.of(), null);
 
         boolean isEmpty() {
-            return longRange == null && frozenEntries.isEmpty();
+            return longRange == null && frozenEntries.isEmpty() && digest == null;
         }
 
         long estimateBytes() {
@@ -142,8 +147,10 @@ final class WriterShard {
     List<WriterEntry> listEntries(long nowNanos) {
         List<WriterEntry> entries = new ArrayList<>(size);
         long nowMillis = WriterTable.toMillis(nowNanos);
-        forEachSlot(slotIndex ->
-                moveCursor(slotIndex).listEntries().forEach(entry -> entries.add(entry.toWriterEntry(nowMillis))));
+        forEachSlot(slotIndex -> {
+            SegmentWriter writer = moveCursor(slotIndex);
+            writer.listEntries().forEach(entry -> entries.add(entry.toWriterEntry(nowMillis, writer.getDigest())));
+        });
         return entries;
     }
 

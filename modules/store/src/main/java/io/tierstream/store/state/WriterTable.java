@@ -130,6 +130,7 @@ public final class WriterTable {
 
     private void addEntry(SegmentWriter writer, WriterEntry entry, long nowNanos) {
         writer.addEntry(FrozenEntry.of(entry, toMillis(nowNanos)));
+        writer.inheritDigest(entry.digest());
         registry.raiseMaxStamp(entry.stamp());
     }
 
