@@ -9,10 +9,16 @@
 **Fix.** `ProduceRequests.checkProducer` applies the [guard](abandoned-admin-request.md) to a request that expects an answer and has no sequences,
 and closes its connection.
 
-**Still open.** A batch that had already reached its `PartitionWriter` when the node paused is sent, or sent again, when it resumes. The writer's
-session is shared by all producers of the loop, so dropping one batch must not leave a gap in its sequences. That was not attempted. The expected failure
-`AbandonedKafkaRequestTest.doesNotAppendARecordThatHadReachedItsWriterBeforeAPauseAfterLaterOnes` shows it.
+A batch that has already reached its `PartitionWriter` is not sent, or sent again, once its connection has closed. The writer's session is shared by
+all producers of the loop. Renewing it, as after other failures, would have failed their batches too, and lost those with `acks=0`. So the session
+continues, and its next batch skips the gap.
 
-**Test.** `AbandonedKafkaRequestTest.appendsARecordThatWaitedThroughAPauseOnlyIfItsProducerExpectsNoAnswer`.
+**Still open.** A batch is still stored late if it is in a socket to its container, if it was concatenated with a waiting producer's, or if its stream
+is ordered or hashed, where the native writer has merged its events with those of other producers. Closing these would not restore the order:
+[no broker can recognize](resend-without-sequence-duplicates.md) a request that the network delivers late.
+
+**Tests.** In `AbandonedKafkaRequestTest`: `appendsARecordThatWaitedThroughAPauseOnlyIfItsProducerExpectsNoAnswer`,
+`doesNotRepeatAPlainBatchWhoseConnectionHasClosedAndKeepsTheOthers` and `doesNotAppendARecordThatHadReachedItsWriterBeforeAPauseAfterLaterOnes`.
+`doesNotAppendAnAbandonedRecordToAnOrderedStreamAfterLaterOnes` is the expected failure.
 
 **Cost.** After a pause of 2 s, such producers reconnect and send again.

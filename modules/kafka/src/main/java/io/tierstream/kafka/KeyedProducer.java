@@ -105,7 +105,7 @@ final class KeyedProducer {
         session = opened;
         while (!waitingBatches.isEmpty()) {
             WaitingBatch waiting = waitingBatches.remove();
-            if (waiting.batch.isIdempotent() && waiting.abandoned.getAsBoolean()) {
+            if (waiting.abandoned.getAsBoolean()) {
                 waiting.dispatch.completeExceptionally(KeyedSession.createAbandonedException(waiting.batch));
                 continue;
             }

@@ -237,7 +237,7 @@ record ProduceRequests(Backend backend, ProducePipeline pipeline, Runnable unava
         }
         PartitionWriter writer = backend.getPartitionWriter(layout, partition);
         if (!batch.isIdempotent()) {
-            return writer.appendUnsequenced(batch.eventCount(), batch.records(), original);
+            return writer.appendUnsequenced(batch.eventCount(), batch.records(), original, abandoned);
         }
         var session =
                 new WriterSession(PartitionMessage.WRITER_ID_PREFIX + batch.producerId(), batch.producerEpoch(), false);

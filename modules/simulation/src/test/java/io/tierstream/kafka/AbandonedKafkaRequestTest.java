@@ -19,6 +19,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.errors.RetriableException;
@@ -127,10 +128,7 @@ class AbandonedKafkaRequestTest {
     @ValueSource(booleans = {true, false})
     void storesOnlyTheLastEpochOfRecordsThatAProducerRenumbersDuringAnOutage(boolean partitioned) {
         if (!partitioned) {
-            listeners.awaitResult(listeners.admin.deleteStream(TOPIC));
-            listeners.awaitResult(listeners.admin.createStream(TOPIC, StreamConfig.DEFAULT, List.of()));
-            listeners.awaitResult(
-                    listeners.callListener(0, backend -> backend.getLayouts().fetchLayout(TOPIC)));
+            recreateTopicAsOrderedStream();
         }
         assertThat(listeners.awaitResult(listeners.sendBatch(0, 0, 0, List.of(0))))
                 .isEqualTo(Errors.NONE);
@@ -161,6 +159,23 @@ class AbandonedKafkaRequestTest {
         assertThat(listeners.readValues()).containsExactly(0);
     }
 
+    /** The first five batches are in flight, and the others wait. Producers with {@code acks=0} share the writer. */
+    @Test
+    void doesNotRepeatAPlainBatchWhoseConnectionHasClosedAndKeepsTheOthers() {
+        assertThat(exchangeRequest(createProduce((short) -1, 0))).containsExactly(Errors.NONE);
+        listeners.cluster.getNodes().forEach(node -> node.getProcess().kill());
+        List<EmbeddedChannel> channels = IntStream.rangeClosed(1, 8)
+                .mapToObj(value -> sendRequest(createProduce((short) (value % 2), value)))
+                .toList();
+        listeners.world.runFor(Duration.ofSeconds(1));
+        channels.forEach(EmbeddedChannel::finishAndReleaseAll);
+        listeners.cluster.getNodes().forEach(SimulatedNode::start);
+        listeners.world.runFor(Duration.ofSeconds(20));
+
+        assertThat(exchangeRequest(createProduce((short) -1, 9))).containsExactly(Errors.NONE);
+        assertThat(listeners.readValues()).containsExactly(0, 2, 4, 6, 8, 9);
+    }
+
     @Test
     void ignoresAnIdempotentBatchThatWaitedThroughAPause() {
         listeners.processes.getFirst().pause();
@@ -175,6 +190,25 @@ class AbandonedKafkaRequestTest {
 
     @Test
     @ExpectedFailure(bug = "paused-node-reorders-plain-producer", message = "the last value of the partition")
+    void doesNotAppendAnAbandonedRecordToAnOrderedStreamAfterLaterOnes() {
+        recreateTopicAsOrderedStream();
+
+        doesNotAppendARecordThatHadReachedItsWriterBeforeAPauseAfterLaterOnes();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "resend-without-sequence-duplicates", message = "Expecting actual:\\s+\\[1, 1]")
+    void storesARecordOnceThatAPlainProducerRepeatsAfterALostAnswer() {
+        EmbeddedChannel channel = sendRequest(createProduce((short) -1, 1));
+        listeners.world.runFor(Duration.ofSeconds(1));
+        channel.finishAndReleaseAll();
+
+        assertThat(exchangeRequest(createProduce((short) -1, 1))).containsExactly(Errors.NONE);
+
+        assertThat(listeners.readValues()).containsExactly(1);
+    }
+
+    @Test
     void doesNotAppendARecordThatHadReachedItsWriterBeforeAPauseAfterLaterOnes() {
         assertThat(exchangeRequest(createProduce((short) -1, 1))).containsExactly(Errors.NONE);
         EmbeddedChannel channel = sendRequest(createProduce((short) -1, 2));
@@ -188,6 +222,13 @@ class AbandonedKafkaRequestTest {
         assertThat(listeners.readValues().getLast())
                 .as("the last value of the partition")
                 .isEqualTo(3);
+    }
+
+    private void recreateTopicAsOrderedStream() {
+        listeners.awaitResult(listeners.admin.deleteStream(TOPIC));
+        listeners.awaitResult(listeners.admin.createStream(TOPIC, StreamConfig.DEFAULT, List.of()));
+        listeners.awaitResult(
+                listeners.callListener(0, backend -> backend.getLayouts().fetchLayout(TOPIC)));
     }
 
     private static ProduceRequestData createProduce(short acks, int value) {

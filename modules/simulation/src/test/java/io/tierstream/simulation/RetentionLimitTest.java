@@ -71,9 +71,11 @@ class RetentionLimitTest {
         ReaderOptions untieredEvents = ReaderOptions.DEFAULT.withFromTime(scenario.getWallTime());
         scenario.appendEvents(STREAM_NAME);
         scenario.world.runFor(Duration.ofSeconds(10));
-        setLimits(5000, 0);
+        // The update takes effect at once, but its confirmation needs the bucket.
+        scenario.getAdmin().updateStream(STREAM_NAME, new StreamUpdate(null, 5000L, null, 0L, null));
 
         scenario.world.runFor(Duration.ofSeconds(40));
+        assertThat(describeStream().stream().config().retentionMillis()).isEqualTo(5000);
         assertThat(scenario.readEvents(STREAM_NAME, untieredEvents)).hasSize(6);
 
         scenario.setObjectStoreOutage(false);

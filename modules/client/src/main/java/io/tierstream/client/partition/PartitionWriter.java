@@ -138,15 +138,17 @@ public final class PartitionWriter {
         return batch.result;
     }
 
-    /** Appends for a producer without sequences. The writer supplies its own, so that its retries add no duplicate. */
-    public CompletableFuture<Long> appendUnsequenced(int eventCount, Bytes records, @Nullable Bytes original) {
-        return unsequencedWindow.appendBatch(eventCount, records, original);
+    /** Like {@link #append} for a producer without sequences. The writer supplies its own, so that its retries add no duplicate. */
+    public CompletableFuture<Long> appendUnsequenced(
+            int eventCount, Bytes records, @Nullable Bytes original, BooleanSupplier abandoned) {
+        return unsequencedWindow.appendBatch(eventCount, records, original, abandoned);
     }
 
-    private CompletableFuture<Long> appendOwnBatch(int eventCount, Bytes records, @Nullable Bytes original) {
+    private CompletableFuture<Long> appendOwnBatch(
+            int eventCount, Bytes records, @Nullable Bytes original, BooleanSupplier abandoned) {
         int firstSequence = (int) ownSequence & Integer.MAX_VALUE;
         ownSequence += eventCount;
-        return append(ownSession, firstSequence, false, 0, records, original, () -> false);
+        return append(ownSession, firstSequence, false, 0, records, original, abandoned);
     }
 
     private void startEpoch(WriterSession session) {
@@ -271,13 +273,13 @@ public final class PartitionWriter {
         batches.stream().filter(Batch::isAbandoned).toList().forEach(this::failAbandonedBatch);
     }
 
+    /** The writer's own session continues: its next batch skips the gap, and other producers' batches do not fail. */
     private void failAbandonedBatch(Batch batch) {
-        failBatch(
-                batch,
-                new TierstreamException(
-                        ErrorCode.CLOSED,
-                        "writerId=%s has closed its connection or started a later epoch than %d"
-                                .formatted(batch.session.writerId(), batch.session.epoch())));
+        batches.remove(batch);
+        batch.result.completeExceptionally(new TierstreamException(
+                ErrorCode.CLOSED,
+                "writerId=%s has closed its connection or started a later epoch than %d"
+                        .formatted(batch.session.writerId(), batch.session.epoch())));
     }
 
     private void learnLayout(Layout layout) {

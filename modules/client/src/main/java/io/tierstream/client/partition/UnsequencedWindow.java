@@ -3,12 +3,15 @@ package io.tierstream.client.partition;
 import io.tierstream.protocol.message.PartitionMessage;
 import io.tierstream.protocol.message.PartitionMessage.PartitionResult;
 import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.TierstreamException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,18 +28,28 @@ final class UnsequencedWindow {
     private final Deque<CompletableFuture<Long>> sentResults = new ArrayDeque<>(0);
 
     interface Sender {
-        CompletableFuture<Long> sendBatch(int eventCount, Bytes records, @Nullable Bytes original);
+        CompletableFuture<Long> sendBatch(
+                int eventCount, Bytes records, @Nullable Bytes original, BooleanSupplier abandoned);
     }
 
     private record WaitingBatch(
-            int eventCount, Bytes records, @Nullable Bytes original, CompletableFuture<Long> result) {}
+            int eventCount,
+            Bytes records,
+            @Nullable Bytes original,
+            BooleanSupplier abandoned,
+            CompletableFuture<Long> result) {
+        boolean isAbandoned() {
+            return abandoned.getAsBoolean();
+        }
+    }
 
     UnsequencedWindow(Sender sender) {
         this.sender = sender;
     }
 
-    CompletableFuture<Long> appendBatch(int eventCount, Bytes records, @Nullable Bytes original) {
-        var batch = new WaitingBatch(eventCount, records, original, new CompletableFuture<>());
+    CompletableFuture<Long> appendBatch(
+            int eventCount, Bytes records, @Nullable Bytes original, BooleanSupplier abandoned) {
+        var batch = new WaitingBatch(eventCount, records, original, abandoned, new CompletableFuture<>());
         waitingBatches.add(batch);
         sendWaitingBatches();
         return batch.result;
@@ -47,12 +60,21 @@ final class UnsequencedWindow {
             sentResults.remove();
         }
         while (!waitingBatches.isEmpty() && sentResults.size() < PartitionMessage.MAX_RECENT_BATCH_COUNT) {
+            if (waitingBatches.element().isAbandoned()) {
+                waitingBatches
+                        .remove()
+                        .result
+                        .completeExceptionally(
+                                new TierstreamException(ErrorCode.CLOSED, "the producer has closed its connection"));
+                continue;
+            }
             List<WaitingBatch> parts = new ArrayList<>(1);
             int byteCount = 0;
             do {
                 byteCount += waitingBatches.element().records.getLength();
                 parts.add(waitingBatches.remove());
             } while (!waitingBatches.isEmpty()
+                    && !waitingBatches.element().isAbandoned()
                     && byteCount + waitingBatches.element().records.getLength() <= MAX_CONCATENATED_BYTES);
             CompletableFuture<Long> result = sendParts(parts, byteCount);
             sentResults.add(result);
@@ -60,9 +82,11 @@ final class UnsequencedWindow {
                 if (error == null) {
                     completeParts(parts, offset);
                 } else {
-                    // The waiting batches have no timeout of their own, and must not overtake the failed one.
-                    parts.addAll(waitingBatches);
-                    waitingBatches.clear();
+                    if (!areAllAbandoned(parts)) {
+                        // The waiting batches have no timeout of their own, and must not overtake the failed one.
+                        parts.addAll(waitingBatches);
+                        waitingBatches.clear();
+                    }
                     parts.forEach(part -> part.result.completeExceptionally(error));
                 }
                 sendWaitingBatches();
@@ -73,12 +97,19 @@ final class UnsequencedWindow {
     private CompletableFuture<Long> sendParts(List<WaitingBatch> parts, int byteCount) {
         if (parts.size() == 1) {
             WaitingBatch batch = parts.get(0);
-            return sender.sendBatch(batch.eventCount, batch.records, batch.original);
+            return sender.sendBatch(batch.eventCount, batch.records, batch.original, batch.abandoned);
         }
         ByteBuffer records = ByteBuffer.allocate(byteCount);
         parts.forEach(part -> records.put(part.records.getArray()));
         return sender.sendBatch(
-                parts.stream().mapToInt(WaitingBatch::eventCount).sum(), Bytes.wrap(records.array()), null);
+                parts.stream().mapToInt(WaitingBatch::eventCount).sum(),
+                Bytes.wrap(records.array()),
+                null,
+                () -> areAllAbandoned(parts));
+    }
+
+    private static boolean areAllAbandoned(List<WaitingBatch> parts) {
+        return parts.stream().allMatch(WaitingBatch::isAbandoned);
     }
 
     private static void completeParts(List<WaitingBatch> parts, long firstOffset) {

@@ -74,7 +74,7 @@ class SocketConnectionTest {
 
     @Test
     void countsEmptyAndIncompleteFramesAsProgress() throws IOException {
-        try (var listener = new ServerSocket(0, 1, InetAddress.getByName(HOST))) {
+        try (var listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             var client = new Endpoint(fixture.clientLoop);
             var address = new Address(HOST, listener.getLocalPort());
             Connection connection =
