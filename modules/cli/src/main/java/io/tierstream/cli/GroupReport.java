@@ -47,7 +47,9 @@ final class GroupReport {
         group.partitions()
                 .forEach(partition -> rows.add(List.of(
                         partition.index(),
-                        partition.committedOffset(),
+                        partition.committedOffset() == KafkaGroupDescription.Partition.NO_OFFSET
+                                ? "-"
+                                : partition.committedOffset(),
                         partition.endOffset(),
                         partition.getLagEventCount())));
         Output.printTable(rows);

@@ -7,13 +7,20 @@ import java.util.List;
  *
  * @param name the group id; on a secured cluster, an administrator sees it as {@code PRINCIPAL/ID}
  * @param memberCount the members of its last completed rebalance, for all of its topics
- * @param partitions those with a committed offset, in order
+ * @param partitions all of the stream, in order
  */
 public record KafkaGroupDescription(String streamName, String name, int memberCount, List<Partition> partitions) {
-    /** The committed offset in one partition, and the partition's end. */
-    public record Partition(int index, long committedOffset, long endOffset) {
+    /**
+     * The group's position in one partition.
+     *
+     * @param committedOffset {@link #NO_OFFSET} if the group has committed none
+     * @param lagEventCount the events of the retained segments from that offset on, without the offsets that a restore has skipped
+     */
+    public record Partition(int index, long committedOffset, long endOffset, long lagEventCount) {
+        public static final long NO_OFFSET = -1;
+
         public long getLagEventCount() {
-            return Math.max(endOffset - committedOffset, 0);
+            return lagEventCount;
         }
     }
 

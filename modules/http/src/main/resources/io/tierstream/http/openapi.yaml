@@ -229,7 +229,7 @@ paths:
                           type: array
                           items:
                             type: object
-                            properties: {partition: {type: integer}, committed_offset: {type: integer}, end_offset: {type: integer}, lag_event_count: {type: integer}}
+                            properties: {partition: {type: integer}, committed_offset: {type: integer, description: "-1 without a commit."}, end_offset: {type: integer}, lag_event_count: {type: integer}}
         default: {$ref: "#/components/responses/Error"}
   /v1/streams/{stream}/groups/{group}:
     parameters:

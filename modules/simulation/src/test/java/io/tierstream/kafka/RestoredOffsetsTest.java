@@ -3,11 +3,16 @@ package io.tierstream.kafka;
 import static io.tierstream.kafka.SimulatedListeners.TIMEOUT;
 import static io.tierstream.kafka.SimulatedListeners.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
+import io.tierstream.client.KafkaGroupDescription;
+import io.tierstream.client.KafkaGroupDescription.Partition;
 import io.tierstream.client.admin.AdminOperations;
 import io.tierstream.client.cluster.ClusterClient;
+import io.tierstream.client.kafka.KafkaGroupQuery;
 import io.tierstream.protocol.message.Message.Request;
 import io.tierstream.protocol.message.RestoreMessage.ListSegmentIds;
+import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.rpc.ChangeGuard;
 import io.tierstream.testkit.SimulatedProcess;
 import java.time.Duration;
@@ -19,10 +24,12 @@ import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitReque
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopic;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A consumer that starts before a restore has finished is not told that its group has no offset. */
+/** The offsets and the lag of a Kafka group, mainly across a restore. */
 class RestoredOffsetsTest {
     private static final String GROUP_ID = "readers";
     private static final long COMMITTED_OFFSET = 2;
@@ -53,15 +60,58 @@ class RestoredOffsetsTest {
                 .isEqualTo(COMMITTED_OFFSET);
     }
 
-    private static SimulatedListeners createGroup() {
+    @Test
+    void lagExcludesTheOffsetsThatARestoreSkips() {
+        SimulatedListeners listeners = createGroup().replaceCluster();
+        listeners.awaitResult(listeners.admin.restoreCluster());
+        listeners.awaitResult(listeners.sendBatch(0, 1, 0, 0, List.of(4, 5, 6)));
+
+        assertThat(describeGroup(listeners, TOPIC).getLagEventCount()).isEqualTo(5);
+        commitOffset(
+                listeners,
+                TOPIC,
+                describeGroup(listeners, TOPIC).partitions().getFirst().endOffset() - 1);
+        assertThat(describeGroup(listeners, TOPIC).getLagEventCount()).isEqualTo(1);
+    }
+
+    @Test
+    void lagIncludesPartitionsWithoutACommit() {
         var listeners = new SimulatedListeners(1, true);
-        listeners.awaitResult(listeners.sendBatch(0, 0, 0, List.of(0, 1, 2, 3)));
+        listeners.awaitResult(listeners.admin.createStream("wide", StreamConfig.DEFAULT.withPartitions(3), List.of()));
+        ProduceRequestData request = listeners.createProduceRequest(0, 0, 0, List.of(0, 1, 2, 3));
+        var topic = request.topicData().iterator().next().duplicate();
+        request.topicData().clear();
+        topic.setName("wide").partitionData().getFirst().setIndex(1);
+        request.topicData().add(topic);
+        listeners.awaitResult(listeners.sendRequest(0, request));
+        commitOffset(listeners, "wide", 0);
+
+        assertThat(describeGroup(listeners, "wide").partitions())
+                .extracting(Partition::index, Partition::committedOffset, Partition::getLagEventCount)
+                .containsExactly(tuple(0, 0L, 0L), tuple(1, -1L, 4L), tuple(2, -1L, 0L));
+    }
+
+    private static KafkaGroupDescription describeGroup(SimulatedListeners listeners, String topic) {
+        return listeners
+                .awaitResult(listeners.callListener(
+                        0, backend -> new KafkaGroupQuery(backend.getCluster()).describeGroups(topic)))
+                .getFirst();
+    }
+
+    /** Commits {@code offset} in partition 0. */
+    private static void commitOffset(SimulatedListeners listeners, String topic, long offset) {
         var offsets = new OffsetCommitRequestTopic()
-                .setName(TOPIC)
-                .setPartitions(List.of(new OffsetCommitRequestPartition().setCommittedOffset(COMMITTED_OFFSET)));
+                .setName(topic)
+                .setPartitions(List.of(new OffsetCommitRequestPartition().setCommittedOffset(offset)));
         var request = new OffsetCommitRequestData().setGroupId(GROUP_ID).setTopics(List.of(offsets));
         listeners.awaitResult(
                 listeners.callListener(0, backend -> createOffsets(backend).commitOffsets(request, ChangeGuard.NONE)));
+    }
+
+    private static SimulatedListeners createGroup() {
+        var listeners = new SimulatedListeners(1, true);
+        listeners.awaitResult(listeners.sendBatch(0, 0, 0, List.of(0, 1, 2, 3)));
+        commitOffset(listeners, TOPIC, COMMITTED_OFFSET);
         listeners.awaitResult(listeners.admin.flushStream(TOPIC));
         listeners.world.runFor(Duration.ofSeconds(40)); // Every container writes a manifest.
         return listeners;

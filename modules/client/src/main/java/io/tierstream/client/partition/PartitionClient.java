@@ -16,6 +16,7 @@ import io.tierstream.protocol.model.Generations;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.WriterSession;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -70,6 +71,16 @@ public final class PartitionClient {
     /** Follows the chain from {@code start} to the first segment that ends after {@code offset}, or else the active one. */
     public CompletableFuture<Link> findLink(StreamInfo stream, SegmentInfo start, long offset) {
         return followChain(stream, start, link -> offset < link.getEndOffset());
+    }
+
+    /** Returns the chain from {@code start} to the active segment. */
+    public CompletableFuture<List<Link>> listLinks(StreamInfo stream, SegmentInfo start) {
+        List<Link> links = new ArrayList<>();
+        return followChain(stream, start, link -> {
+                    links.add(link);
+                    return false;
+                })
+                .thenApply(last -> links);
     }
 
     /** Returns {@code offset}, or the first offset that a restore after {@code generation} has reused, if that is less. */
