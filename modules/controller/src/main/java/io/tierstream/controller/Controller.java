@@ -3,6 +3,7 @@ package io.tierstream.controller;
 import io.tierstream.controller.config.ControllerConfig;
 import io.tierstream.controller.membership.FailureDetector;
 import io.tierstream.controller.membership.ProbationTracker;
+import io.tierstream.controller.membership.ReachabilityProber;
 import io.tierstream.controller.membership.RollbackGuard;
 import io.tierstream.controller.scaling.OperationDriver;
 import io.tierstream.controller.state.Command;
@@ -68,6 +69,7 @@ public final class Controller {
     private final MetadataState state;
     private final FailureDetector detector;
     private final ProbationTracker probation;
+    private final ReachabilityProber prober;
     private final LogDiskMonitor diskMonitor;
     private final ContainerClient containers;
     private final OperationDriver driver;
@@ -103,6 +105,7 @@ public final class Controller {
         this.state = new MetadataState(config.getVoterAddresses(), new StateObserver());
         this.detector = new FailureDetector(config, loop.getNanos());
         this.probation = new ProbationTracker(detector);
+        this.prober = new ReachabilityProber(loop, detector, agent.getNodeId());
         this.diskMonitor = new LogDiskMonitor(loop.getProblemRegistry());
         this.latestView = state.getView();
         this.containers = new ContainerClient(loop, latestView);
@@ -127,6 +130,8 @@ public final class Controller {
         closed = true;
         guard = null;
         endLeadership();
+        prober.close();
+        agent.setUnreachableNodeIds(List.of());
         server.close();
         containers.close();
         log.close();
@@ -139,6 +144,7 @@ public final class Controller {
             agent.setAwaitedCondition(awaited);
             diskMonitor.recordUnsyncedIndex(log.getUnsyncedIndex(), detector.getClockNanos());
             if (awaited.isEmpty()) { // Otherwise the views are those of a replay.
+                agent.setUnreachableNodeIds(prober.probeNodes(latestView));
                 probation.updateStores(latestView, leaderNodeId != ConsensusLog.NO_LEADER);
                 agent.setProbations(probation.listProbations());
             }

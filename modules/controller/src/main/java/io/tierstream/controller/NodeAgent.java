@@ -59,6 +59,7 @@ public final class NodeAgent {
     private @Nullable Address raftAddress;
     private List<Problem> problems = List.of();
     private List<Probation> probations = List.of();
+    private List<Integer> unreachableNodeIds = List.of();
     private @Nullable StatePosition statePosition;
     private List<Address> savedVoterAddresses = List.of();
     private boolean draining;
@@ -180,6 +181,10 @@ public final class NodeAgent {
 
     void setProbations(List<Probation> newProbations) {
         probations = newProbations;
+    }
+
+    void setUnreachableNodeIds(List<Integer> nodeIds) {
+        unreachableNodeIds = nodeIds;
     }
 
     void setRaftAddress(Address address) {
@@ -343,6 +348,7 @@ public final class NodeAgent {
                     work,
                     ++unansweredCount <= MAX_UNANSWERED_HEARTBEATS,
                     probations,
+                    unreachableNodeIds,
                     statePosition));
             sentStatuses = statuses;
         }

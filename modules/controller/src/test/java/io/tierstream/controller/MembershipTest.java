@@ -394,6 +394,7 @@ class MembershipTest {
                         WorkReport.IDLE,
                         true,
                         List.of(),
+                        List.of(),
                         null));
     }
 }

@@ -9,6 +9,8 @@ import io.tierstream.protocol.model.ProblemCode;
 import io.tierstream.protocol.model.WorkReport;
 import io.tierstream.protocol.model.WorkReport.Commits;
 import io.tierstream.protocol.model.WorkReport.Requests;
+import io.tierstream.protocol.model.WorkReport.Upload;
+import io.tierstream.protocol.model.WorkReport.Uploads;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -117,6 +119,22 @@ class ProbationTest {
     }
 
     @Test
+    void slowUploadCountsOnlyIfAnotherStoreHasUploadedFasterMeanwhile() {
+        TestNode other = cluster.getLeader();
+        victim.work = createSpeedReport(new Uploads(20_000, 1_000_000, List.of()));
+
+        other.work = createSpeedReport(new Uploads(0, 0, List.of(new Upload(1000, 50, 200_000))));
+        assertViewIsStable();
+        other.work = createSpeedReport(new Uploads(0, 0, List.of(new Upload(21_000, 50, 50_000_000))));
+        assertViewIsStable();
+        other.work = createSpeedReport(new Uploads(8000, 1000, List.of(new Upload(1000, 50, 50_000_000))));
+        assertViewIsStable();
+
+        other.work = createSpeedReport(new Uploads(0, 0, List.of(new Upload(1000, 50, 50_000_000))));
+        assertThat(cluster.runUntil(() -> cluster.countContainers(victim) == 0)).isLessThan(Duration.ofSeconds(2));
+    }
+
+    @Test
     void staleReportDuringTrialStartsNoProbation() {
         TestNode store = cluster.startNode(4);
         cluster.awaitBalancedOwnership();
@@ -158,8 +176,11 @@ class ProbationTest {
         List<TestNode> others = cluster.nodes.values().stream()
                 .filter(node -> !node.equals(victim))
                 .toList();
-        var accusation =
-                new WorkReport(new Commits(5, 40_000_000, List.of(victim.info.nodeId())), Requests.IDLE, Requests.IDLE);
+        var accusation = new WorkReport(
+                new Commits(5, 40_000_000, List.of(victim.info.nodeId()), false),
+                Requests.IDLE,
+                Requests.IDLE,
+                Uploads.IDLE);
         victim.work = createReport(5, 10_000_000);
 
         others.getFirst().work = accusation;
@@ -179,7 +200,14 @@ class ProbationTest {
 
     private static WorkReport createUploadReport(long failingMillis, long successAgeMillis, long pendingMillis) {
         return new WorkReport(
-                Commits.IDLE, Requests.IDLE, new Requests(failingMillis, successAgeMillis, pendingMillis));
+                Commits.IDLE,
+                Requests.IDLE,
+                new Requests(failingMillis, successAgeMillis, pendingMillis),
+                Uploads.IDLE);
+    }
+
+    private static WorkReport createSpeedReport(Uploads uploads) {
+        return new WorkReport(Commits.IDLE, Requests.IDLE, Requests.IDLE, uploads);
     }
 
     private void assertViewIsStable() {
@@ -195,6 +223,7 @@ class ProbationTest {
     }
 
     private static WorkReport createReport(long delayMillis, long bytesPerSecond) {
-        return new WorkReport(new Commits(delayMillis, bytesPerSecond, List.of()), Requests.IDLE, Requests.IDLE);
+        return new WorkReport(
+                new Commits(delayMillis, bytesPerSecond, List.of(), false), Requests.IDLE, Requests.IDLE, Uploads.IDLE);
     }
 }

@@ -371,7 +371,11 @@ public final class NodeAssembly {
         public WorkReport getWorkReport() {
             return store == null || objectStoreMonitor == null
                     ? WorkReport.IDLE
-                    : new WorkReport(store.getCommits(), objectStoreMonitor.getReads(), objectStoreMonitor.getWrites());
+                    : new WorkReport(
+                            store.getCommits(),
+                            objectStoreMonitor.getReads(),
+                            objectStoreMonitor.getWrites(),
+                            objectStoreMonitor.getUploads());
         }
 
         @Override

@@ -10,7 +10,10 @@ import io.tierstream.protocol.model.ProblemCode;
 import io.tierstream.simulation.cluster.SimulatedNode;
 import io.tierstream.testkit.Latency;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -37,6 +40,81 @@ class GreyFailureTest {
                         tuple(ProblemCode.OBJECT_STORE_FAILING, victim.getNodeId()),
                         tuple(ProblemCode.NODE_ON_PROBATION, victim.getNodeId()));
         load.cluster.getObjectStore().unblockClient(victim.getAddress());
+        assertRecovery(load, victim, Duration.ofSeconds(30));
+    }
+
+    /** At 1 byte a second, an upload never ends. */
+    @ParameterizedTest
+    @CsvSource({"1, false, 1", "2, true, 1", "3, false, 100000", "4, true, 200000"})
+    void storeWithSlowUploadsLosesItsContainers(long seed, boolean isLeader, int uploadBytesPerSecond) {
+        var load = new LoadedCluster(seed, 3, 2 * BYTES_PER_SECOND);
+        SimulatedNode victim = load.chooseVoter(isLeader);
+
+        load.cluster.getObjectStore().limitUploads(victim.getAddress(), uploadBytesPerSecond);
+        Set<Problem> probations = collectProblems(load, ProblemCode.NODE_ON_PROBATION, 60);
+
+        assertThat(load.getMaxLatency()).isLessThan(MAX_STALL);
+        assertThat(probations).extracting(Problem::nodeId).containsOnly(victim.getNodeId());
+        assertThat(load.countMissingEvents()).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 30000", "2, 150000", "3, 300000"})
+    void slowUploadsOfAllStoresAreReportedAndCauseNoFailover(long seed, int uploadBytesPerSecond) {
+        var load = new LoadedCluster(seed, 3, 2 * BYTES_PER_SECOND);
+        List<Ownership> owners = load.fetchOwners();
+
+        load.cluster
+                .getAddresses()
+                .forEach(address -> load.cluster.getObjectStore().limitUploads(address, uploadBytesPerSecond));
+        for (int second = 0; second < 45; second++) {
+            load.runLoad(Duration.ofSeconds(1));
+            if (load.getMaxLatency().compareTo(MAX_STALL) > 0) {
+                assertThat(load.fetchStatus().problems())
+                        .extracting(Problem::code)
+                        .containsOnly(ProblemCode.APPENDS_THROTTLED);
+            }
+        }
+
+        assertThat(load.getMaxLatency()).isGreaterThan(MAX_STALL);
+        load.cluster.getAddresses().forEach(load.cluster.getObjectStore()::unblockClient);
+        load.world.runFor(Duration.ofMinutes(5));
+        assertThat(load.countMissingEvents()).isZero();
+        assertThat(load.fetchOwners()).isEqualTo(owners);
+        assertThat(load.fetchStatus().problems()).isEmpty();
+    }
+
+    @Test
+    void uploadsDoNotHideHungReads() {
+        var load = new LoadedCluster(1, 3, 4 * BYTES_PER_SECOND);
+        SimulatedNode victim = load.chooseVoter(false);
+
+        load.cluster.getObjectStore().blockReads(victim.getAddress());
+        load.runLoad(Duration.ofSeconds(10));
+
+        assertThat(load.fetchStatus().problems())
+                .extracting(Problem::code, Problem::nodeId)
+                .contains(tuple(ProblemCode.OBJECT_STORE_FAILING, victim.getNodeId()));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, false", "2, true"})
+    void nodeThatAcceptsNoConnectionsGetsNoContainers(long seed, boolean isLeader) {
+        var load = new LoadedCluster(seed, 3, BYTES_PER_SECOND / 10);
+        SimulatedNode victim = load.chooseVoter(isLeader);
+
+        load.world.getNetwork().refuseConnections(victim.getAddress());
+        load.runLoad(Duration.ofSeconds(50));
+
+        assertThat(load.getMaxLatency()).isLessThan(MAX_STALL);
+        assertThat(load.countContainers(victim)).isZero();
+        assertThat(load.fetchStatus().problems())
+                .filteredOn(problem -> problem.code() != ProblemCode.UNDER_REPLICATED)
+                .extracting(Problem::code, Problem::nodeId)
+                .containsExactlyInAnyOrder(
+                        tuple(ProblemCode.NODE_UNREACHABLE, victim.getNodeId()),
+                        tuple(ProblemCode.NODE_ON_PROBATION, victim.getNodeId()));
+        load.world.getNetwork().heal();
         assertRecovery(load, victim, Duration.ofSeconds(30));
     }
 
@@ -116,9 +194,12 @@ class GreyFailureTest {
         load.runLoad(Duration.ofSeconds(40));
 
         assertThat(load.fetchStatus().problems())
-                .extracting(Problem::code)
-                .containsOnly(ProblemCode.OBJECT_STORE_FAILING)
-                .hasSize(3);
+                .extracting(Problem::code, Problem::nodeId)
+                .containsExactlyInAnyOrderElementsOf(Stream.of(1, 2, 3)
+                        .flatMap(nodeId -> Stream.of(
+                                tuple(ProblemCode.OBJECT_STORE_FAILING, nodeId),
+                                tuple(ProblemCode.APPENDS_THROTTLED, nodeId)))
+                        .toList());
         load.cluster.getObjectStore().setOutage(false);
         load.runLoad(Duration.ofSeconds(15));
         assertThat(load.fetchOwners()).isEqualTo(owners);
@@ -154,6 +235,18 @@ class GreyFailureTest {
 
         assertThat(load.countMissingEvents()).isZero();
         assertThat(load.fetchOwners()).isEqualTo(owners);
+    }
+
+    /** Runs the load for {@code secondCount}, and returns the problems with {@code code} that the status had. */
+    private static Set<Problem> collectProblems(LoadedCluster load, ProblemCode code, int secondCount) {
+        Set<Problem> problems = new HashSet<>();
+        for (int second = 0; second < secondCount; second++) {
+            load.runLoad(Duration.ofSeconds(1));
+            load.fetchStatus().problems().stream()
+                    .filter(problem -> problem.code() == code)
+                    .forEach(problems::add);
+        }
+        return problems;
     }
 
     private static void setDiskLatency(LoadedCluster load, Latency latency) {

@@ -139,14 +139,16 @@ public final class SegmentStore {
     public Commits getCommits() {
         long delayMillis = 0;
         long bytesPerSecond = 0;
+        boolean journalHalfFull = false;
         Set<Integer> laggingNodeIds = new TreeSet<>();
         for (OwnedContainer owned : containers.values()) {
             Commits commits = owned.getCommits();
             delayMillis = Math.max(delayMillis, commits.delayMillis());
             bytesPerSecond += commits.bytesPerSecond();
+            journalHalfFull |= commits.journalHalfFull();
             laggingNodeIds.addAll(commits.laggingNodeIds());
         }
-        return new Commits(delayMillis, bytesPerSecond, List.copyOf(laggingNodeIds));
+        return new Commits(delayMillis, bytesPerSecond, List.copyOf(laggingNodeIds), journalHalfFull);
     }
 
     /** Closes every container on its loop. */
@@ -195,7 +197,7 @@ public final class SegmentStore {
                 return Commits.IDLE;
             }
             long ageMillis = TimeUnit.NANOSECONDS.toMillis(loop.getNanos() - sampleNanos);
-            return ageMillis > MAX_SAMPLE_AGE_MILLIS ? new Commits(ageMillis, 0, List.of()) : commits;
+            return ageMillis > MAX_SAMPLE_AGE_MILLIS ? new Commits(ageMillis, 0, List.of(), false) : commits;
         }
 
         private void recordStatus(ContainerStatus newStatus) {

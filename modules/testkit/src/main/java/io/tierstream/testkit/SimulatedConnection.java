@@ -32,6 +32,7 @@ final class SimulatedConnection implements Connection {
     private @Nullable SimulatedConnection peer; // Null until the OPEN frame is accepted.
     private @Nullable ConnectionHandler handler; // Null until the acceptor has run.
     private long transferProgress;
+    private boolean outbound;
     private boolean readPaused;
     private boolean readScheduled;
     private boolean closed;
@@ -50,6 +51,7 @@ final class SimulatedConnection implements Connection {
     static Connection connect(SimulatedEventLoop loop, Address address, Service service, ConnectionHandler handler) {
         var connection = new SimulatedConnection(loop, address, service);
         connection.handler = handler;
+        connection.outbound = true;
         if (loop.getProcess().isAlive()) {
             connection.output.sendOpen();
         }
@@ -118,6 +120,11 @@ final class SimulatedConnection implements Connection {
 
     SimulatedProcess getProcess() {
         return loop.getProcess();
+    }
+
+    /** Returns whether this end has opened the connection to another machine at {@code address}. */
+    boolean isOpenedTo(Address address) {
+        return outbound && remoteAddress.equals(address) && !isInProcess();
     }
 
     void reset() {
@@ -189,7 +196,7 @@ final class SimulatedConnection implements Connection {
     private void acceptAtRemoteProcess() {
         SimulatedProcess remoteProcess = network.findProcess(remoteAddress);
         SimulatedProcess.Listener listener = remoteProcess == null ? null : remoteProcess.findListener(service);
-        if (listener == null) {
+        if (listener == null || (network.isRefusing(remoteAddress) && !isInProcess())) {
             output.dropAll();
             // A paused process cannot refuse: its kernel accepts the connection, and nothing reads the service name.
             if (remoteProcess != null && remoteProcess.isAlive()) {

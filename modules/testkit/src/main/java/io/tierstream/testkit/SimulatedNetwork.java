@@ -58,6 +58,7 @@ public final class SimulatedNetwork {
     private final Map<Address, LimitedLink> inboundLimits = new HashMap<>();
     private final Set<Link> blockedLinks = new HashSet<>();
     private final Set<MachineService> blockedServices = new HashSet<>();
+    private final Set<Address> refusingAddresses = new HashSet<>();
     private final Set<SimulatedConnection> openConnections = new LinkedHashSet<>();
     private final List<Runnable> heldTransmissions = new ArrayList<>();
     private final List<Observer> observers = new ArrayList<>();
@@ -121,6 +122,15 @@ public final class SimulatedNetwork {
         retryHeldTransmissions();
     }
 
+    /** Resets and refuses the connections that other machines open to {@code address}. Its own are unaffected. */
+    public void refuseConnections(Address address) {
+        world.trace(() -> "refuse connections to " + address);
+        refusingAddresses.add(address);
+        List.copyOf(openConnections).stream()
+                .filter(connection -> connection.isOpenedTo(address))
+                .forEach(SimulatedConnection::reset);
+    }
+
     /** Blocks both directions between the two groups, in addition to the links that are already blocked. */
     public void partition(Collection<Address> firstGroup, Collection<Address> secondGroup) {
         for (Address first : firstGroup) {
@@ -136,6 +146,7 @@ public final class SimulatedNetwork {
         world.trace(() -> "heal all links");
         blockedLinks.clear();
         blockedServices.clear();
+        refusingAddresses.clear();
         retryHeldTransmissions();
     }
 
@@ -209,6 +220,10 @@ public final class SimulatedNetwork {
         return Math.max(
                 outbound == null ? nowNanos : outbound.reserveTransfer(nowNanos, byteCount),
                 inbound == null ? nowNanos : inbound.reserveTransfer(nowNanos, byteCount));
+    }
+
+    boolean isRefusing(Address address) {
+        return refusingAddresses.contains(address);
     }
 
     boolean isServiceBlocked(Address address, Service service) {

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -42,6 +43,8 @@ public final class SimulatedObjectStore {
     private final NavigableMap<String, byte[]> objects = new TreeMap<>();
     private final Set<String> incompleteUploadKeys = new TreeSet<>();
     private final Map<Address, Duration> failureDelaysByClient = new HashMap<>();
+    private final Map<Address, Long> uploadRatesByClient = new HashMap<>();
+    private final Set<Address> clientsWithoutReads = new HashSet<>();
     private Latency latency = Latency.between(Duration.ofMillis(1), Duration.ofMillis(20));
     private double errorProbability;
     private double lostReplyProbability;
@@ -98,7 +101,19 @@ public final class SimulatedObjectStore {
         failureDelaysByClient.put(address, failureDelay);
     }
 
+    /** Makes the new uploads of the machine at {@code address} take turns on a link of {@code bytesPerSecond}. */
+    public void limitUploads(Address address, long bytesPerSecond) {
+        uploadRatesByClient.put(address, bytesPerSecond);
+    }
+
+    /** Leaves the new GET requests of the machine at {@code address} unanswered. */
+    public void blockReads(Address address) {
+        clientsWithoutReads.add(address);
+    }
+
     public void unblockClient(Address address) {
+        uploadRatesByClient.remove(address);
+        clientsWithoutReads.remove(address);
         failureDelaysByClient.remove(address);
     }
 
@@ -233,6 +248,7 @@ public final class SimulatedObjectStore {
 
     private final class Client implements ObjectStore {
         private final SimulatedProcess process;
+        private long linkBusyUntilNanos;
 
         Client(SimulatedProcess process) {
             this.process = process;
@@ -241,15 +257,28 @@ public final class SimulatedObjectStore {
         @Override
         public CompletableFuture<Void> putObject(String key, ByteBuf content) {
             byte[] bytes = ByteBufUtil.getBytes(content);
-            return sendRequest("PUT", key, () -> {
+            return transferUpload(bytes.length)
+                    .thenCompose(ignored -> sendRequest("PUT", key, () -> {
                         if (uploadRefusal.test(key)) {
                             throw new TierstreamException(ErrorCode.UNAVAILABLE, "injected refusal of key=" + key);
                         }
                         storeObject(key, bytes);
                         return key;
-                    })
+                    }))
                     .whenComplete((result, failure) -> content.release())
                     .thenAccept(result -> {});
+        }
+
+        private CompletableFuture<Boolean> transferUpload(int byteCount) {
+            Long bytesPerSecond = uploadRatesByClient.get(process.getAddress());
+            if (bytesPerSecond == null) {
+                return CompletableFuture.completedFuture(true);
+            }
+            var transfer = new CompletableFuture<Boolean>();
+            linkBusyUntilNanos =
+                    Math.max(linkBusyUntilNanos, world.getNanos()) + byteCount * 1_000_000_000L / bytesPerSecond;
+            process.schedule(linkBusyUntilNanos - world.getNanos(), () -> transfer.complete(true));
+            return transfer;
         }
 
         @Override
@@ -304,6 +333,9 @@ public final class SimulatedObjectStore {
 
         private CompletableFuture<ByteBuf> sendRead(String key, Supplier<byte[]> operation) {
             var result = new CompletableFuture<ByteBuf>();
+            if (clientsWithoutReads.contains(process.getAddress())) {
+                return result;
+            }
             sendRequest("GET", key, operation).whenComplete((bytes, failure) -> {
                 if (failure != null) {
                     result.completeExceptionally(failure);

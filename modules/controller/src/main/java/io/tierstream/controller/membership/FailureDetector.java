@@ -307,10 +307,12 @@ public final class FailureDetector {
                 < config.startupTimeout().toNanos();
     }
 
+    int getTimeoutFactor(NodeSession session) {
+        return isWarmingUp(session) ? WARM_UP_TIMEOUT_FACTOR : 1;
+    }
+
     private long getRemainingNanos(NodeSession session) {
-        return session.lastHeardNanos
-                + session.timeout.getNanos() * (isWarmingUp(session) ? WARM_UP_TIMEOUT_FACTOR : 1)
-                - clockNanos;
+        return session.lastHeardNanos + session.timeout.getNanos() * getTimeoutFactor(session) - clockNanos;
     }
 
     private static boolean isRegistered(ClusterView view, NodeSession session) {

@@ -2,6 +2,7 @@ package io.tierstream.controller.membership;
 
 import io.tierstream.controller.membership.WorkComparison.Symptom;
 import io.tierstream.protocol.message.ControllerMessage.Probation;
+import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ClusterView.Member;
 import io.tierstream.protocol.model.ClusterView.NodeState;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,6 +48,7 @@ public final class ProbationTracker {
     private final FailureDetector detector;
     private final WorkComparison comparison = new WorkComparison();
     private final Map<Integer, Store> stores = new TreeMap<>();
+    private Map<Integer, Address> unreachableAddresses = Map.of();
     private @Nullable ClusterView previousView;
     private long nowNanos;
 
@@ -87,7 +90,9 @@ public final class ProbationTracker {
             followView(view);
         }
         Map<Integer, WorkReport> reports = new TreeMap<>();
-        detector.selectLiveSessions(view).forEach((nodeId, session) -> {
+        Map<Integer, NodeSession> sessions = detector.selectLiveSessions(view);
+        unreachableAddresses = findUnreachableAddresses(view, sessions);
+        sessions.forEach((nodeId, session) -> {
             session.heartbeat.probations().forEach(this::adoptProbation);
             Store store = stores.get(nodeId);
             if (store != null && store.incarnation == session.getNode().incarnation()) {
@@ -98,9 +103,13 @@ public final class ProbationTracker {
         boolean canCompare = detector.hearsVoterMajority(view);
         stores.forEach((nodeId, store) -> {
             WorkReport report = reports.get(nodeId);
-            Symptom symptom = canCompare && report != null
-                    ? comparison.findSymptom(nodeId, report, hasLeader && isRecovering(view, store))
-                    : null;
+            Symptom symptom = null;
+            if (canCompare && report != null) {
+                // Overload could delay the answers of most nodes.
+                symptom = unreachableAddresses.containsKey(nodeId) && unreachableAddresses.size() <= sessions.size() / 2
+                        ? Symptom.UNREACHABLE
+                        : comparison.findSymptom(nodeId, report, hasLeader && isRecovering(view, store));
+            }
             if (symptom == null) {
                 store.symptomNanos = Math.clamp(store.symptomNanos - elapsedNanos, 0, MAX_SYMPTOM_MEMORY_NANOS);
             } else {
@@ -145,13 +154,40 @@ public final class ProbationTracker {
     }
 
     public List<Problem> listProblems() {
-        return listProbations().stream()
+        Stream<Problem> unreachable = unreachableAddresses.entrySet().stream()
+                .map(entry -> new Problem(
+                        ProblemCode.NODE_UNREACHABLE,
+                        entry.getKey(),
+                        "the node sends heartbeats, but the voters cannot connect to its address=" + entry.getValue()));
+        Stream<Problem> probations = listProbations().stream()
                 .map(probation -> new Problem(
                         ProblemCode.NODE_ON_PROBATION,
                         probation.nodeId(),
                         "%s. It receives containers again after %d s without symptoms, or after a restart"
-                                .formatted(probation.cause(), TimeUnit.NANOSECONDS.toSeconds(probation.periodNanos()))))
-                .toList();
+                                .formatted(
+                                        probation.cause(), TimeUnit.NANOSECONDS.toSeconds(probation.periodNanos()))));
+        return Stream.concat(unreachable, probations).toList();
+    }
+
+    /** Most of the other voters must agree, since one report can be caused by the reporter's own link. */
+    private static Map<Integer, Address> findUnreachableAddresses(
+            ClusterView view, Map<Integer, NodeSession> sessions) {
+        Map<Integer, Address> addresses = new TreeMap<>();
+        sessions.forEach((nodeId, session) -> {
+            int voterCount = 0;
+            int reportCount = 0;
+            for (int voterId : view.voterIds()) {
+                NodeSession voter = sessions.get(voterId);
+                if (voter != null && voterId != nodeId) {
+                    voterCount++;
+                    reportCount += voter.heartbeat.unreachableNodeIds().contains(nodeId) ? 1 : 0;
+                }
+            }
+            if (reportCount > voterCount / 2) {
+                addresses.put(nodeId, session.getNode().address());
+            }
+        });
+        return addresses;
     }
 
     private boolean isOnProbation(Store store) {
@@ -252,7 +288,7 @@ public final class ProbationTracker {
         store.periodNanos = repeated ? Math.min(2 * store.periodNanos, MAX_PERIOD_NANOS) : FIRST_PERIOD_NANOS;
         store.endNanos = nowNanos + store.periodNanos;
         store.cause = cause.description;
-        store.slow = cause != Symptom.OBJECT_STORE;
+        store.slow = cause != Symptom.OBJECT_STORE && cause != Symptom.SLOW_UPLOADS;
         LOG.warn("nodeId={} is on probation: {}", nodeId, cause.description);
     }
 

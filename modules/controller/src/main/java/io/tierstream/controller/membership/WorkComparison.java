@@ -2,6 +2,8 @@ package io.tierstream.controller.membership;
 
 import io.tierstream.protocol.model.WorkReport;
 import io.tierstream.protocol.model.WorkReport.Requests;
+import io.tierstream.protocol.model.WorkReport.Upload;
+import io.tierstream.protocol.model.WorkReport.Uploads;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -39,6 +41,9 @@ final class WorkComparison {
     /** Covers the time in which a restarted store has only recent uploads, which are not known to be slow yet. */
     private static final long SLOW_UPLOAD_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(15);
 
+    /** Replaces {@link #SLOW_UPLOAD_MILLIS} once the journal is half full, since all appends are about to be paced. */
+    private static final long URGENT_UPLOAD_MILLIS = 2000;
+
     /** For each node, the number of prompt stores that report its replica as lagging. */
     private final Map<Integer, Integer> lagReportCounts = new HashMap<>();
 
@@ -58,7 +63,10 @@ final class WorkComparison {
         SLOW_RECOVERY(3000, "it did not recover a container in time; check its network link and CPU"),
         SILENT_AFTER_MOVE(0, "its heartbeats stopped when it received a container; check its network link and CPU"),
         /** Lasts longer than the delay between the stores' retries at the end of an outage. */
-        OBJECT_STORE(3000, "its requests to the object store fail, while those of other stores succeed");
+        OBJECT_STORE(3000, "its requests to the object store fail, while those of other stores succeed"),
+        SLOW_UPLOADS(
+                500, "its uploads are much slower than those of the other stores; check its link to the object store"),
+        UNREACHABLE(0, "it accepts no connections; check its firewall and advertised.host");
 
         final long minNanos;
         final String description;
@@ -113,8 +121,36 @@ final class WorkComparison {
         } else if (report.objectReads().failingMillis() > readSuccessAgeMillis
                 || report.objectWrites().failingMillis() > writeSuccessAgeMillis) {
             return Symptom.OBJECT_STORE;
+        } else if (timeNanos >= slowUploadEndNanos && isUploadOutlier(report)) {
+            return Symptom.SLOW_UPLOADS;
         }
         return null;
+    }
+
+    /**
+     * Untiered entries fill the journal of every replica. Another store must have uploaded several times as many bytes a second
+     * meanwhile: small uploads are quick on a saturated object store too, and so are earlier ones.
+     */
+    private boolean isUploadOutlier(WorkReport report) {
+        Uploads uploads = report.uploads();
+        if (uploads.oldestMillis() < (report.commits().journalHalfFull() ? URGENT_UPLOAD_MILLIS : SLOW_UPLOAD_MILLIS)) {
+            return false;
+        }
+        long maxPromptMillis = uploads.oldestMillis() / OUTLIER_FACTOR;
+        int fasterCount = 0;
+        int slowCount = 0;
+        for (WorkReport other : reports) {
+            List<Upload> successes = other.uploads().recentSuccesses();
+            if (other.uploads().oldestMillis() > maxPromptMillis
+                    || successes.stream().anyMatch(upload -> upload.durationMillis() > maxPromptMillis)) {
+                slowCount++;
+            } else if (successes.stream()
+                    .anyMatch(upload -> upload.ageMillis() < uploads.oldestMillis() / 2
+                            && upload.bytesPerSecond() > OUTLIER_FACTOR * uploads.oldestBytesPerSecond())) {
+                fasterCount++;
+            }
+        }
+        return fasterCount >= slowCount; // The latter includes this store.
     }
 
     /** A single report can be caused by the reporter's own link, and the prompt commits of the node itself refute it. */

@@ -50,6 +50,7 @@ public sealed interface ControllerMessage extends Message {
      * @param problems those that the components of the node have raised
      * @param receiving false while the acknowledgements of this voter are overdue; such a heartbeat does not count
      * @param probations those that the node's voter knows of
+     * @param unreachableNodeIds the live nodes to which the node's voter cannot connect
      * @param statePosition the latest that the node has received, also before a restart
      */
     @TypeId(101)
@@ -66,6 +67,7 @@ public sealed interface ControllerMessage extends Message {
             WorkReport work,
             boolean receiving,
             List<Probation> probations,
+            List<Integer> unreachableNodeIds,
             @Nullable StatePosition statePosition)
             implements ControllerMessage {}
 

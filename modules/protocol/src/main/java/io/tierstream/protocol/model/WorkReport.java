@@ -3,8 +3,8 @@ package io.tierstream.protocol.model;
 import java.util.List;
 
 /** How the work of a store progresses. The controller compares the reports of all stores. */
-public record WorkReport(Commits commits, Requests objectReads, Requests objectWrites) {
-    public static final WorkReport IDLE = new WorkReport(Commits.IDLE, Requests.IDLE, Requests.IDLE);
+public record WorkReport(Commits commits, Requests objectReads, Requests objectWrites, Uploads uploads) {
+    public static final WorkReport IDLE = new WorkReport(Commits.IDLE, Requests.IDLE, Requests.IDLE, Uploads.IDLE);
 
     /**
      * The commits of a store's containers.
@@ -12,9 +12,11 @@ public record WorkReport(Commits commits, Requests objectReads, Requests objectW
      * @param delayMillis the age of the oldest uncommitted entry
      * @param bytesPerSecond the event bytes that committed in about the last second
      * @param laggingNodeIds the journal replicas that are far behind the others of their log
+     * @param journalHalfFull whether a replica of some log has less than half of its space free
      */
-    public record Commits(long delayMillis, long bytesPerSecond, List<Integer> laggingNodeIds) {
-        public static final Commits IDLE = new Commits(0, 0, List.of());
+    public record Commits(
+            long delayMillis, long bytesPerSecond, List<Integer> laggingNodeIds, boolean journalHalfFull) {
+        public static final Commits IDLE = new Commits(0, 0, List.of(), false);
     }
 
     /**
@@ -27,4 +29,19 @@ public record WorkReport(Commits commits, Requests objectReads, Requests objectW
     public record Requests(long failingMillis, long successAgeMillis, long pendingMillis) {
         public static final Requests IDLE = new Requests(0, Long.MAX_VALUE, 0);
     }
+
+    /**
+     * The speed of a store's uploads. A request that a later one of at least its size has overtaken is omitted, since it
+     * says nothing about the store.
+     *
+     * @param oldestMillis the age of the oldest upload that has not ended, or 0
+     * @param oldestBytesPerSecond the store's throughput since that upload started, if it were to succeed now
+     * @param recentSuccesses the latest few
+     */
+    public record Uploads(long oldestMillis, long oldestBytesPerSecond, List<Upload> recentSuccesses) {
+        public static final Uploads IDLE = new Uploads(0, 0, List.of());
+    }
+
+    /** A successful upload that started {@code ageMillis} ago. */
+    public record Upload(long ageMillis, long durationMillis, long bytesPerSecond) {}
 }

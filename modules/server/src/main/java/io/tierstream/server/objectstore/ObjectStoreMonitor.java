@@ -4,22 +4,22 @@ import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.ProblemCode;
 import io.tierstream.protocol.model.WorkReport.Requests;
+import io.tierstream.protocol.model.WorkReport.Uploads;
 import io.tierstream.protocol.runtime.Completions;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.ForwardingObjectStore;
 import io.tierstream.protocol.runtime.ObjectRange;
 import io.tierstream.protocol.runtime.ObjectStore;
 import io.tierstream.protocol.runtime.ProblemRegistry;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Passes requests to a node's object store, and raises a problem while none succeeds, or while every upload fails. It reads
+ * Passes requests to a node's object store, and raises a problem while no read succeeds, or while every upload fails. It reads
  * a small object each second, so that an idle node knows too. Its clock counts timer ticks, and so excludes pauses of the
  * process. Requests may come from any thread; the other methods are confined to the loop.
  */
@@ -39,13 +39,12 @@ public final class ObjectStoreMonitor extends ForwardingObjectStore {
 
     private final EventLoop loop;
     private final ProblemRegistry.Reporter reporter;
-
-    /** The start time of each upload that has not ended, oldest first. */
-    private final SequencedMap<Object, Long> pendingWrites = new LinkedHashMap<>();
+    private final UploadMeter uploadMeter = new UploadMeter();
 
     private long clockMillis;
     private int pendingProbeCount;
     private long successMillis = NEVER;
+    private long readSuccessMillis;
     private @Nullable String error;
     private long writeSuccessMillis = NEVER;
     private long firstWriteFailureMillis;
@@ -60,7 +59,7 @@ public final class ObjectStoreMonitor extends ForwardingObjectStore {
         loop.execute(this::runTick);
     }
 
-    /** Any answer counts as a read, since a probe can wait for a connection behind uploads. */
+    /** An upload counts as a read unless it started after an unanswered probe, since a probe can wait for a connection behind uploads. */
     public Requests getReads() {
         long silenceMillis = clockMillis - Math.max(successMillis, 0) - PROBE_INTERVAL_MILLIS;
         boolean starting = successMillis == NEVER && error == null;
@@ -74,9 +73,11 @@ public final class ObjectStoreMonitor extends ForwardingObjectStore {
         return new Requests(
                 failing ? clockMillis - firstWriteFailureMillis : 0,
                 getAgeMillis(writeSuccessMillis),
-                pendingWrites.isEmpty()
-                        ? 0
-                        : clockMillis - pendingWrites.firstEntry().getValue());
+                uploadMeter.getPendingMillis(clockMillis));
+    }
+
+    public Uploads getUploads() {
+        return uploadMeter.createReport(clockMillis);
     }
 
     public void stop() {
@@ -85,12 +86,12 @@ public final class ObjectStoreMonitor extends ForwardingObjectStore {
 
     @Override
     public CompletableFuture<Void> putObject(String key, ByteBuf content) {
-        return observeWrite(delegate.putObject(key, content));
+        return observeWrite(content.readableBytes(), () -> delegate.putObject(key, content));
     }
 
     @Override
     public CompletableFuture<Boolean> createObject(String key, ByteBuf content) {
-        return observeWrite(delegate.createObject(key, content));
+        return observeWrite(content.readableBytes(), () -> delegate.createObject(key, content));
     }
 
     @Override
@@ -141,12 +142,15 @@ public final class ObjectStoreMonitor extends ForwardingObjectStore {
                 && (clockMillis % PROBE_INTERVAL_MILLIS == 0 || (error != null && pendingProbeCount == 0))) {
             sendProbe();
         }
-        if (pendingWrites.isEmpty() && clockMillis - lastWriteFailureMillis > MAX_FAILING_MILLIS) {
+        if (!uploadMeter.hasPendingRequests() && clockMillis - lastWriteFailureMillis > MAX_FAILING_MILLIS) {
             writeError = null; // Nothing retries the upload any more.
         }
         if (getReads().failingMillis() > 0) {
-            reporter.raiseProblem("no request to %s succeeds: %s"
-                    .formatted(getUrl(""), error == null ? "the object store does not answer" : error));
+            reporter.raiseProblem("no %s %s succeeds: %s"
+                    .formatted(
+                            writeSuccessMillis > successMillis ? "read from" : "request to",
+                            getUrl(""),
+                            error == null ? "the object store does not answer" : error));
         } else if (getWrites().failingMillis() > 0) {
             reporter.raiseProblem("no upload to %s succeeds: %s".formatted(getUrl(""), writeError));
         } else {
@@ -168,8 +172,8 @@ public final class ObjectStoreMonitor extends ForwardingObjectStore {
     private <T> CompletableFuture<T> observeRequest(CompletableFuture<T> request) {
         var _ = request.whenComplete((_, failure) -> loop.execute(() -> {
             if (failure == null || Completions.hasCode(failure, ErrorCode.OBJECT_NOT_FOUND)) {
-                successMillis = clockMillis;
-                error = null;
+                readSuccessMillis = clockMillis;
+                recordAnswer();
             } else {
                 error = describeFailure(failure);
             }
@@ -177,21 +181,34 @@ public final class ObjectStoreMonitor extends ForwardingObjectStore {
         return request;
     }
 
-    private <T> CompletableFuture<T> observeWrite(CompletableFuture<T> request) {
-        var write = new Object();
-        loop.execute(() -> pendingWrites.put(write, clockMillis));
+    private <T> CompletableFuture<T> observeWrite(int byteCount, Supplier<CompletableFuture<T>> sender) {
+        long startNanos = loop.getNanos();
+        CompletableFuture<T> request = sender.get();
+        var write = new UploadMeter.Request(byteCount);
+        loop.execute(() -> uploadMeter.recordStart(write, clockMillis));
         var _ = request.whenComplete((_, failure) -> loop.execute(() -> {
-            pendingWrites.remove(write);
             if (failure == null) {
+                uploadMeter.recordSuccess(
+                        write, TimeUnit.NANOSECONDS.toMillis(loop.getNanos() - startNanos), clockMillis);
+                if (write.startMillis <= readSuccessMillis + PROBE_INTERVAL_MILLIS) {
+                    recordAnswer();
+                }
                 writeSuccessMillis = clockMillis;
                 writeError = null;
             } else {
+                uploadMeter.recordFailure(write);
                 firstWriteFailureMillis = writeError == null ? clockMillis : firstWriteFailureMillis;
                 lastWriteFailureMillis = clockMillis;
                 writeError = describeFailure(failure);
+                error = writeError;
             }
         }));
-        return observeRequest(request);
+        return request;
+    }
+
+    private void recordAnswer() {
+        successMillis = clockMillis;
+        error = null;
     }
 
     private static String describeFailure(Throwable failure) {

@@ -16,7 +16,7 @@ final class CommitSampler {
     private final Deque<Sample> uncommittedEndIndexes = new ArrayDeque<>();
     private final Deque<Sample> committedByteCounts = new ArrayDeque<>();
 
-    Commits takeSample(LogWriter writer, List<Integer> laggingNodeIds, long nowNanos) {
+    Commits takeSample(LogWriter writer, List<Integer> laggingNodeIds, boolean journalHalfFull, long nowNanos) {
         if (uncommittedEndIndexes.isEmpty() || uncommittedEndIndexes.getLast().value < writer.getEndIndex()) {
             uncommittedEndIndexes.add(new Sample(nowNanos, writer.getEndIndex()));
         }
@@ -29,6 +29,7 @@ final class CommitSampler {
         return new Commits(
                 TimeUnit.NANOSECONDS.toMillis(delayNanos),
                 byteCount - committedByteCounts.getFirst().value,
-                laggingNodeIds);
+                laggingNodeIds,
+                journalHalfFull);
     }
 }

@@ -4,6 +4,7 @@ import io.tierstream.protocol.log.ContainerLog;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ClusterView.Ownership;
 import io.tierstream.protocol.model.ContainerStatus;
+import io.tierstream.protocol.model.Priority;
 import io.tierstream.protocol.model.WorkReport.Commits;
 import io.tierstream.protocol.runtime.Connection;
 import io.tierstream.protocol.runtime.ConnectionHandler;
@@ -135,7 +136,8 @@ public final class Container implements ContainerLog.Listener {
     public Commits sampleCommits() {
         return servingWriter == null || closed
                 ? Commits.IDLE
-                : commitSampler.takeSample(servingWriter, log.listLaggingNodeIds(), loop.getNanos());
+                : commitSampler.takeSample(
+                        servingWriter, log.listLaggingNodeIds(), budget.isPaced(Priority.LOW), loop.getNanos());
     }
 
     @Override
@@ -270,6 +272,9 @@ public final class Container implements ContainerLog.Listener {
             long appendedBytes = state.getAppliedBytes();
             budget.setLoadShare(loadShares.recordBytes(this, appendedBytes - sampledBytes));
             sampledBytes = appendedBytes;
+            if (services != null) {
+                services.reportThrottling();
+            }
             reportStatus();
             loop.schedule(STATUS_INTERVAL_NANOS, this::reportStatusPeriodically);
         }

@@ -79,6 +79,7 @@ final class ContainerServices {
     private final Catalog catalog;
     private final CommitProbe commitProbe;
     private final LoadMeter loadMeter;
+    private final ThrottleMonitor throttleMonitor;
     private final AppendService appendService;
     private final PartitionAppender partitionAppender;
     private final ReadService readService;
@@ -106,6 +107,7 @@ final class ContainerServices {
         this.catalog = new Catalog(context, access, target.objectStore(), target.workers(), target.keys());
         this.commitProbe = new CommitProbe(context);
         this.loadMeter = new LoadMeter(context.loop());
+        this.throttleMonitor = new ThrottleMonitor(context, containerId);
         this.tierer = new Tierer(context, target, catalog.awaitOpened());
         this.appendService =
                 new AppendService(context, loadMeter, writerMemory, steadyRates, target.workers(), tierer::startHour);
@@ -139,6 +141,10 @@ final class ContainerServices {
 
     boolean isBucketCheckPending() {
         return catalog.isFirstCheckPending();
+    }
+
+    void reportThrottling() {
+        throttleMonitor.updateProblem(appendService.isPacing());
     }
 
     GroupService getGroupService() {
@@ -275,6 +281,7 @@ final class ContainerServices {
 
     void close() {
         appendService.close();
+        throttleMonitor.close();
         catalog.close();
         restore.close();
         readService.close();
