@@ -13,7 +13,7 @@ Two fast clocks after a short stop give the leader the same readings as one slow
 the time. Nothing expires early, and the step is undone when they are corrected, but the segments keep their later append times.
 
 **Test.** `ClockFaultTest.ignoresOneSlowClockAfterARestartOfTheWholeCluster` and `ignoresOneSlowClockOnceALateNodeHasBrokenTheTie`.
-`expiresNothingEarlyWhenMostNodesRestartWithTheSameError` replaces the test of the earlier rule, which had the same readings as the first of these.
+`expiresNothingEarlyWhenMostNodesRestartWithTheSameError` covers wrong clocks on most nodes. The test of the earlier rule is an [expected failure](most-clocks-wrong-at-restart.md).
 The seeded simulation confirms clocks only after a fault of a majority.
 
 **Cost.** The wrong append times above. `ClockState` has a new stored component.

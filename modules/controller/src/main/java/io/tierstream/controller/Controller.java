@@ -340,7 +340,7 @@ public final class Controller {
                 && state.getRequests().findOutcome(requestToken) == null) {
             // The redirect makes the client repeat the request on each voter, and then on the elected leader.
             votersDeclaredLost.add(nodeId);
-            lossAccepted = true;
+            lossAccepted |= getVoterIds().contains(nodeId);
             log.declareVoterLost(nodeId);
         }
         return createRedirect();

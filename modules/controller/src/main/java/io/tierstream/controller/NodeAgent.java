@@ -15,6 +15,7 @@ import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ClusterView.Member;
 import io.tierstream.protocol.model.ClusterView.NodeState;
 import io.tierstream.protocol.model.ContainerStatus;
+import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.NodeInfo;
 import io.tierstream.protocol.model.Problem;
 import io.tierstream.protocol.model.TierstreamException;
@@ -26,6 +27,7 @@ import io.tierstream.protocol.runtime.Service;
 import io.tierstream.protocol.runtime.ServiceRegistry;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -51,6 +53,7 @@ public final class NodeAgent {
     private final ControllerConfig config;
     private final Listener listener;
     private final List<VoterLink> links = new ArrayList<>();
+    private final Set<Address> incompatibleAddresses = new HashSet<>();
     private final @Nullable RequestServer server;
     private NodeInfo self;
     private String clusterId;
@@ -261,9 +264,27 @@ public final class NodeAgent {
             LOG.warn("Ignoring address={}, which is not among the voters {}: {}", source, voters, refusal.message());
             links.stream().filter(link -> link.address.equals(source)).forEach(VoterLink::disconnect);
             links.removeIf(link -> link.address.equals(source));
+        } else if (refusal.code() == ErrorCode.UNSUPPORTED_VERSION) {
+            handleVersionRefusal(source, refusal, votersKnown ? voters : config.getVoterAddresses());
         } else {
             close();
             listener.onRefused(refusal.toException());
+        }
+    }
+
+    /** A minority of voters with another release does not stop the cluster. */
+    private void handleVersionRefusal(Address source, Failure refusal, List<Address> voters) {
+        if (incompatibleAddresses.add(source)) {
+            LOG.warn("The voter at address={} runs another release, and answers: {}", source, refusal.message());
+        }
+        List<Address> incompatibleVoters =
+                voters.stream().filter(incompatibleAddresses::contains).toList();
+        if (2 * incompatibleVoters.size() > voters.size()) {
+            close();
+            listener.onRefused(new TierstreamException(
+                    refusal.code(),
+                    "the voters %s run another release, and answer: %s"
+                            .formatted(incompatibleVoters, refusal.message())));
         }
     }
 
@@ -368,6 +389,9 @@ public final class NodeAgent {
             if (source.equals(connection)) {
                 unacknowledgedCount = 0;
                 closeSilentConnection();
+            }
+            if (!(message instanceof Failure)) {
+                incompatibleAddresses.remove(address);
             }
             if (message instanceof View(ClusterView newView)) {
                 acceptView(newView, address);

@@ -12,15 +12,19 @@ import io.tierstream.protocol.message.ControllerMessage.Heartbeat;
 import io.tierstream.protocol.message.ControllerMessage.ListStreams;
 import io.tierstream.protocol.message.ControllerMessage.Redirect;
 import io.tierstream.protocol.message.ControllerMessage.View;
+import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.Message.Success;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ClusterView.NodeState;
 import io.tierstream.protocol.model.ClusterView.Ownership;
 import io.tierstream.protocol.model.ContainerStatus;
+import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.NodeInfo;
 import io.tierstream.protocol.model.NodeInfo.Role;
 import io.tierstream.protocol.model.WorkReport;
+import io.tierstream.protocol.runtime.Connection;
+import io.tierstream.protocol.runtime.ConnectionHandler;
 import io.tierstream.protocol.runtime.ConsensusLog;
 import io.tierstream.protocol.runtime.Service;
 import io.tierstream.testkit.RecordingHandler;
@@ -312,6 +316,36 @@ class MembershipTest {
 
         assertThat(node.refusal).isNull();
         assertThat(cluster.getView().findMember(4)).isNull();
+    }
+
+    @Test
+    void haltsOnlyIfAMajorityOfTheVotersHasAnotherProtocolVersion() {
+        TestNode node = cluster.startNode(4);
+        cluster.waitForState(node, NodeState.UP);
+
+        replaceVoterWithAnotherRelease(3);
+        assertThat(List.of(node, cluster.nodes.get(1), cluster.nodes.get(2))).allMatch(other -> other.refusal == null);
+
+        replaceVoterWithAnotherRelease(2);
+        assertThat(node.refusal)
+                .hasMessageContainingAll(TestCluster.getAddress(2).toString(), "supports version 2");
+    }
+
+    private void replaceVoterWithAnotherRelease(int nodeId) {
+        cluster.nodes.get(nodeId).process.kill();
+        var process = cluster.world.startProcess(TestCluster.getAddress(nodeId));
+        process.getServiceRegistry()
+                .register(Service.CONTROLLER, process.createEventLoop(), _ -> new ConnectionHandler() {
+                    @Override
+                    public void onMessage(Connection connection, Message message) {
+                        message.release();
+                        connection.send(new Failure(ErrorCode.UNSUPPORTED_VERSION, "this node supports version 2"));
+                    }
+
+                    @Override
+                    public void onClosed(Connection connection) {}
+                });
+        cluster.world.runFor(Duration.ofSeconds(5));
     }
 
     @Test

@@ -10,9 +10,12 @@ import io.tierstream.protocol.message.ControllerMessage.Redirect;
 import io.tierstream.protocol.message.Message.Success;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ClusterView.NodeState;
+import io.tierstream.testkit.ExpectedFailure;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** All voters start from old copies of their logs, beside a node that has seen the later state. */
 class RollbackTest {
@@ -66,6 +69,34 @@ class RollbackTest {
         restartVoters(() -> {});
 
         assertThat(cluster.createStream("scratch").stream().name()).isEqualTo("scratch");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {4, 99})
+    void declaredLossOfANodeThatIsNoVoterKeepsTheGuard(int nodeId) {
+        restartVoters(rollBack);
+
+        var request = new DeclareNodeLost(cluster.createToken(), nodeId);
+        TestCluster.VOTER_IDS.forEach(voterId -> cluster.callNode(cluster.nodes.get(voterId), request));
+        cluster.world.runFor(Duration.ofSeconds(5));
+
+        assertRollbackIsReported();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "guard-refuses-newer-directory", message = "old copy: nodeId=5")
+    void newerLogsLeadAfterANodeHasFollowedTheOldOnes() {
+        Runnable rollForward = cluster.consensus.backUpStorage();
+        witness.process.pause();
+        restartVoters(rollBack);
+        cluster.waitForState(cluster.startNode(5), NodeState.UP);
+        cluster.world.runFor(Duration.ofSeconds(1));
+        witness.process.resume();
+
+        restartVoters(rollForward);
+
+        assertThat(((ClusterStatus) cluster.callController(new GetClusterStatus())).awaited())
+                .isEmpty();
     }
 
     private void assertRollbackIsReported() {

@@ -218,6 +218,21 @@ class BucketSafetyTest {
     }
 
     @Test
+    void clusterThatHasSeenOnlyAForeignBucketClaimsAnEmptyOne() {
+        RestoreScenario scenario = createHistory(1);
+        scenario.replaceCluster(3);
+        scenario.world.runFor(Duration.ofSeconds(10));
+        scenario.stopCluster();
+        scenario.getCluster().getObjectStore().removeObjects(_ -> true);
+        scenario.getCluster().getNodes().forEach(node -> node.setRestoredClusterId(""));
+
+        scenario.startCluster(scenario.getCluster());
+        scenario.world.runFor(Duration.ofSeconds(20));
+
+        assertThat(scenario.getCluster().getObjectStore().getKeys()).contains("owner/0");
+    }
+
+    @Test
     void clusterClaimsItsBucketAfterRestartsWithoutIt() {
         var scenario = new RestoreScenario(1, INTERVAL, 3);
         scenario.stopCluster();

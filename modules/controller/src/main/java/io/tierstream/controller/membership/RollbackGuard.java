@@ -61,7 +61,8 @@ public final class RollbackGuard {
             if (rollback.isEmpty() && !isKnown(session.heartbeat)) {
                 rollback =
                         ("the controller's log is an old copy: nodeId=%d has seen %s, but the log ends at %s. Start the voters from"
-                                        + " their newer data directories, or restore a new cluster")
+                                        + " their newer data directories, or restore a new cluster. If it is that node which has followed"
+                                        + " an old copy, stop it and delete the file 'position' in its data directory")
                                 .formatted(
                                         session.getNode().nodeId(),
                                         session.heartbeat.statePosition(),

@@ -129,8 +129,9 @@ public final class BucketGuard implements BucketAccess {
                                 .thenAccept(_ -> {})
                         : CompletableFuture.<Void>completedFuture(null))
                 .thenRun(() -> {
-                    if (!ownerSeen) {
-                        throw createRefusal(BucketOwner.NONE);
+                    BucketOwner owner = getKnownOwner();
+                    if (owner.equals(BucketOwner.NONE) || !owner.clusterId().equals(clusterId)) {
+                        throw createRefusal(owner);
                     }
                 });
     }
