@@ -2,6 +2,7 @@
 
 Each entry records one decision: the problem, the options tried with their numbers, and what failed. Figures are those of the commit at which
 they were measured. The [manual](../README.md#documentation) describes the present product.
+[bugs/](bugs) has one file for each bug: its finder, symptom, cause, fix, test and cost.
 
 ## Append path
 
