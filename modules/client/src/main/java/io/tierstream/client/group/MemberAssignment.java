@@ -63,6 +63,9 @@ final class MemberAssignment implements SegmentReader.Listener {
     /** The segments whose progress is neither saved nor being reported. */
     private final Set<AssignedSegment> changedSegments = new LinkedHashSet<>();
 
+    /** By segment id, the queued {@link SkipEntry} that no event of its segment follows, and that takes its later positions. */
+    private final LongObjectMap<SkipEntry> trailingSkips = new LongObjectHashMap<>();
+
     private long nextEntryNumber;
     /** How many events of the queue's first entry earlier polls have consumed. */
     private int headEventIndex;
@@ -89,7 +92,14 @@ final class MemberAssignment implements SegmentReader.Listener {
     private record EventsEntry(long number, long arrivalNanos, EventBatch batch) implements Entry {}
 
     /** The events before {@code offset} that are not in an earlier entry are outside the filter. */
-    private record SkipEntry(AssignedSegment segment, long offset) implements Entry {}
+    private static final class SkipEntry implements Entry {
+        final AssignedSegment segment;
+        long offset;
+
+        SkipEntry(AssignedSegment segment) {
+            this.segment = segment;
+        }
+    }
 
     /** {@code successors} is empty at the end time. */
     private record EndEntry(AssignedSegment segment, List<SegmentInfo> successors) implements Entry {}
@@ -244,12 +254,16 @@ final class MemberAssignment implements SegmentReader.Listener {
     void stopReading() {
         closeReaders();
         queue.clear();
+        trailingSkips.clear();
     }
 
     @Override
     public void onEvents(EventBatch batch) {
         if (!seekingSegments.isEmpty()) {
             batch.events().forEach(this::finishSeek);
+        }
+        if (!trailingSkips.isEmpty()) {
+            batch.events().forEach(event -> trailingSkips.remove(event.segmentId()));
         }
         queue.add(new EventsEntry(nextEntryNumber++, loop.getNanos(), batch));
         listener.onEventsQueued();
@@ -263,7 +277,14 @@ final class MemberAssignment implements SegmentReader.Listener {
 
     @Override
     public void onPosition(SegmentPosition position) {
-        queue.add(new SkipEntry(Objects.requireNonNull(segments.get(position.getSegmentId())), position.offset()));
+        long segmentId = position.getSegmentId();
+        SkipEntry skip = trailingSkips.get(segmentId);
+        if (skip == null) {
+            skip = new SkipEntry(Objects.requireNonNull(segments.get(segmentId)));
+            trailingSkips.put(segmentId, skip);
+            queue.add(skip);
+        }
+        skip.offset = position.offset();
         applyLeadingMarkers();
     }
 
@@ -323,6 +344,7 @@ final class MemberAssignment implements SegmentReader.Listener {
 
     private void stopSegment(AssignedSegment segment) {
         seekingSegments.remove(segment.segmentId);
+        trailingSkips.remove(segment.segmentId);
         reader.stopSegment(segment.segmentId);
         skipper.stopSegment(segment);
     }
@@ -394,8 +416,11 @@ final class MemberAssignment implements SegmentReader.Listener {
     private void applyLeadingMarkers() {
         while (!queue.isEmpty() && !(queue.element() instanceof EventsEntry)) {
             Entry entry = queue.remove();
-            if (entry instanceof SkipEntry skip && skip.segment().isReading()) {
-                skipEvents(skip.segment(), skip.offset());
+            if (entry instanceof SkipEntry skip) {
+                trailingSkips.remove(skip.segment.segmentId, skip);
+                if (skip.segment.isReading()) {
+                    skipEvents(skip.segment, skip.offset);
+                }
             } else if (entry instanceof EndEntry end && end.segment().isReading()) {
                 endSegment(end.segment(), end.successors());
             }

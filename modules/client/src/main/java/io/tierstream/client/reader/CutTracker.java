@@ -32,6 +32,9 @@ final class CutTracker {
     /** In delivery order. A step is applied when it and all earlier ones are complete. */
     private final Deque<Step> steps = new ArrayDeque<>();
 
+    /** By segment id, the step with a position that no event of the segment follows. It takes the later positions. */
+    private final Map<Long, Step> trailingSkipSteps = new HashMap<>();
+
     /** The end offsets of segments whose events, as of some moment, were all before {@code fromMicros}. */
     private final Map<Long, Long> startOffsets = new HashMap<>();
 
@@ -65,6 +68,9 @@ final class CutTracker {
         events.forEach(event -> lastEvents.put(event.segmentId(), event));
         var step = new Step(() -> {});
         lastEvents.values().forEach(event -> step.endOffsets.put(event.segmentId(), event.offset() + 1));
+        if (!trailingSkipSteps.isEmpty()) {
+            step.endOffsets.keySet().forEach(trailingSkipSteps::remove);
+        }
         steps.add(step);
         return new EventBatch(events, batch.byteCount(), () -> {
             completeStep(step);
@@ -72,10 +78,13 @@ final class CutTracker {
         });
     }
 
-    /** Advances the cut past the events outside the filter before {@code position}, after the batches so far. */
+    /** Advances the cut past the events outside the filter before {@code position}, after the segment's batches so far. */
     void skipEvents(SegmentPosition position) {
-        (steps.isEmpty() ? offsets : steps.getLast().endOffsets)
-                .merge(position.getSegmentId(), position.offset(), Math::max);
+        long segmentId = position.getSegmentId();
+        Map<Long, Long> targetOffsets = steps.isEmpty()
+                ? offsets
+                : trailingSkipSteps.computeIfAbsent(segmentId, id -> steps.getLast()).endOffsets;
+        targetOffsets.merge(segmentId, position.offset(), Math::max);
     }
 
     /** Advances the cut in the segments of {@code tail} that have only events before the start time. */
@@ -142,7 +151,10 @@ final class CutTracker {
         while (!steps.isEmpty() && steps.element().complete) {
             Step first = steps.remove();
             first.update.run();
-            first.endOffsets.forEach((segmentId, offset) -> offsets.merge(segmentId, offset, Math::max));
+            first.endOffsets.forEach((segmentId, offset) -> {
+                offsets.merge(segmentId, offset, Math::max);
+                trailingSkipSteps.remove(segmentId, first);
+            });
         }
     }
 }

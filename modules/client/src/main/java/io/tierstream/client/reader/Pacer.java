@@ -45,7 +45,7 @@ final class Pacer {
 
     private sealed interface Entry {}
 
-    private record Action(Runnable task) implements Entry {}
+    private record Action(Runnable task, boolean reportsPosition) implements Entry {}
 
     /** The undelivered events of one segment in one batch. */
     private record Events(Deque<Event> events, Source source) implements Entry {}
@@ -117,12 +117,24 @@ final class Pacer {
 
     /** Runs {@code task} after the events of a segment that have been added, which may be inside this call. */
     void runAfterSegment(long segmentId, Runnable task) {
+        addAction(segmentId, new Action(task, false));
+    }
+
+    /** Like {@link #runAfterSegment}, but {@code task} replaces an earlier position report that is the queue's last entry. */
+    void addPositionReport(long segmentId, Runnable task) {
+        addAction(segmentId, new Action(task, true));
+    }
+
+    private void addAction(long segmentId, Action action) {
         Deque<Entry> queue = queuesBySegment.get(segmentId);
         if (queue == null) {
-            task.run();
-        } else {
-            queue.add(new Action(task));
+            action.task().run();
+            return;
         }
+        if (action.reportsPosition() && queue.peekLast() instanceof Action last && last.reportsPosition()) {
+            queue.removeLast();
+        }
+        queue.add(action);
     }
 
     /** Runs {@code task} when no event is delayed any more, which may be inside this call. */

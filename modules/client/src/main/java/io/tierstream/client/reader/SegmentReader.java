@@ -286,7 +286,11 @@ public final class SegmentReader {
 
     private void reportPosition(SegmentCursor cursor) {
         SegmentPosition position = cursor.getResumePosition();
-        runAfterEvents(cursor, () -> listener.onPosition(position));
+        if (pacer == null) {
+            listener.onPosition(position);
+        } else {
+            pacer.addPositionReport(cursor.getSegmentId(), () -> listener.onPosition(position));
+        }
     }
 
     /** Returns false if the next events of {@code cursor} may wait for the release of delivered ones. */

@@ -2,10 +2,12 @@ package io.tierstream.client.group;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.InstanceOfAssertFactories.COLLECTION;
 
 import io.tierstream.client.Event;
 import io.tierstream.client.GroupOptions;
 import io.tierstream.client.GroupStart;
+import io.tierstream.client.ReaderOptions;
 import io.tierstream.client.fake.ClientFixture;
 import io.tierstream.client.fake.FakeCluster;
 import io.tierstream.client.fake.FakeSegment;
@@ -29,11 +31,7 @@ class MemberAssignmentTest implements MemberAssignment.Listener {
     private final SegmentInfo info = fixture.awaitResult(fixture.client.fetchLayout(FakeCluster.STREAM_NAME, true))
             .segments()
             .get(0);
-    private final MemberAssignment assignment = new MemberAssignment(
-            fixture.awaitResult(StreamGroups.locate(fixture.client, FakeCluster.STREAM_NAME)),
-            fixture.clientProcess.getWorkers(),
-            GroupOptions.DEFAULT.withBufferBytes(1 << 20),
-            this);
+    private MemberAssignment assignment = createAssignment(ReaderOptions.DEFAULT);
 
     @Test
     void finishesASealedSegmentOnlyWhenItsEventsAreProcessed() {
@@ -103,6 +101,30 @@ class MemberAssignmentTest implements MemberAssignment.Listener {
     }
 
     @Test
+    void queuesOnePositionBehindEachSelectedEventForAnyNumberOfReports() {
+        assignment = createAssignment(ReaderOptions.DEFAULT.withKey("a"));
+        grantSegment(0, 1);
+        for (int offset = 0; offset < 40; offset++) {
+            fixture.cluster.storeEvent(offset % 20 == 0 ? "a" : "b", "value");
+            fixture.runForMillis(10);
+            assertThat(assignment.startReport()).isEmpty();
+        }
+
+        assertThat(assignment).extracting("queue", COLLECTION).hasSize(4);
+        List<Event> events = assignment.takeEvents();
+        assertThat(events).extracting(Event::offset).containsExactly(0L, 20L);
+        for (Event event : events) {
+            assignment.markProcessed(event);
+            assertThat(assignment.startReport())
+                    .extracting(Progress::offset)
+                    .containsExactly(event.offset() == 0 ? 1L : 40L);
+        }
+        fixture.cluster.storeEvent("b", "value");
+        fixture.runForMillis(10);
+        assertThat(assignment.startReport()).extracting(Progress::offset).containsExactly(41L);
+    }
+
+    @Test
     void encodesACutAsTextAndRefusesOtherText() {
         var cut = new GroupStart.Cut(1, List.of(new SegmentPosition(info, 7)));
         String text = cut.encodeText();
@@ -130,6 +152,14 @@ class MemberAssignmentTest implements MemberAssignment.Listener {
     @Override
     public CompletableFuture<Void> skipExpiredSegments(List<SegmentInfo> startSegments, KeyRange selectedRange) {
         throw new AssertionError("no segment expires");
+    }
+
+    private MemberAssignment createAssignment(ReaderOptions selection) {
+        return new MemberAssignment(
+                fixture.awaitResult(StreamGroups.locate(fixture.client, FakeCluster.STREAM_NAME)),
+                fixture.clientProcess.getWorkers(),
+                GroupOptions.DEFAULT.withSelection(selection).withBufferBytes(1 << 20),
+                this);
     }
 
     private void storeEvents(int eventCount) {

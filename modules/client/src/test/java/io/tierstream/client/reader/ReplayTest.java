@@ -2,6 +2,8 @@ package io.tierstream.client.reader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.InstanceOfAssertFactories.COLLECTION;
+import static org.assertj.core.api.InstanceOfAssertFactories.MAP;
 
 import io.tierstream.client.Event;
 import io.tierstream.client.GroupStart;
@@ -126,6 +128,57 @@ class ReplayTest {
         fixture.runForMillis(100);
 
         assertThat(getCutOffset(reader)).isEqualTo(1);
+        reader.reader.close();
+    }
+
+    @Test
+    void delaysOnePositionBehindEachPacedEventForAnyNumberOfCuts() {
+        FakeSegment segment = cluster.createStream().get(0);
+        storeEventAt(0, "a");
+        RecordingReader reader = fixture.openReader(
+                ReaderOptions.DEFAULT.withKey("a").withSpeed(1).withFollow(true));
+        fixture.runForMillis(300);
+        for (int index = 0; index < 40; index++) {
+            storeEventAt(index < 20 ? 2000 : 4000, index % 20 == 0 ? "a" : "b");
+            fixture.runForMillis(10);
+            assertThat(getCutOffset(reader)).isEqualTo(1);
+        }
+
+        assertThat(reader.reader)
+                .extracting("segments.pacer.queuesBySegment", MAP)
+                .extractingByKey(segment.info.segmentId(), COLLECTION)
+                .hasSize(4);
+        fixture.runForMillis(2000);
+        assertThat(getCutOffset(reader)).isEqualTo(21);
+        fixture.runForMillis(2000);
+        assertThat(getCutOffset(reader)).isEqualTo(41);
+        reader.reader.close();
+    }
+
+    @Test
+    void keepsOnePositionOfASegmentWithoutSelectedEventsBehindAnyNumberOfBatches() {
+        cluster.createStream("am");
+        RecordingReader reader =
+                fixture.openReader(ReaderOptions.DEFAULT.withKeyPrefix("a").withFollow(true));
+        reader.holdsBatches = true;
+        for (int index = 0; index < 4; index++) {
+            storeEventAt(0, "a");
+            storeEventAt(0, "b");
+            fixture.runForMillis(100);
+            assertThat(reader.reader.getCut().getOffsets().values()).containsOnly(0L);
+        }
+
+        assertThat(reader.reader)
+                .extracting("cutTracker.steps", COLLECTION)
+                .extracting("endOffsets", Map.class)
+                .extracting(Map::size)
+                .containsExactly(2, 1, 1, 1);
+        List<EventBatch> earlierBatches = List.copyOf(reader.heldBatches);
+        storeEventAt(0, "az");
+        fixture.runForMillis(100);
+        assertThat(reader.reader.getCut().getOffsets().values()).containsOnly(0L);
+        earlierBatches.forEach(batch -> batch.releaseAction().run());
+        assertThat(reader.reader.getCut().getOffsets().values()).containsExactly(4L, 4L);
         reader.reader.close();
     }
 
