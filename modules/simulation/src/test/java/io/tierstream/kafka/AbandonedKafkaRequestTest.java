@@ -193,7 +193,7 @@ class AbandonedKafkaRequestTest {
     void doesNotAppendAnAbandonedRecordToAnOrderedStreamAfterLaterOnes() {
         recreateTopicAsOrderedStream();
 
-        doesNotAppendARecordThatHadReachedItsWriterBeforeAPauseAfterLaterOnes();
+        assertAbandonedRecordDoesNotFollowLaterOnes();
     }
 
     @Test
@@ -210,6 +210,10 @@ class AbandonedKafkaRequestTest {
 
     @Test
     void doesNotAppendARecordThatHadReachedItsWriterBeforeAPauseAfterLaterOnes() {
+        assertAbandonedRecordDoesNotFollowLaterOnes();
+    }
+
+    private void assertAbandonedRecordDoesNotFollowLaterOnes() {
         assertThat(exchangeRequest(createProduce((short) -1, 1))).containsExactly(Errors.NONE);
         EmbeddedChannel channel = sendRequest(createProduce((short) -1, 2));
         listeners.processes.getFirst().pause();
