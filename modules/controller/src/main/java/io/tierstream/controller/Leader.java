@@ -91,6 +91,7 @@ final class Leader {
     private final MembershipManager membership;
     private final VoterManager voters;
     private final StopPermits stops;
+    private final GrowthAdmission admission;
     private final StreamRequests streamRequests;
     private final AutoScaler autoScaler;
     private final ClusterClock clock;
@@ -124,13 +125,20 @@ final class Leader {
         this.voters = new VoterManager(state.getCluster(), detector, proposer, log);
         this.stops = new StopPermits(state.getCluster(), detector, voters);
         var placement = new Placement(state);
-        this.streamRequests = new StreamRequests(state.getStreams(), state.getRequests(), placement, proposer);
+        this.admission = new GrowthAdmission(state, proposer);
+        this.streamRequests = new StreamRequests(state.getStreams(), state.getRequests(), placement, admission);
         this.clock = new ClusterClock(loop, config, state, proposer);
         this.retention = new RetentionManager(loop, state, clock, containers, proposer);
         this.marker = new LineageMarker(state.getStreams(), containers);
         this.markCollector = new MarkCollector(loop, state.getStreams(), containers);
-        this.autoScaler =
-                new AutoScaler(loop, config.scaling(), state, placement, containers, this::submitAutomaticEpoch);
+        this.autoScaler = new AutoScaler(
+                loop,
+                config.scaling(),
+                state,
+                placement,
+                containers,
+                this::submitAutomaticEpoch,
+                admission::recordSpace);
     }
 
     /** Answers {@code request}, or throws a {@link TierstreamException} when it is invalid. */
@@ -304,7 +312,7 @@ final class Leader {
     /** A stopping leader could exit between a seal and the activation, and those keys would wait for the election. */
     private void submitAutomaticEpoch(Command.StartEpoch epoch) {
         if (!streamRequests.hasBlockedRequest(epoch.streamId()) && !detector.isStopping(state.getView(), nodeId)) {
-            proposer.submitCommand(epoch, _ -> {}); // The policy decides again from the next reports.
+            admission.submitEpoch(epoch, epoch, _ -> {}); // The policy decides again from the next reports.
         }
     }
 

@@ -38,18 +38,18 @@ final class StreamRequests {
     private final StreamCatalog catalog;
     private final RequestHistory requests;
     private final Placement placement;
-    private final Proposer proposer;
+    private final GrowthAdmission admission;
 
     /** Waiting requests by stream id and request token. A repeat replaces the attempt that its client has abandoned. */
     private final Map<Long, Map<Long, Waiter>> waiters = new TreeMap<>();
 
     private record Waiter(Runnable continuation, Consumer<Message> reply, boolean blocked) {}
 
-    StreamRequests(StreamCatalog catalog, RequestHistory requests, Placement placement, Proposer proposer) {
+    StreamRequests(StreamCatalog catalog, RequestHistory requests, Placement placement, GrowthAdmission admission) {
         this.catalog = catalog;
         this.requests = requests;
         this.placement = placement;
-        this.proposer = proposer;
+        this.admission = admission;
     }
 
     void createStream(CreateStream request, Consumer<Message> reply) {
@@ -69,9 +69,7 @@ final class StreamRequests {
                 : placement.placeSegments(starts, ScalingPolicy.getPreferredLoad(request.config()));
         long nonce = (request.requestToken() >>> 1) | 1;
         var command = new Command.AddStream(request.requestToken(), request.name(), request.config(), segments, nonce);
-        proposer.submitCommand(
-                new Command.ApplyOnce(request.requestToken(), command),
-                Replies.continueOnSuccess(reply, () -> awaitCreation(request, reply)));
+        admission.submitCreation(command, Replies.continueOnSuccess(reply, () -> awaitCreation(request, reply)));
     }
 
     /** Starts or continues a manual scale. The caller has confirmed that the state is current. */
@@ -95,7 +93,8 @@ final class StreamRequests {
                     request.requestToken(),
                     new Waiter(continuation, reply, record == null));
         } else {
-            proposer.submitCommand(
+            admission.submitEpoch(
+                    epoch,
                     new Command.ApplyOnce(request.requestToken(), epoch),
                     Replies.continueOnSuccess(reply, continuation));
         }

@@ -21,6 +21,7 @@ import io.tierstream.protocol.message.SegmentMessage.SegmentTails;
 import io.tierstream.protocol.message.SegmentMessage.UpdateStream;
 import io.tierstream.protocol.message.SegmentMessage.WriteCheckpoint;
 import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.CheckpointSpace;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Handoff;
 import io.tierstream.protocol.model.KeyRange;
@@ -53,6 +54,7 @@ final class FakeContainers {
     IntToLongFunction commitLatencyNanos = _ -> 0;
     IntUnaryOperator cpuPercent = _ -> 0;
     boolean acceptsSplits = true;
+    CheckpointSpace checkpointSpace = new CheckpointSpace(16L << 30, 0, 1);
 
     /** Requests for which containers answer with a retryable failure. */
     Predicate<Message> refusedRequests = _ -> false;
@@ -228,7 +230,8 @@ final class FakeContainers {
                 loads,
                 acceptsSplits,
                 commitLatencyNanos.applyAsLong(containerId),
-                cpuPercent.applyAsInt(containerId));
+                cpuPercent.applyAsInt(containerId),
+                checkpointSpace);
     }
 
     /** Draws independent keys in proportion to their load. */

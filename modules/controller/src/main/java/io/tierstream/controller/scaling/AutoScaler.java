@@ -7,12 +7,14 @@ import io.tierstream.controller.state.Operation;
 import io.tierstream.controller.state.StreamState;
 import io.tierstream.protocol.message.SegmentMessage.GetLoad;
 import io.tierstream.protocol.message.SegmentMessage.LoadReport;
+import io.tierstream.protocol.model.CheckpointSpace;
 import io.tierstream.protocol.model.ClusterView.Ownership;
 import io.tierstream.protocol.rpc.ContainerClient;
 import io.tierstream.protocol.runtime.EventLoop;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
@@ -29,6 +31,7 @@ public final class AutoScaler {
     private final ContainerClient containers;
     private final ScalingPolicy policy;
     private final Consumer<StartEpoch> submitter;
+    private final BiConsumer<Integer, CheckpointSpace> spaceListener;
     private final Set<Integer> pollingContainerIds = new HashSet<>();
     private final QuotaAllocator quotas = new QuotaAllocator(this::findQuota);
     private long nextSubmissionNanos;
@@ -40,13 +43,15 @@ public final class AutoScaler {
             MetadataState state,
             Placement placement,
             ContainerClient containers,
-            Consumer<StartEpoch> submitter) {
+            Consumer<StartEpoch> submitter,
+            BiConsumer<Integer, CheckpointSpace> spaceListener) {
         this.loop = loop;
         this.config = config;
         this.state = state;
         this.containers = containers;
         this.policy = new ScalingPolicy(config, state, placement, loop.getNanos());
         this.submitter = submitter;
+        this.spaceListener = spaceListener;
         this.nextSubmissionNanos = loop.getNanos();
         loop.execute(this::runRound);
     }
@@ -83,6 +88,7 @@ public final class AutoScaler {
                     pollingContainerIds.remove(containerId);
                     if (!closed && result instanceof LoadReport report) {
                         quotas.recordReport(containerId, report);
+                        spaceListener.accept(containerId, report.checkpointSpace());
                         submitEpochs(policy.planSplits(containerId, report, loop.getNanos()));
                     }
                 });

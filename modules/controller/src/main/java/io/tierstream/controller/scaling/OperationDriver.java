@@ -98,7 +98,9 @@ public final class OperationDriver {
         Operation activation = state.getStreams().findOldestActivation();
         if (!state.getStreams().isInPhase(operation.operationId(), operation.phase())) {
             runningPhases.remove(getFinishCommand(operation));
-        } else if (activation != null && activation.operationId() < operation.operationId()) {
+        } else if (activation != null
+                && activation.operationId() < operation.operationId()
+                && state.getStreams().isAwaitingActivation(operation)) {
             loop.schedule(ACTIVATION_POLL_NANOS, () -> awaitEarlierActivations(operation));
         } else {
             runFirstSteps(operation);

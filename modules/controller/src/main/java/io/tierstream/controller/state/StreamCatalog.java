@@ -57,6 +57,7 @@ public final class StreamCatalog {
     private long nextStreamId;
     private long nextSegmentId;
     private long nextOperationId;
+    private long checkpointBytes;
 
     /** An immutable copy. */
     record Snapshot(
@@ -165,6 +166,25 @@ public final class StreamCatalog {
                 .filter(operation -> operation.phase() == Phase.ACTIVATE)
                 .findFirst()
                 .orElse(null);
+    }
+
+    /** Returns the sum of {@link StreamSize#estimateCheckpointBytes} over the streams that containers may have. */
+    public long getCheckpointBytes() {
+        return checkpointBytes;
+    }
+
+    /**
+     * Returns whether a deletion or truncation must wait: for an earlier activation of its stream, or until
+     * {@link #getCreatedBelowSegmentId} covers the segments that it removes.
+     */
+    public boolean isAwaitingActivation(Operation expiry) {
+        LineageMark start = expiry.start();
+        long createdBelowId = getCreatedBelowSegmentId();
+        return (start == null ? expiry.parents() : start.segments())
+                        .stream().anyMatch(segment -> segment.segmentId() >= createdBelowId)
+                || operations.headMap(expiry.operationId()).values().stream()
+                        .anyMatch(earlier ->
+                                earlier.phase() == Phase.ACTIVATE && earlier.streamId() == expiry.streamId());
     }
 
     /** Returns an id below which every segment has been created in its container. */
@@ -380,6 +400,7 @@ public final class StreamCatalog {
         if (command.timeMicros() > previous.timeMicros()) {
             stream.setStart(new LineageMark(
                     command.timeMicros(), previous.selectLater(command.mark()).segments()));
+            checkpointBytes += stream.updateCheckpointBytes();
             startOperation(
                     stream, configVersion != null ? Phase.EXPIRE_DEFERRED : Phase.EXPIRE, List.of(), stream.getStart());
         }
@@ -418,6 +439,7 @@ public final class StreamCatalog {
         StreamState stream = getStream(operation.streamId());
         if (operation.phase() == Phase.DELETE) {
             streamsById.remove(operation.streamId());
+            checkpointBytes -= stream.getCheckpointBytes();
             reservedNames.remove(stream.getInfo().name());
             operations.values().removeIf(other -> other.streamId() == operation.streamId());
         }
@@ -558,6 +580,7 @@ public final class StreamCatalog {
             stream.putSegment(segment);
             indexSegment(segment);
         }
+        checkpointBytes += stream.updateCheckpointBytes();
         MetadataInvariants.checkCoverage(
                 stream,
                 successors.stream()
@@ -615,6 +638,7 @@ public final class StreamCatalog {
         }
         streamsById.put(snapshot.info().streamId(), stream);
         snapshot.segments().forEach(this::indexSegment);
+        checkpointBytes += stream.updateCheckpointBytes();
     }
 
     private void indexSegment(Segment segment) {

@@ -30,6 +30,9 @@ public final class StreamState {
     private long epoch;
     private LineageMark start;
     private boolean deleted;
+    private long layoutBytes;
+    private long startBytes;
+    private long checkpointBytes;
 
     /** A recent user request, and the operations in [{@code firstOperationId}, {@code endOperationId}) that it started. */
     public record ScaleRecord(long requestToken, long firstOperationId, long endOperationId) {}
@@ -55,6 +58,7 @@ public final class StreamState {
         epoch = snapshot.epoch;
         homeContainerId = snapshot.homeContainerId;
         start = snapshot.start;
+        startBytes = SegmentInfo.estimateBytes(start.segments());
         deleted = snapshot.deleted;
         containerIds = new TreeSet<>(snapshot.containerIds);
         scaleRecords = new ArrayList<>(snapshot.scaleRecords);
@@ -130,6 +134,22 @@ public final class StreamState {
                 .orElse(null);
     }
 
+    public StreamSize getSize() {
+        return new StreamSize(getSegmentCount(), layoutBytes, startBytes, containerIds.size());
+    }
+
+    /** Returns the estimate as of the last {@link #updateCheckpointBytes}. */
+    long getCheckpointBytes() {
+        return checkpointBytes;
+    }
+
+    /** Returns the change of the estimate. */
+    long updateCheckpointBytes() {
+        long previousBytes = checkpointBytes;
+        checkpointBytes = getSize().estimateCheckpointBytes(info.name());
+        return checkpointBytes - previousBytes;
+    }
+
     long getFirstSegmentId() {
         return start.segments().getFirst().segmentId();
     }
@@ -141,6 +161,7 @@ public final class StreamState {
                 start,
                 newStart);
         start = newStart;
+        startBytes = SegmentInfo.estimateBytes(start.segments());
     }
 
     boolean isDeleted() {
@@ -161,12 +182,15 @@ public final class StreamState {
     }
 
     void putSegment(Segment segment) {
-        segmentsByStart.put(segment.getStart(), segment);
+        if (segmentsByStart.put(segment.getStart(), segment) == null) {
+            layoutBytes += SegmentInfo.estimateBytes(segment.getStart());
+        }
         containerIds.add(segment.info().containerId());
     }
 
     void removeSegment(Segment segment) {
         segmentsByStart.remove(segment.getStart());
+        layoutBytes -= SegmentInfo.estimateBytes(segment.getStart());
     }
 
     void addScaleRecord(ScaleRecord record) {

@@ -17,6 +17,9 @@ public final class Validation {
     public static final int MAX_SEGMENTS_PER_STREAM = 100_000;
     public static final int MAX_BOUNDARIES_PER_REQUEST = 10_000;
 
+    /** A layout must fit in one frame from a client, together with a position in each segment. */
+    public static final int MAX_LAYOUT_BYTES = Limits.MAX_CLIENT_FRAME_BYTES / 4 * 3;
+
     /** One more than the longest routing bytes, since the range of a single key ends at that key plus a zero byte. */
     public static final int MAX_BOUNDARY_BYTES = Routing.MAX_ROUTING_BYTES + 1;
 

@@ -2,6 +2,7 @@ package io.tierstream.protocol.message;
 
 import io.tierstream.protocol.codec.TypeId;
 import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.CheckpointSpace;
 import io.tierstream.protocol.model.FutureEventTimes;
 import io.tierstream.protocol.model.Handoff;
 import io.tierstream.protocol.model.KeyRange;
@@ -100,8 +101,18 @@ public sealed interface SegmentMessage extends Message {
             List<SegmentLoad> segments,
             boolean acceptsSplits,
             long commitLatencyNanos,
-            int cpuPercent)
-            implements SegmentMessage {}
+            int cpuPercent,
+            CheckpointSpace checkpointSpace)
+            implements SegmentMessage {
+        public LoadReport(
+                long intervalNanos,
+                List<SegmentLoad> segments,
+                boolean acceptsSplits,
+                long commitLatencyNanos,
+                int cpuPercent) {
+            this(intervalNanos, segments, acceptsSplits, commitLatencyNanos, cpuPercent, CheckpointSpace.UNKNOWN);
+        }
+    }
 
     /**
      * The load of a segment, with a sample of routing bytes in which each element stands for an equal share of it. The

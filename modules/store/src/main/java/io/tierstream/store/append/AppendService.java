@@ -100,7 +100,8 @@ public final class AppendService {
         this.clock = context.clock();
         this.throttle = new AppendThrottle(context);
         this.batchingLevel = new BatchingLevel(context.loop().getNanos());
-        this.admission = new WriterAdmission(context.loop(), context.state().getWriters(), writerMemory);
+        this.admission =
+                new WriterAdmission(context.loop(), context.state().getWriters(), writerMemory, context.budget());
         this.stampClock = new StampClock(context);
     }
 

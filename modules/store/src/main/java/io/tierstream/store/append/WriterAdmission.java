@@ -7,6 +7,7 @@ import io.tierstream.protocol.model.ProblemCode;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.ProblemRegistry;
 import io.tierstream.protocol.runtime.Timer;
+import io.tierstream.store.log.ContainerBudget;
 import io.tierstream.store.state.Segment;
 import io.tierstream.store.state.WriterRegistry;
 import java.util.concurrent.TimeUnit;
@@ -24,12 +25,14 @@ final class WriterAdmission {
     private final EventLoop loop;
     private final WriterRegistry registry;
     private final WriterMemory memory;
+    private final ContainerBudget budget;
     private final ProblemRegistry.Reporter reporter;
     private long chargedBytes;
     private long lastRefusalNanos;
     private Timer expiryTimer;
 
-    WriterAdmission(EventLoop loop, WriterRegistry registry, WriterMemory memory) {
+    WriterAdmission(EventLoop loop, WriterRegistry registry, WriterMemory memory, ContainerBudget budget) {
+        this.budget = budget;
         this.loop = loop;
         this.registry = registry;
         this.memory = memory;
@@ -51,7 +54,11 @@ final class WriterAdmission {
                                     + " quarter of the heap; reuse writers and their ids, add nodes, or raise both")
                             .formatted(memory.getLimitBytes());
         } else {
-            return null;
+            String excess = budget.describeCheckpointOverflow(registry.getByteCount());
+            if (excess.isEmpty()) {
+                return null;
+            }
+            message = "a new writer id " + excess;
         }
         lastRefusalNanos = loop.getNanos();
         reporter.raiseProblem(message);

@@ -34,6 +34,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +63,10 @@ final class GroupCoordinator {
 
     private final GroupLog log;
     private final GroupKey key;
+
+    /** Throws unless the group may take that many more bytes of heap. */
+    private final LongConsumer heapGrowthCheck;
+
     private final Map<Long, Session> sessions = new LinkedHashMap<>();
     private final SegmentRates rates = new SegmentRates();
     /** The member that each revoked segment is meant for, by segment id. */
@@ -105,7 +110,8 @@ final class GroupCoordinator {
         }
     }
 
-    GroupCoordinator(GroupLog log, GroupKey key) {
+    GroupCoordinator(GroupLog log, GroupKey key, LongConsumer heapGrowthCheck) {
+        this.heapGrowthCheck = heapGrowthCheck;
         this.log = log;
         this.key = key;
         getGroup().getMembers().forEach(member -> sessions.put(member.memberId(), new Session(member, 0)));
@@ -178,7 +184,9 @@ final class GroupCoordinator {
                 })
                 .toList();
         GroupValidation.checkProgress(group, current);
-        boolean saved = current.isEmpty() || log.hasSpace();
+        long growthBytes = group.estimateHeapGrowth(current);
+        heapGrowthCheck.accept(growthBytes);
+        boolean saved = current.isEmpty() || (log.hasSpace() && (growthBytes <= 0 || log.hasCheckpointSpace()));
         if (saved && !current.isEmpty()) {
             current.forEach(progress -> measureProgress(group, progress));
             log.appendRecord(key, new ProgressSaved(current));

@@ -22,6 +22,12 @@ public record GroupLog(ContainerContext context) {
         return context.writer().getUncommittedBytes() < context.budget().getAdmissibleBytes(Priority.HIGH);
     }
 
+    boolean hasCheckpointSpace() {
+        return context.budget()
+                .describeCheckpointOverflow(context.state().getGroupAndTableBytes())
+                .isEmpty();
+    }
+
     /** Throws a retryable failure unless {@link #hasSpace}. */
     public void checkSpace() {
         if (!hasSpace()) {

@@ -34,6 +34,7 @@ import io.tierstream.store.log.ContainerContext;
 import io.tierstream.store.state.GroupCatalog;
 import io.tierstream.store.state.GroupRecord.GroupDeleted;
 import io.tierstream.store.state.GroupRecord.GroupStarted;
+import io.tierstream.store.state.GroupSize;
 import io.tierstream.store.state.GroupState;
 import io.tierstream.store.state.RetentionState;
 import java.util.HashMap;
@@ -42,6 +43,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -56,14 +58,18 @@ public final class GroupService {
     private final GroupCatalog catalog;
     private final Map<GroupKey, GroupCoordinator> coordinators = new LinkedHashMap<>();
     private final Map<Connection, Attachment> attachments = new HashMap<>();
+    private final GroupMemory memory;
     private @Nullable Timer tickTimer;
+    private long countedHeapBytes;
 
     private record Attachment(GroupCoordinator coordinator, long memberId) {}
 
-    public GroupService(ContainerContext context) {
+    public GroupService(ContainerContext context, GroupMemory memory) {
+        this.memory = memory;
         this.context = context;
         this.log = new GroupLog(context);
         this.catalog = log.getCatalog();
+        updateMemoryUsage();
         catalog.streamGroups()
                 .filter(group -> !group.getMembers().isEmpty())
                 .forEach(group -> getCoordinator(group.getKey()));
@@ -155,7 +161,13 @@ public final class GroupService {
         }
     }
 
+    /** Adds the changes of the groups' size to the total of the node. */
+    public void updateMemoryUsage() {
+        setCountedHeapBytes(catalog.getTotalSize().heapBytes());
+    }
+
     public void close() {
+        setCountedHeapBytes(0);
         if (tickTimer != null) {
             tickTimer.cancel();
         }
@@ -232,14 +244,47 @@ public final class GroupService {
                     1,
                     Limits.MAX_GROUPS_PER_STREAM);
         }
+        checkGrowth(key, GroupState.estimateSize(key, record.positions()).subtract(catalog.getGroupSize(key)));
         log.checkSpace();
         log.appendRecord(key, record);
+        updateMemoryUsage();
+    }
+
+    private void checkHeapGrowth(GroupKey key, long growthBytes, LongUnaryOperator limitFunction) {
+        if (growthBytes <= 0) {
+            return;
+        }
+        updateMemoryUsage();
+        long streamBytes = catalog.getGroups(key.streamId()).stream()
+                .mapToLong(group -> group.getSize().heapBytes())
+                .sum();
+        long limitBytes = limitFunction.applyAsLong(streamBytes);
+        if (streamBytes + growthBytes > limitBytes) {
+            throw GroupValidation.createError(
+                    "group='%s' would raise the stream's groups to heapBytes=%d, over the limit of %d; delete groups, or raise the heap size"
+                            .formatted(key.name(), streamBytes + growthBytes, limitBytes));
+        }
+    }
+
+    private void checkGrowth(GroupKey key, GroupSize growth) {
+        checkHeapGrowth(key, growth.heapBytes(), memory::computeStreamLimitBytes);
+        String excess = context.budget()
+                .describeCheckpointExcess(context.state().getGroupAndTableBytes(), growth.checkpointBytes());
+        if (!excess.isEmpty()) {
+            throw GroupValidation.createError("group='%s' %s".formatted(key.name(), excess));
+        }
+    }
+
+    private void setCountedHeapBytes(long heapBytes) {
+        if (heapBytes != countedHeapBytes) {
+            memory.addBytes(heapBytes - countedHeapBytes);
+            countedHeapBytes = heapBytes;
+        }
     }
 
     private void deleteGroup(DeleteGroup request) {
         GroupState group = catalog.findGroup(request.group());
         if (group != null && group.getStartGeneration() <= request.knownGeneration()) {
-            log.checkSpace();
             removeGroup(request.group(), request.group().createNotFoundException());
         }
     }
@@ -266,7 +311,10 @@ public final class GroupService {
     }
 
     private GroupCoordinator getCoordinator(GroupKey key) {
-        GroupCoordinator coordinator = coordinators.computeIfAbsent(key, _ -> new GroupCoordinator(log, key));
+        GroupCoordinator coordinator = coordinators.computeIfAbsent(
+                key,
+                _ -> new GroupCoordinator(
+                        log, key, growthBytes -> checkHeapGrowth(key, growthBytes, memory::computeProgressLimitBytes)));
         scheduleTick();
         return coordinator;
     }

@@ -1,6 +1,7 @@
 package io.tierstream.store.log;
 
 import io.tierstream.protocol.log.ContainerLog;
+import io.tierstream.protocol.model.CheckpointSpace;
 import io.tierstream.protocol.model.Priority;
 import io.tierstream.store.config.StoreConfig;
 import java.util.function.LongSupplier;
@@ -9,6 +10,11 @@ import java.util.function.LongSupplier;
 public final class ContainerBudget {
     /** Automatic splits stop when the space kept for checkpoints reaches this part of the journal. */
     private static final int SPLIT_RESERVE_DIVISOR = 8;
+
+    /** Groups and tables stop growing when the space kept for checkpoints reaches this part of the journal. */
+    private static final int GROWTH_LIMIT_PERCENT = 25;
+
+    private static final int GUARANTEED_STATE_DIVISOR = 32;
 
     private final StoreConfig config;
     private final LongSupplier nodeMemoryBytes;
@@ -118,9 +124,38 @@ public final class ContainerBudget {
 
     /** Returns whether checkpoints may grow. Each successor of a split inherits the entries of the writers of its keys. */
     public boolean hasSpaceForSplits() {
+        return !isCheckpointSpaceLow() && getAdmissibleBytes(Priority.NORMAL) > 0;
+    }
+
+    public CheckpointSpace getCheckpointSpace() {
         ContainerLog.Space space = log.getSpace();
-        return space.reservedBytes() < space.capacityBytes() / SPLIT_RESERVE_DIVISOR
-                && getAdmissibleBytes(Priority.NORMAL) > 0;
+        return new CheckpointSpace(space.capacityBytes(), space.reservedBytes(), log.getSharingLogCount());
+    }
+
+    /**
+     * Returns why this container's groups and tables, of {@code usedBytes}, cannot grow by {@code growthBytes}, or an empty
+     * string. A small share is theirs regardless of the reservations, which also cover large batches and the tiering backlog.
+     */
+    public String describeCheckpointExcess(long usedBytes, long growthBytes) {
+        return describeExcess(usedBytes, growthBytes, GROWTH_LIMIT_PERCENT);
+    }
+
+    /** Does the same for the state that running writers and readers add, which is refused last. */
+    public String describeCheckpointOverflow(long usedBytes) {
+        return describeExcess(usedBytes, 1, CheckpointSpace.MAX_PERCENT);
+    }
+
+    private String describeExcess(long usedBytes, long growthBytes, int limitPercent) {
+        CheckpointSpace space = getCheckpointSpace();
+        return usedBytes + growthBytes <= space.capacityBytes() / GUARANTEED_STATE_DIVISOR / space.containerCount()
+                ? ""
+                : space.describeExcess(growthBytes, limitPercent);
+    }
+
+    /** Returns whether the space kept for checkpoints is large enough to delay some growth. */
+    boolean isCheckpointSpaceLow() {
+        ContainerLog.Space space = log.getSpace();
+        return space.reservedBytes() >= space.capacityBytes() / SPLIT_RESERVE_DIVISOR;
     }
 
     private long getShareOfFreeBytes(int reservedPercent) {

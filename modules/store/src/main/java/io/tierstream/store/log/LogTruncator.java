@@ -27,6 +27,13 @@ public final class LogTruncator {
     /** The approximate encoded size of a slice, with its object key. */
     private static final int SLICE_RECORD_BYTES = 110;
 
+    private static final long SEGMENT_RECORD_BYTES = 100;
+
+    /** A checkpoint follows the removal of this part of the state, and of at least {@link #MIN_SHRINK_BYTES}. */
+    private static final int SHRINK_DIVISOR = 8;
+
+    private static final long MIN_SHRINK_BYTES = 64 << 10;
+
     private final Checkpointer checkpointer;
     private final ContainerLog log;
     private final LogWriter writer;
@@ -36,6 +43,9 @@ public final class LogTruncator {
     private final long minFullSliceBytes;
     private long requestedIndex = -1;
     private long truncationIndex;
+
+    /** The largest {@link #estimateStateBytes} since a checkpoint last followed a decrease. */
+    private long peakStateBytes;
 
     /** {@code bucket} provides the worker threads, and is closed with the container. */
     public LogTruncator(ContainerContext context, BucketClient bucket) {
@@ -76,11 +86,29 @@ public final class LogTruncator {
         } else if (isRequestedCheckpointDue() || isPeriodicCheckpointDue()) {
             checkpointer.startCheckpoint();
         }
+        checkpointAfterShrinking();
         long index = Math.min(writer.getCheckpointIndex(), firstUntieredIndex);
         if (index > truncationIndex) {
             truncationIndex = index;
             writer.runAfterCommit(() -> log.truncate(index));
         }
+    }
+
+    /** Only a checkpoint lowers the reservation, which would otherwise refuse growth in an idle cluster after deletions. */
+    private void checkpointAfterShrinking() {
+        long stateBytes = estimateStateBytes();
+        peakStateBytes = Math.max(peakStateBytes, stateBytes);
+        if (peakStateBytes - stateBytes > Math.max(MIN_SHRINK_BYTES, peakStateBytes / SHRINK_DIVISOR)
+                && budget.isCheckpointSpaceLow()
+                && !checkpointer.isWriting()
+                && checkpointer.hasSpaceFor(MIN_SHRINK_BYTES)) {
+            peakStateBytes = stateBytes;
+            checkpointer.startCheckpoint();
+        }
+    }
+
+    private long estimateStateBytes() {
+        return state.getSegmentCount() * SEGMENT_RECORD_BYTES + state.getGroupAndTableBytes();
     }
 
     /** Returns the size of the chunk commits of all windows, and of the checkpoint that then lists their slices. */

@@ -9,7 +9,6 @@ import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.store.log.LogEntry.Fragment;
 import io.tierstream.store.log.LogEntry.SessionDefinition;
 import io.tierstream.store.state.ContainerState;
-import io.tierstream.store.state.GroupRecord.GroupStarted;
 import io.tierstream.store.state.Segment;
 import io.tierstream.store.state.StoreRecord;
 import io.tierstream.store.state.StoreRecord.GroupChanged;
@@ -195,13 +194,12 @@ public final class LogWriter {
 
     public void appendRecord(StoreRecord record) {
         int byteCount = addFragments(RecordCodec.encodeToArray(StoreRecord.class, record));
-        // Group and table records repeat for as long as members run, and mostly replace state instead of adding to it.
-        if (record instanceof GroupChanged changed
-                ? changed.change() instanceof GroupStarted
-                : !(record instanceof StoreRecord.TableChanged)) {
-            recordBytesSinceCheckpoint += byteCount;
-        }
+        long previousBytes = state.getGroupAndTableBytes();
         state.applyRecord(record, openIndex, loop.getNanos());
+        // Group and table records repeat for as long as members run, and mostly replace state instead of adding to it.
+        recordBytesSinceCheckpoint += record instanceof GroupChanged || record instanceof StoreRecord.TableChanged
+                ? Math.max(0, state.getGroupAndTableBytes() - previousBytes)
+                : byteCount;
     }
 
     /** Appends a checkpoint of the present state in one step, however large it is. */

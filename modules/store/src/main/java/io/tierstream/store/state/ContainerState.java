@@ -200,6 +200,16 @@ public final class ContainerState {
         return appliedBytes;
     }
 
+    /** Returns the number of segments in memory, which every checkpoint repeats. */
+    public int getSegmentCount() {
+        return segments.size();
+    }
+
+    /** Returns about the bytes of the groups and tables in a checkpoint. */
+    public long getGroupAndTableBytes() {
+        return groups.getTotalSize().checkpointBytes() + tables.getByteCount();
+    }
+
     public int getActiveSegmentCount() {
         return activeSegmentCount;
     }

@@ -30,10 +30,13 @@ public final class GroupCatalog {
     /** Shared by all groups, so that a generation is not repeated after a group is deleted and created again. */
     private long generation;
 
+    private GroupSize totalSize = GroupSize.ZERO;
+
     /** The catalog's part of a checkpoint. */
     public record Snapshot(long generation, List<GroupSnapshot> groups) {}
 
     public void applyRecord(GroupKey key, GroupRecord record) {
+        GroupSize previousSize = getGroupSize(key);
         switch (record) {
             case GroupStarted(
                     boolean reset,
@@ -63,6 +66,7 @@ public final class GroupCatalog {
                 getGroup(key).assignSegments(memberId, segmentIds, ++generation);
             case ProgressSaved(List<Progress> segments) -> segments.forEach(getGroup(key)::saveProgress);
         }
+        totalSize = totalSize.add(getGroupSize(key)).subtract(previousSize);
     }
 
     public Snapshot createSnapshot() {
@@ -74,6 +78,17 @@ public final class GroupCatalog {
     public void restoreSnapshot(Snapshot snapshot) {
         generation = snapshot.generation();
         snapshot.groups().forEach(this::addGroup);
+        totalSize = streamGroups().map(GroupState::getSize).reduce(GroupSize.ZERO, GroupSize::add);
+    }
+
+    public GroupSize getTotalSize() {
+        return totalSize;
+    }
+
+    /** Returns zero for a group that does not exist. */
+    public GroupSize getGroupSize(GroupKey key) {
+        GroupState group = findGroup(key);
+        return group == null ? GroupSize.ZERO : group.getSize();
     }
 
     public boolean hasGroups(long streamId) {

@@ -7,6 +7,7 @@ import io.tierstream.protocol.message.GroupMessage.MemberInfo;
 import io.tierstream.protocol.message.GroupMessage.Progress;
 import io.tierstream.protocol.message.GroupMessage.SegmentState;
 import io.tierstream.protocol.message.GroupMessage.StartTime;
+import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.SegmentFrontier;
 import io.tierstream.protocol.model.SegmentInfo;
@@ -29,6 +30,13 @@ import org.jspecify.annotations.Nullable;
  * assigned, and is forgotten when it is finished.
  */
 public final class GroupState {
+    private static final long GROUP_ENCODED_BYTES = 32;
+    private static final long GROUP_HEAP_BYTES = 512;
+    private static final long POSITION_ENCODED_BYTES = 24;
+
+    /** A decoded segment with its position, and its entries in three trees. */
+    private static final long POSITION_HEAP_BYTES = 360;
+
     private final GroupKey key;
     private final long startGeneration;
     private final boolean reset;
@@ -37,6 +45,7 @@ public final class GroupState {
     private final Set<Long> unassignedSegmentIds = new TreeSet<>();
     private SegmentFrontier frontier;
     private @Nullable GroupFilter filter;
+    private long boundaryBytes;
 
     GroupState(GroupSnapshot snapshot) {
         key = snapshot.group();
@@ -118,6 +127,39 @@ public final class GroupState {
                 .toList();
     }
 
+    /** Returns the size of a group that starts at {@code positions}. */
+    public static GroupSize estimateSize(GroupKey key, List<SegmentPosition> positions) {
+        return computeSize(
+                key,
+                positions.size(),
+                positions.stream()
+                        .mapToLong(position -> countBoundaryBytes(position.segment()))
+                        .sum());
+    }
+
+    /** Returns about the heap that saving {@code reports} adds, which is negative for a merge. */
+    public long estimateHeapGrowth(List<Progress> reports) {
+        long growthBytes = 0;
+        Set<Long> addedIds = new TreeSet<>();
+        for (Progress progress : reports) {
+            for (SegmentInfo successor : progress.successors()) {
+                if (!segments.containsKey(successor.segmentId()) && addedIds.add(successor.segmentId())) {
+                    growthBytes += POSITION_HEAP_BYTES + countBoundaryBytes(successor);
+                }
+            }
+            if (!progress.successors().isEmpty()) {
+                growthBytes -= POSITION_HEAP_BYTES
+                        + countBoundaryBytes(
+                                getSegment(progress.segmentId()).position().segment());
+            }
+        }
+        return growthBytes;
+    }
+
+    public GroupSize getSize() {
+        return computeSize(key, segments.size(), boundaryBytes);
+    }
+
     public GroupSnapshot createSnapshot() {
         return new GroupSnapshot(
                 key, startGeneration, reset, List.copyOf(members.values()), List.copyOf(segments.values()), filter);
@@ -140,6 +182,9 @@ public final class GroupState {
         }
         frontier = createFrontier(segments.values());
         unassignedSegmentIds.clear();
+        boundaryBytes = segments.values().stream()
+                .mapToLong(state -> countBoundaryBytes(state.position().segment()))
+                .sum();
         List.copyOf(segments.values()).forEach(this::putSegment);
     }
 
@@ -169,9 +214,22 @@ public final class GroupState {
             return;
         }
         segments.remove(progress.segmentId());
+        boundaryBytes -= countBoundaryBytes(segment);
         for (SegmentInfo successor : frontier.finishSegment(segment, progress.successors())) {
             putSegment(SegmentState.ofUnassigned(new SegmentPosition(successor, 0), null));
         }
+    }
+
+    private static GroupSize computeSize(GroupKey key, int positionCount, long boundaryBytes) {
+        long variableBytes = key.name().length() + boundaryBytes;
+        return new GroupSize(
+                GROUP_ENCODED_BYTES + positionCount * POSITION_ENCODED_BYTES + variableBytes,
+                GROUP_HEAP_BYTES + positionCount * POSITION_HEAP_BYTES + variableBytes);
+    }
+
+    private static int countBoundaryBytes(SegmentInfo segment) {
+        Bytes end = segment.range().end();
+        return segment.range().start().getLength() + (end == null ? 0 : end.getLength());
     }
 
     private static SegmentFrontier createFrontier(Collection<SegmentState> states) {
@@ -181,7 +239,9 @@ public final class GroupState {
     }
 
     private void putSegment(SegmentState segment) {
-        segments.put(segment.position().getSegmentId(), segment);
+        if (segments.put(segment.position().getSegmentId(), segment) == null) {
+            boundaryBytes += countBoundaryBytes(segment.position().segment());
+        }
         if (segment.memberId() == null && frontier.isReadable(segment.position().segment())) {
             unassignedSegmentIds.add(segment.position().getSegmentId());
         }

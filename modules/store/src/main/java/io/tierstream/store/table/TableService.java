@@ -70,7 +70,7 @@ public record TableService(ContainerContext context, boolean restorePending) {
         return new TableUpdated(tables.getVersion(update.name()));
     }
 
-    private static @Nullable String findExceededLimit(TableCatalog tables, UpdateTable update) {
+    private @Nullable String findExceededLimit(TableCatalog tables, UpdateTable update) {
         long growthBytes = tables.computeGrowth(update);
         if (growthBytes <= 0) {
             return null;
@@ -83,6 +83,11 @@ public record TableService(ContainerContext context, boolean restorePending) {
         long limitBytes = MAX_CONTAINER_BYTES - tables.getByteCount() + ownerBytes;
         if (growthBytes
                 > (long) Long.BYTES * update.entries().size()) { // Offsets that only get longer may use all space.
+            String excess =
+                    context.budget().describeCheckpointExcess(context.state().getGroupAndTableBytes(), growthBytes);
+            if (!excess.isEmpty()) {
+                return excess;
+            }
             int ratio = tableBytes == 0 ? MAX_OWNER_TO_FREE_RATIO_AT_CREATION : MAX_OWNER_TO_FREE_RATIO;
             limitBytes = limitBytes * ratio / (ratio + 1);
         }

@@ -1,0 +1,123 @@
+package io.tierstream.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierstream.protocol.message.ControllerMessage.CreateStream;
+import io.tierstream.protocol.message.ControllerMessage.GetCurrentLayout;
+import io.tierstream.protocol.message.ControllerMessage.Layout;
+import io.tierstream.protocol.message.ControllerMessage.ScaleStream;
+import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.message.Message.Success;
+import io.tierstream.protocol.message.RetentionMessage.DeleteStream;
+import io.tierstream.protocol.message.SegmentMessage.CreateSegments;
+import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.CheckpointSpace;
+import io.tierstream.protocol.model.StreamConfig;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The leader refuses segments that a message or the journal could not hold, and deletions proceed meanwhile. */
+class GrowthLimitsTest {
+    private final TestCluster cluster = TestCluster.startCluster(1);
+
+    @Test
+    void refusesConcurrentCreationsBeyondTheJournalUntilAStreamIsDeleted() {
+        reportSpace(0);
+        List<CompletableFuture<Message>> requests = IntStream.range(0, 30)
+                .mapToObj(index -> cluster.sendRequest(createWideRequest("wide-" + index)))
+                .toList();
+        List<Layout> layouts = requests.stream()
+                .map(cluster::awaitResult)
+                .filter(Layout.class::isInstance)
+                .map(Layout.class::cast)
+                .toList();
+
+        assertThat(layouts).hasSizeBetween(2, 12);
+        assertThat(cluster.containers.segments).hasSize(501 * layouts.size());
+        cluster.getLeader().process.kill();
+        assertThat(cluster.callController(createWideRequest("last")).toString())
+                .contains("INVALID_ARGUMENT", "journal.capacity");
+
+        cluster.callController(createDeletion(layouts.getFirst()));
+        cluster.callController(createDeletion(layouts.getLast()));
+        assertThat(cluster.callController(createWideRequest("last"))).isInstanceOf(Layout.class);
+    }
+
+    @Test
+    void delaysACreationWhileOtherStateFillsTheCheckpointReserve() {
+        reportSpace(42 << 20);
+        CompletableFuture<Message> creation = cluster.sendRequest(createWideRequest("wide"));
+        cluster.world.runFor(Duration.ofSeconds(2));
+        assertThat(cluster.containers.segments).isEmpty();
+
+        reportSpace(0);
+        assertThat(cluster.awaitResult(creation)).isInstanceOf(Layout.class);
+    }
+
+    @Test
+    void refusesASplitBeyondTheLayoutLimitUntilSegmentsAreMerged() {
+        long streamId = cluster.createStream("long").stream().streamId();
+        for (int index = 0; index < 12; index++) {
+            assertThat(scaleStream(streamId, createBoundaries(index), List.of()))
+                    .isInstanceOf(Layout.class);
+        }
+
+        Message refusal = scaleStream(streamId, createBoundaries(12), List.of());
+
+        assertThat(((Layout) cluster.callController(new GetCurrentLayout("long", false))).epoch())
+                .isEqualTo(12);
+        assertThat(refusal.toString()).contains("INVALID_ARGUMENT", "layoutBytes");
+        for (int index = 0; index < 500; index += 50) {
+            assertThat(scaleStream(streamId, List.of(), createBoundaries(0).subList(index, index + 50)))
+                    .isInstanceOf(Layout.class);
+        }
+        assertThat(scaleStream(streamId, createBoundaries(12), List.of())).isInstanceOf(Layout.class);
+    }
+
+    @Test
+    void deletesAnOlderStreamWhileACreationIsBlocked() {
+        Layout older = cluster.createStream("older");
+        cluster.containers.refusedRequests = request -> request instanceof CreateSegments create
+                && create.stream().name().equals("blocked");
+        CompletableFuture<Message> creation = cluster.sendRequest(createWideRequest("blocked"));
+        cluster.world.runFor(Duration.ofSeconds(1));
+        Layout newer = cluster.createStream("newer");
+
+        CompletableFuture<Message> olderDeletion = cluster.sendRequest(createDeletion(older));
+        CompletableFuture<Message> newerDeletion = cluster.sendRequest(createDeletion(newer));
+        cluster.world.runFor(Duration.ofSeconds(2));
+
+        assertThat(olderDeletion).isCompletedWithValue(new Success());
+        assertThat(newerDeletion).isNotDone(); // A delayed request could still create its segments again.
+        cluster.containers.refusedRequests = _ -> false;
+        assertThat(cluster.awaitResult(creation)).isInstanceOf(Layout.class);
+        assertThat(cluster.awaitResult(newerDeletion)).isEqualTo(new Success());
+    }
+
+    private void reportSpace(long reservedBytes) {
+        cluster.containers.checkpointSpace =
+                new CheckpointSpace(128 << 20, reservedBytes, cluster.containers.ownerEpochs.size());
+        cluster.world.runFor(Duration.ofSeconds(3));
+    }
+
+    private Message scaleStream(long streamId, List<Bytes> splits, List<Bytes> merges) {
+        return cluster.callController(new ScaleStream(cluster.createToken(), "long", streamId, splits, merges));
+    }
+
+    private CreateStream createWideRequest(String name) {
+        return new CreateStream(cluster.createToken(), name, StreamConfig.DEFAULT, createBoundaries(0));
+    }
+
+    private static DeleteStream createDeletion(Layout layout) {
+        return new DeleteStream(layout.stream().name(), layout.stream().streamId());
+    }
+
+    private static List<Bytes> createBoundaries(int requestIndex) {
+        return IntStream.range(500 * requestIndex, 500 * (requestIndex + 1))
+                .mapToObj(index -> Bytes.ofUtf8("%06d".formatted(index) + "x".repeat(1018)))
+                .toList();
+    }
+}
