@@ -18,5 +18,6 @@ refused the requests that remove state, and one blocked creation delayed the del
 
 **Tests.** `GrowthLimitsTest`, `StateLimitsTest`.
 
-**Cost.** `LoadReport` has one more component. A small journal refuses some streams that it used to hold. A restore is not checked.
+**Cost.** `LoadReport` has one more component. A small journal refuses some streams that it used to hold: that of the symptom admits three
+of its wide streams. A restore is not checked.
 A journal that an earlier version has filled so far that no record commits needs a higher `journal.capacity`.

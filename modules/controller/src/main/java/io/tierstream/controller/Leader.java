@@ -147,6 +147,12 @@ final class Leader {
             case GetClusterStatus _ -> answerWithStatus(reply);
             case ListStreams list -> answerAfterBarrier(reply, () -> listStreams(list.afterName()));
             case GetLayout get -> answerWithLayout(get.name(), get.initial(), reply);
+            case GetCurrentLayout get
+            when get.segmentsOmitted() -> {
+                Validation.checkStreamName(get.name());
+                answerAfterBarrier(
+                        reply, () -> state.getStreams().getStream(get.name()).createLayout(List.of()));
+            }
             case GetCurrentLayout get -> answerWithLayout(get.name(), get.initial(), reply);
             case GetExtents get ->
                 answerAfterBarrier(reply, () -> state.getCluster().getExtents(get.containerId(), get.ownerEpoch()));

@@ -13,6 +13,7 @@ import io.tierstream.store.catalog.BucketAccess;
 import io.tierstream.store.config.StoreConfig;
 import io.tierstream.store.container.Container;
 import io.tierstream.store.container.StoreEnvironment;
+import io.tierstream.store.group.GroupMemory;
 import io.tierstream.store.log.AppendClock;
 import io.tierstream.store.log.LoadShares;
 import io.tierstream.store.read.SubscriptionLimit;
@@ -70,6 +71,7 @@ public final class SegmentStore {
                 config,
                 () -> Math.min(config.memoryBytes(), memoryLimitBytes),
                 new WriterMemory(config.memoryBytes()),
+                new GroupMemory(config.memoryBytes()),
                 new SubscriptionLimit(config.memoryBytes()),
                 new LoadShares(),
                 new SteadyRates(),

@@ -68,7 +68,7 @@ class StateLimitsTest extends StoreFixture {
 
         int groupCount = createGroupsUntilRefused();
 
-assertThat(groupCount).isBetween(1, 4);
+        assertThat(groupCount).isBetween(1, 4);
         assertThat(createGroup(groupCount).toString()).contains("INVALID_ARGUMENT", "journal.capacity");
         assertThat(deleteGroup(0)).isEqualTo(new Success());
         world.runFor(Duration.ofSeconds(1));

@@ -124,6 +124,10 @@ public final class StreamState {
         List<SegmentInfo> segments = initial
                 ? start.segments()
                 : getSegments().stream().map(Segment::info).toList();
+        return createLayout(segments);
+    }
+
+    public Layout createLayout(List<SegmentInfo> segments) {
         return new Layout(info, epoch, segments, getContainerIds(), homeContainerId, start.timeMicros());
     }
 

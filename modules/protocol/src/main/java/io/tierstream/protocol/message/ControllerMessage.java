@@ -210,9 +210,15 @@ public sealed interface ControllerMessage extends Message {
     /**
      * Like {@link GetLayout}, but as of a time after the request arrived, which needs a quorum. It is the source of a
      * stream's id, start time and {@code containerIds}.
+     *
+     * @param segmentsOmitted whether the result has no segments, so that its size does not depend on them
      */
     @TypeId(119)
-    record GetCurrentLayout(String name, boolean initial) implements ControllerMessage {}
+    record GetCurrentLayout(String name, boolean initial, boolean segmentsOmitted) implements ControllerMessage {
+        public GetCurrentLayout(String name, boolean initial) {
+            this(name, initial, false);
+        }
+    }
 
     /**
      * Segments that cover the key space, in key order. Some of the latest ones may still be pending.

@@ -4,6 +4,7 @@ import io.tierstream.protocol.event.EventRecord;
 import io.tierstream.protocol.message.SegmentMessage.LoadReport;
 import io.tierstream.protocol.message.SegmentMessage.SegmentLoad;
 import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.CheckpointSpace;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.store.log.AcceptedEvents;
 import io.tierstream.store.state.KeyScanner;
@@ -32,7 +33,8 @@ public final class LoadMeter {
     }
 
     /** Returns the load since the previous report, and starts a new interval. */
-    public LoadReport createReport(boolean acceptsSplits, long commitLatencyNanos, int cpuPercent) {
+    public LoadReport createReport(
+            boolean acceptsSplits, long commitLatencyNanos, int cpuPercent, CheckpointSpace checkpointSpace) {
         long intervalNanos = loop.getNanos() - intervalStartNanos;
         List<SegmentLoad> loads = new ArrayList<>();
         for (SegmentMeter meter : meters.values()) {
@@ -49,7 +51,7 @@ public final class LoadMeter {
         }
         meters.clear();
         intervalStartNanos += intervalNanos;
-        return new LoadReport(intervalNanos, loads, acceptsSplits, commitLatencyNanos, cpuPercent);
+        return new LoadReport(intervalNanos, loads, acceptsSplits, commitLatencyNanos, cpuPercent, checkpointSpace);
     }
 
     void recordEvents(AcceptedEvents events) {

@@ -16,6 +16,7 @@ import io.tierstream.store.append.WriterMemory;
 import io.tierstream.store.catalog.BucketAccess;
 import io.tierstream.store.catalog.ObjectKeys;
 import io.tierstream.store.config.StoreConfig;
+import io.tierstream.store.group.GroupMemory;
 import io.tierstream.store.index.BucketClient;
 import io.tierstream.store.log.AppendClock;
 import io.tierstream.store.log.ContainerBudget;
@@ -52,6 +53,7 @@ public final class Container implements ContainerLog.Listener {
     private final AppendClock clock;
     private final StoreConfig config;
     private final WriterMemory writerMemory;
+    private final GroupMemory groupMemory;
     private final SubscriptionLimit subscriptionLimit;
     private final SteadyRates steadyRates;
     private final String clusterId;
@@ -99,6 +101,7 @@ public final class Container implements ContainerLog.Listener {
         this.clock = clock;
         this.config = environment.config();
         this.writerMemory = environment.writerMemory();
+        this.groupMemory = environment.groupMemory();
         this.subscriptionLimit = environment.subscriptionLimit();
         this.steadyRates = environment.steadyRates();
         this.clusterId = view.clusterId();
@@ -228,6 +231,7 @@ public final class Container implements ContainerLog.Listener {
                 target,
                 clusterId,
                 writerMemory,
+                groupMemory,
                 subscriptionLimit,
                 steadyRates,
                 () -> restorePending);

@@ -1,6 +1,8 @@
 package io.tierstream.store.container;
 
+import io.tierstream.protocol.message.GroupMessage.DeleteGroup;
 import io.tierstream.protocol.message.GroupMessage.GroupRequest;
+import io.tierstream.protocol.message.GroupMessage.ListGroups;
 import io.tierstream.protocol.message.IcebergMessage;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Failure;
@@ -43,6 +45,7 @@ import io.tierstream.store.append.PartitionAppender;
 import io.tierstream.store.append.WriterMemory;
 import io.tierstream.store.catalog.BucketAccess;
 import io.tierstream.store.catalog.Catalog;
+import io.tierstream.store.group.GroupMemory;
 import io.tierstream.store.group.GroupService;
 import io.tierstream.store.index.Tasks;
 import io.tierstream.store.log.ContainerContext;
@@ -98,6 +101,7 @@ final class ContainerServices {
             TieringTarget target,
             String clusterId,
             WriterMemory writerMemory,
+            GroupMemory groupMemory,
             SubscriptionLimit subscriptionLimit,
             SteadyRates steadyRates,
             BooleanSupplier restorePending) {
@@ -116,7 +120,7 @@ final class ContainerServices {
         this.truncator = new LogTruncator(context, catalog.getBucket());
         this.lifecycle = new SegmentLifecycle(context, appendService, readService);
         this.queries = new StreamQueries(context.state());
-        this.groupService = new GroupService(context);
+        this.groupService = new GroupService(context, groupMemory);
         this.retention = new RetentionService(context, groupService, readService, target, catalog);
         this.restore = new RestoreService(
                 context, catalog, lifecycle::recreateSegments, groupService, retention, target, clusterId);
@@ -163,6 +167,7 @@ final class ContainerServices {
         context.writer().onCommitted(endIndex);
         readService.onCommitted(appendService.getBatchingPercent(), appendService.getSlowNetworkPercent());
         appendService.onCommitted();
+        groupService.updateMemoryUsage();
         tierer.advanceTiering();
         truncator.advanceTruncation();
         long memoryBytes = context.budget().getMemoryBytes();
@@ -239,6 +244,8 @@ final class ContainerServices {
                 case Message body
                 when RetentionService.isMarkRequest(body) -> retention.handleMarkRequest(body, sender);
                 case Message body when isReadOnly(body) -> sendWhenConfirmed(sender, executeRequest(body));
+                case Message body
+                when isDeletionStep(body) && isJournalFull() -> sendWhenConfirmed(sender, executeRequest(body));
                 // This includes GetLoad: without reports, the controller starts no operation that it cannot finish.
                 case Message _ when isJournalFull() -> sender.accept(JOURNAL_FULL);
                 case AppendToPartitions append -> {
@@ -254,7 +261,8 @@ final class ContainerServices {
                     sender.accept(loadMeter.createReport(
                             context.budget().hasSpaceForSplits() && !appendService.isPacing(),
                             commitProbe.sampleLatencyNanos(),
-                            appendService.getCpuDemandPercent()));
+                            appendService.getCpuDemandPercent(),
+                            context.budget().getCheckpointSpace()));
                 }
                 case AwaitTiered(long endIndex) ->
                     tierer.runWhenTiered(
@@ -296,6 +304,17 @@ final class ContainerServices {
             case GetSegmentTails _, GetStreamTotals _, GetUntieredSealedSegments _, GetJournalSegments _ -> true;
             case GetTailsAfterTime request ->
                 request.timeMicros() <= context.state().getMinAppendTimeMicros();
+            default -> false;
+        };
+    }
+
+    /** Returns whether a request is a deletion or its lookup. A deletion writes once, and less than it removes from checkpoints. */
+    private boolean isDeletionStep(Message body) {
+        return switch (body) {
+            case ListGroups _, DeleteGroup _, ReleaseHandoff _, TableMessage.GetTable _ -> true;
+            case ExpireStream request -> request.start() == null;
+            case TableMessage.UpdateTable update ->
+                TableService.isRemoval(context.state().getTables(), update);
             default -> false;
         };
     }

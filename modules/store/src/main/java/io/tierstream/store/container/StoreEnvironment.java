@@ -5,6 +5,7 @@ import io.tierstream.protocol.runtime.ServiceRegistry;
 import io.tierstream.store.append.WriterMemory;
 import io.tierstream.store.catalog.BucketAccess;
 import io.tierstream.store.config.StoreConfig;
+import io.tierstream.store.group.GroupMemory;
 import io.tierstream.store.log.LoadShares;
 import io.tierstream.store.read.SubscriptionLimit;
 import io.tierstream.store.throttle.SteadyRates;
@@ -16,6 +17,7 @@ public record StoreEnvironment(
         StoreConfig config,
         LongSupplier memoryBytes,
         WriterMemory writerMemory,
+        GroupMemory groupMemory,
         SubscriptionLimit subscriptionLimit,
         LoadShares loadShares,
         SteadyRates steadyRates,

@@ -53,6 +53,11 @@ public record TableService(ContainerContext context, boolean restorePending) {
         };
     }
 
+    /** Returns whether {@code update} only removes entries, of which some exist. A full journal admits it. */
+    public static boolean isRemoval(TableCatalog tables, UpdateTable update) {
+        return update.entries().stream().allMatch(entry -> entry.value() == null) && tables.computeGrowth(update) < 0;
+    }
+
     private Message updateTable(TableCatalog tables, UpdateTable update) {
         long version = tables.getVersion(update.name());
         if (version != update.expectedVersion()) {
@@ -65,7 +70,9 @@ public record TableService(ContainerContext context, boolean restorePending) {
         if (excess != null) {
             return new Failure(ErrorCode.EVENT_TOO_LARGE, "table='%s' %s".formatted(update.name(), excess));
         }
-        new GroupLog(context).checkSpace();
+        if (!isRemoval(tables, update)) {
+            new GroupLog(context).checkSpace();
+        }
         context.writer().appendRecord(new StoreRecord.TableChanged(update));
         return new TableUpdated(tables.getVersion(update.name()));
     }
