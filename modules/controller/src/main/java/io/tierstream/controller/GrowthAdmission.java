@@ -32,6 +32,9 @@ final class GrowthAdmission {
     /** The part of the journal for streams and segments, which leaves checkpoint space for writers, groups and tables. */
     private static final int SEGMENT_LIMIT_PERCENT = 20;
 
+    /** About that part of the smallest valid journal, so it is admitted without a report of the capacity. */
+    private static final long MIN_SEGMENT_LIMIT_BYTES = 22 << 20;
+
     private final MetadataState state;
     private final Proposer proposer;
     private final Map<Integer, CheckpointSpace> spacesByContainer = new HashMap<>();
@@ -115,7 +118,7 @@ final class GrowthAdmission {
                 .min()
                 .orElse(0);
         long limitBytes = Math.max(
-                CheckpointSpace.MIN_LIMIT_BYTES,
+                MIN_SEGMENT_LIMIT_BYTES,
                 minShareBytes
                         / 100
                         * SEGMENT_LIMIT_PERCENT
