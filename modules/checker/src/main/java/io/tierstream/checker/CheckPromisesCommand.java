@@ -27,7 +27,9 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** The entry point of {@code bin/check-promises}. */
 @Command(
@@ -38,6 +40,9 @@ import picocli.CommandLine.Option;
                 "Record what clients send and receive under faults, and check each promise. Exits with 1 after a violation.")
 public final class CheckPromisesCommand implements Callable<Integer> {
     private static final List<Fault> MOUNTING_FAULTS = List.of(Fault.HUNG_DISK, Fault.FULL_DISKS);
+
+    @Spec
+    private CommandSpec spec;
 
     @Option(names = "--seconds", description = "The duration of the load.")
     private int durationSeconds = 300;
@@ -104,6 +109,8 @@ public final class CheckPromisesCommand implements Callable<Integer> {
         }
         System.out.println("seed: " + seed);
         if (endpoints != null) {
+            history.recordSkippedCheck(
+                    "faults, SQL queries, the restore and the deletion of chunks, because of --endpoints");
             Workload workload = startWorkload(endpoints, null);
             RunClock.sleepMillis(durationSeconds * 1_000L);
             workload.finishClients();
@@ -127,13 +134,14 @@ public final class CheckPromisesCommand implements Callable<Integer> {
         Duration progressTimeout = Duration.ofSeconds(progressSeconds);
         var injector = new FaultInjector(cluster, history, seed, progressTimeout);
         if (faults.stream().anyMatch(MOUNTING_FAULTS::contains) && !cluster.mountDisks()) {
-            System.out.println(
-                    "skipped faults: hung_disk and full_disks, because this process cannot mount a loop device");
-            faults.removeIf(MOUNTING_FAULTS::contains);
-            if (faults.isEmpty()) {
+            if (spec.commandLine().getParseResult().hasMatchedOption("--faults")) {
                 throw new CommandLine.ParameterException(
-                        new CommandLine(this), "the faults hung_disk and full_disks need root and mkfs.ext4");
+                        spec.commandLine(), "the faults hung_disk and full_disks need root and mkfs.ext4");
             }
+            String description = "the faults hung_disk and full_disks, because this process cannot mount a loop device";
+            System.out.println("skipping " + description);
+            history.recordSkippedCheck(description);
+            faults.removeIf(MOUNTING_FAULTS::contains);
         }
         cluster.startProcesses();
         if (!injector.waitUntilHealthy()) {
@@ -142,7 +150,7 @@ public final class CheckPromisesCommand implements Callable<Integer> {
         Workload workload = startWorkload(cluster.getNativeEndpoints(), cluster.findCredentials());
         workload.startSqlClients(cluster.getObjectDirectory());
         if (!injector.injectFaults(faults, Duration.ofSeconds(durationSeconds), workload::hasAppendedSince)
-                || !workload.finishClients()) {
+                || !injector.verifyWithSlowObjectStore(workload::finishClients)) {
             return;
         }
         cluster.blockUploadsOfOneNode();

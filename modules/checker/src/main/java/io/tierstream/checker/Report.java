@@ -1,5 +1,6 @@
 package io.tierstream.checker;
 
+import io.tierstream.checker.check.CheckCoverage;
 import io.tierstream.checker.check.Violation;
 import io.tierstream.checker.history.History;
 import io.tierstream.checker.history.Promise;
@@ -40,12 +41,14 @@ final class Report {
             List<Violation> matches = violations.stream()
                     .filter(violation -> violation.promise() == promise)
                     .toList();
+            String result = CheckCoverage.isChecked(history, promise) ? "ok" : "NOT CHECKED";
             System.out.printf(
-                    "%-20s %s%n", promise.getName(), matches.isEmpty() ? "ok" : "VIOLATED: " + matches.size());
+                    "%-20s %s%n", promise.getName(), matches.isEmpty() ? result : "VIOLATED: " + matches.size());
             matches.stream()
                     .limit(MAX_PRINTED_VIOLATION_COUNT)
                     .forEach(violation -> System.out.println("    " + violation.description()));
         }
+        CheckCoverage.listSkippedChecks(history).forEach(check -> System.out.println("not checked: " + check));
         System.out.println("violations: " + violations.size());
     }
 

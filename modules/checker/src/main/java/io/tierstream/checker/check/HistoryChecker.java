@@ -19,6 +19,7 @@ public final class HistoryChecker {
             if (!history.areFinalReadsPending()) {
                 positionChecker.checkOffsetGaps();
             }
+            violations.addAll(ExpiryChecker.findViolations(stream));
             for (ReadHistory read : stream.getReads()) {
                 new ReadChecker(stream, read, violations).checkRead(positionChecker.getSuccessions());
             }

@@ -5,6 +5,7 @@ import io.tierstream.checker.history.Position;
 import io.tierstream.checker.history.Promise;
 import io.tierstream.checker.history.StreamHistory;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +19,7 @@ final class PositionChecker {
 
     private final StreamHistory stream;
     private final List<Violation> violations;
-    private final Set<Succession> successions = new HashSet<>();
+    private final Map<Succession, Set<String>> keysBySuccession = new HashMap<>();
     private final Map<Long, BitSet> offsetsBySegmentId = new TreeMap<>();
     private final Map<Long, BitSet> offsetsByPartition = new TreeMap<>();
 
@@ -46,8 +47,9 @@ final class PositionChecker {
         }
     }
 
-    Set<Succession> getSuccessions() {
-        return successions;
+    /** Returns each succession with the keys that show it. */
+    Map<Succession, Set<String>> getSuccessions() {
+        return keysBySuccession;
     }
 
     private void checkNativePositions(KeyHistory key) {
@@ -66,7 +68,10 @@ final class PositionChecker {
             if (previous != null && !isAfter(position, previous)) {
                 addViolation(Promise.KEY_ORDER, key, index, "has " + position + " after " + previous);
             } else if (previous != null && previous.segmentId() != position.segmentId()) {
-                successions.add(new Succession(previous.segmentId(), position.segmentId()));
+                keysBySuccession
+                        .computeIfAbsent(
+                                new Succession(previous.segmentId(), position.segmentId()), _ -> new HashSet<>())
+                        .add(key.getKey());
             }
             previous = position;
         }

@@ -15,22 +15,15 @@ final class ReadBounds {
     private final Interval start;
     private final @Nullable Interval end;
     // The stream's start time was in [minStartMicros, maxStartMicros] when the read began.
-    private long minStartMicros = Long.MIN_VALUE;
-    private long maxStartMicros;
+    private final long minStartMicros;
+    private final long maxStartMicros;
 
     ReadBounds(StreamHistory stream, ReadHistory read) {
         selection = read.getSelection();
         start = read.getStart();
         end = read.findEnd();
-        maxStartMicros = stream.getRetention().getMaxStartMicros(start.responseMicros());
-        for (StreamHistory.Truncation truncation : stream.getTruncations()) {
-            if (truncation.interval().responseMicros() < start.requestMicros()) {
-                minStartMicros = Math.max(minStartMicros, truncation.beforeMicros());
-            }
-            if (truncation.interval().requestMicros() <= start.responseMicros()) {
-                maxStartMicros = Math.max(maxStartMicros, truncation.beforeMicros());
-            }
-        }
+        minStartMicros = stream.getMinStartMicros(start.requestMicros());
+        maxStartMicros = stream.getMaxStartMicros(start.responseMicros());
     }
 
     /** Returns the first index that is certainly after the read's start, or the key's sent count. */

@@ -9,6 +9,7 @@ import io.tierstream.checker.history.RunClock;
 import io.tierstream.checker.history.StreamHistory;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** Checks the events that one read received against those that were sent. It reports each promise at most once. */
@@ -28,7 +29,7 @@ final class ReadChecker {
         this.violations = violations;
     }
 
-    void checkRead(Set<PositionChecker.Succession> successions) {
+    void checkRead(Map<PositionChecker.Succession, Set<String>> successions) {
         Delivery unsent = read.findUnsentDelivery();
         if (unsent != null) {
             addViolation(Promise.SAME_BYTES, "received an event that was not sent: " + unsent);
@@ -44,9 +45,7 @@ final class ReadChecker {
                 checkCompleteness(key, runs);
             }
         }
-        if (read.getKind() != ReadHistory.Kind.KEY_ORDERED
-                && read.getSelection().keyText().isEmpty()
-                && !read.hasMemberFailed()) {
+        if (read.getKind() != ReadHistory.Kind.KEY_ORDERED) {
             successions.forEach(this::checkSuccession);
         }
     }
@@ -59,17 +58,20 @@ final class ReadChecker {
                         Promise.KEY_ORDER,
                         "received index=%d before %s".formatted(run.startIndex(), describeEvent(key, endIndex)));
             } else if (run.startIndex() < endIndex) {
-                checkRepetition(key, run);
+                checkRepetition(key, run, Math.min(endIndex, run.endIndex()));
             }
             endIndex = Math.max(endIndex, run.endIndex());
         }
     }
 
-    private void checkRepetition(KeyHistory key, ReadHistory.Run run) {
+    private void checkRepetition(KeyHistory key, ReadHistory.Run run, int repeatedEndIndex) {
         if (read.getKind() != ReadHistory.Kind.GROUP) {
             addViolation(Promise.EXACTLY_ONCE, describeRepetition(key, run));
-        } else if (!read.hasMemberFailed()) {
-            addViolation(Promise.GROUP_DELIVERY, describeRepetition(key, run) + ", although no member failed");
+        } else if (!read.isRepetitionPermitted(
+                key.getKey(), new ReadHistory.IndexRange(run.startIndex(), repeatedEndIndex))) {
+            addViolation(
+                    Promise.GROUP_DELIVERY,
+                    describeRepetition(key, run) + ", although no failed member left it uncommitted");
         }
         for (ReadHistory.Commit commit : commits) {
             if (commit.responseMicros() < run.pollMicros()
@@ -109,10 +111,14 @@ final class ReadChecker {
         }
     }
 
-    private void checkSuccession(PositionChecker.Succession succession) {
+    /** A filtered read need not wait for a predecessor that shares only unselected keys with the successor. */
+    private void checkSuccession(PositionChecker.Succession succession, Set<String> keys) {
         ReadHistory.Span predecessor = read.findSpan(succession.predecessorId());
         ReadHistory.Span successor = read.findSpan(succession.successorId());
-        if (predecessor != null && successor != null && successor.firstOrdinal() < predecessor.lastOrdinal()) {
+        if (predecessor != null
+                && successor != null
+                && successor.firstOrdinal() < predecessor.lastOrdinal()
+                && keys.stream().anyMatch(read.getSelection()::matchesKey)) {
             addViolation(Promise.PREDECESSORS_FIRST, "interleaved the segments of " + succession);
         }
     }

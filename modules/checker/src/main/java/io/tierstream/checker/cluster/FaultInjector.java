@@ -15,6 +15,7 @@ import java.util.Locale;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -24,6 +25,7 @@ import org.slf4j.LoggerFactory;
 /** Injects faults into a local cluster in a seeded order, and records whether it recovers from each. */
 public final class FaultInjector {
     private static final Logger LOGGER = LoggerFactory.getLogger(FaultInjector.class);
+    private static final String OBJECT_STORE_LATENCY_QUERY = "put_latency_ms=300&get_latency_ms=100";
 
     private final LocalCluster cluster;
     private final ProxyNetwork network;
@@ -49,6 +51,28 @@ public final class FaultInjector {
      * @param hasAppendedSince tests whether events that were sent after a time have been acknowledged
      */
     public boolean injectFaults(List<Fault> faults, Duration duration, LongPredicate hasAppendedSince) {
+        try {
+            return injectRounds(faults, duration, hasAppendedSince);
+        } finally {
+            List<String> skippedNames = faults.stream()
+                    .map(fault -> fault.name().toLowerCase(Locale.ROOT))
+                    .filter(name -> !history.getFaults().contains(name))
+                    .toList();
+            if (!skippedNames.isEmpty()) {
+                history.recordSkippedCheck("faults=%s, because the run ended first".formatted(skippedNames));
+            }
+        }
+    }
+
+    /** Returns the result of {@code verification}, during which every upload and download is delayed. */
+    public boolean verifyWithSlowObjectStore(BooleanSupplier verification) {
+        setObjectStoreFaults(OBJECT_STORE_LATENCY_QUERY);
+        boolean hasFinished = verification.getAsBoolean();
+        setObjectStoreFaults("");
+        return hasFinished;
+    }
+
+    private boolean injectRounds(List<Fault> faults, Duration duration, LongPredicate hasAppendedSince) {
         long endMicros = RunClock.getMicrosAfter(duration);
         List<Fault> remainingFaults = new ArrayList<>();
         while (RunClock.getMicros() < endMicros) {
@@ -192,7 +216,7 @@ public final class FaultInjector {
             case EARLY_TERMINATE -> singleNodeFaults.terminateEarly(victimId, chooseNode(otherIds));
             case CLIENT_CUT_OFF -> singleNodeFaults.cutOffClients(victimId);
             case SLOW_OBJECT_STORE -> {
-                setObjectStoreFaults("put_latency_ms=300&get_latency_ms=100&write_bytes_per_s=1000000&error_rate=0.2");
+                setObjectStoreFaults(OBJECT_STORE_LATENCY_QUERY + "&write_bytes_per_s=1000000&error_rate=0.2");
                 sleepBetween(5_000, 10_000);
                 pauseNode(victimId);
             }

@@ -16,6 +16,7 @@ public final class History {
     private final Queue<String> faults = new ConcurrentLinkedQueue<>();
     private final Queue<Failure> failures = new ConcurrentLinkedQueue<>();
     private final Queue<Observation> observations = new ConcurrentLinkedQueue<>();
+    private final Queue<String> skippedChecks = new ConcurrentLinkedQueue<>();
     private volatile boolean areFinalReadsPending;
 
     public StreamHistory addStream(String name, Retention retention) {
@@ -30,6 +31,15 @@ public final class History {
 
     public List<String> getFaults() {
         return List.copyOf(faults);
+    }
+
+    /** Records something that the run does not cover, with the reason. */
+    public void recordSkippedCheck(String description) {
+        skippedChecks.add(description);
+    }
+
+    public List<String> getSkippedChecks() {
+        return List.copyOf(skippedChecks);
     }
 
     public void recordFailure(Failure failure) {

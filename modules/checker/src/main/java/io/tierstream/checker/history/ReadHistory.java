@@ -1,6 +1,7 @@
 package io.tierstream.checker.history;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +17,7 @@ public final class ReadHistory {
         READER,
         /** A reader of everything after the last fault, so that a missing event is lost. */
         FINAL,
-        /** A paced reader or a query, which orders events only within a key. */
+        /** A query, which orders events only within a key. */
         KEY_ORDERED,
         /** A reader group or a Kafka consumer group. */
         GROUP
@@ -28,7 +29,14 @@ public final class ReadHistory {
     /** A group's successful commit, which covers the events of each key below its entry in {@code endIndexes}. */
     public record Commit(long responseMicros, Map<String, Integer> endIndexes) {}
 
-    /** The ordinals, among the deliveries of the read, of the first and the last event of a segment. */
+    /** The indexes [startIndex, endIndex) of a key. */
+    public record IndexRange(int startIndex, int endIndex) {
+        public IndexRange mergeRange(IndexRange other) {
+            return new IndexRange(Math.min(startIndex, other.startIndex), Math.max(endIndex, other.endIndex));
+        }
+    }
+
+    /** The ordinals, among the deliveries of the read, of the first and the last event of a segment, without repetitions. */
     public record Span(long firstOrdinal, long lastOrdinal) {}
 
     private final StreamHistory stream;
@@ -38,6 +46,8 @@ public final class ReadHistory {
     private final Interval start;
     private final Map<String, List<Run>> runsByKey = new HashMap<>();
     private final Map<Long, Span> spansBySegmentId = new HashMap<>();
+    private final Map<String, Integer> endIndexesByKey = new HashMap<>();
+    private final Map<String, BitSet> uncommittedIndexesByKey = new HashMap<>();
     private final List<Commit> commits = new ArrayList<>();
     private @Nullable Delivery firstUnsentDelivery;
     private @Nullable Interval end;
@@ -69,6 +79,10 @@ public final class ReadHistory {
         } else {
             runs.add(new Run(index, index + 1, poll.requestMicros()));
         }
+        if (index < getEndIndex(key.getKey())) {
+            return;
+        }
+        endIndexesByKey.put(key.getKey(), index + 1);
         if (delivery.position() instanceof Position.Native position) {
             spansBySegmentId.compute(
                     position.segmentId(), (_, span) -> new Span(span == null ? ordinal : span.firstOrdinal(), ordinal));
@@ -84,7 +98,20 @@ public final class ReadHistory {
         commits.add(commit);
     }
 
-    /** Records that a member has aborted, crashed or expired, which permits repeated deliveries. */
+    /** Records the events that a failed member received after its last commit, which may be repeated. */
+    public synchronized void recordUncommittedEvents(Map<String, IndexRange> rangesByKey) {
+        rangesByKey.forEach((key, range) -> uncommittedIndexesByKey
+                .computeIfAbsent(key, _ -> new BitSet())
+                .set(range.startIndex(), range.endIndex()));
+    }
+
+    /** Returns whether member failures explain the repetition of every event in {@code range}. */
+    public synchronized boolean isRepetitionPermitted(String key, IndexRange range) {
+        BitSet indexes = uncommittedIndexesByKey.get(key);
+        return hasMemberFailed || (indexes != null && indexes.nextClearBit(range.startIndex()) >= range.endIndex());
+    }
+
+    /** Records that members can expire without an error, which permits the repetition of any uncommitted event. */
     public synchronized void recordMemberFailure() {
         hasMemberFailed = true;
     }
@@ -96,7 +123,7 @@ public final class ReadHistory {
 
     /** Returns the highest delivered index of {@code key} plus one, or 0. */
     public synchronized int getEndIndex(String key) {
-        return getRuns(key).stream().mapToInt(Run::endIndex).max().orElse(0);
+        return endIndexesByKey.getOrDefault(key, 0);
     }
 
     public synchronized List<Run> getRuns(String key) {

@@ -11,7 +11,7 @@ public final class Retention {
     public static final Retention NONE = new Retention(Duration.ZERO, 0);
 
     /** How far the stores' clocks may be ahead of the checker's. */
-    private static final long CLOCK_TOLERANCE_MICROS = 2_000_000;
+    public static final long CLOCK_TOLERANCE_MICROS = 2_000_000;
 
     private static final long BUCKET_MICROS = 100_000;
 

@@ -12,11 +12,25 @@ public final class StreamHistory {
     /** A request to expire the events before {@code beforeMicros}. Without a response, it may have taken effect. */
     public record Truncation(long beforeMicros, Interval interval) {}
 
+    /**
+     * A read's {@code DATA_EXPIRED}.
+     *
+     * @param interval from the request that determined the read's first position until the error
+     * @param read null if the reader did not open
+     */
+    public record ExpiryError(
+            String clientName,
+            Selection selection,
+            Interval interval,
+            @Nullable ReadHistory read,
+            String message) {}
+
     private final String name;
     private final Retention retention;
     private final Map<String, KeyHistory> keys = new ConcurrentHashMap<>();
     private final Queue<ReadHistory> reads = new ConcurrentLinkedQueue<>();
     private final Queue<Truncation> truncations = new ConcurrentLinkedQueue<>();
+    private final Queue<ExpiryError> expiryErrors = new ConcurrentLinkedQueue<>();
     private final Map<Long, Long> sealMicrosBySegmentId = new ConcurrentHashMap<>();
 
     StreamHistory(String name, Retention retention) {
@@ -42,6 +56,30 @@ public final class StreamHistory {
 
     public void recordTruncation(long beforeMicros, Interval interval) {
         truncations.add(new Truncation(beforeMicros, interval));
+    }
+
+    public void recordExpiryError(ExpiryError error) {
+        expiryErrors.add(error);
+    }
+
+    public List<ExpiryError> getExpiryErrors() {
+        return List.copyOf(expiryErrors);
+    }
+
+    /** Returns the earliest start time that the stream can have had at {@code nowMicros}. */
+    public long getMinStartMicros(long nowMicros) {
+        return truncations.stream()
+                .filter(truncation -> truncation.interval().responseMicros() < nowMicros)
+                .mapToLong(Truncation::beforeMicros)
+                .reduce(Long.MIN_VALUE, Math::max);
+    }
+
+    /** Returns the latest start time that the stream can have had at {@code nowMicros}. */
+    public long getMaxStartMicros(long nowMicros) {
+        return truncations.stream()
+                .filter(truncation -> truncation.interval().requestMicros() <= nowMicros)
+                .mapToLong(Truncation::beforeMicros)
+                .reduce(retention.getMaxStartMicros(nowMicros), Math::max);
     }
 
     public void recordSeal(long segmentId, long responseMicros) {
@@ -70,10 +108,6 @@ public final class StreamHistory {
 
     public List<ReadHistory> getReads() {
         return List.copyOf(reads);
-    }
-
-    public List<Truncation> getTruncations() {
-        return List.copyOf(truncations);
     }
 
     public long getSealMicros(long segmentId) {

@@ -99,11 +99,10 @@ record ClientContext(
             code = error.getCode();
             isRetryable = error.isRetryable();
         }
-        boolean isPermitted = isRetryable || (code.equals(ErrorCode.DATA_EXPIRED.name()) && stream.canExpire());
-        if (!isPermitted) {
+        if (!isRetryable) {
             LOGGER.warn("client={} of stream={} failed", name, stream.getName(), exception);
         }
         String message = "stream=%s time=%s: %s".formatted(stream.getName(), Instant.now(), exception.getMessage());
-        history.recordFailure(new History.Failure(name, code, isPermitted, message));
+        history.recordFailure(new History.Failure(name, code, isRetryable, message));
     }
 }

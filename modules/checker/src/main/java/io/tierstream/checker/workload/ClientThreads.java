@@ -1,11 +1,11 @@
 package io.tierstream.checker.workload;
 
-import io.tierstream.checker.cluster.Endpoints;
 import io.tierstream.checker.history.History;
 import io.tierstream.checker.history.Promise;
 import io.tierstream.checker.history.RunClock;
 import io.tierstream.checker.history.StreamHistory;
-import io.tierstream.client.TierstreamClient;
+import io.tierstream.protocol.model.Permission;
+import io.tierstream.protocol.model.Right;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,28 +15,27 @@ import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Client threads that stop together. */
+/** Client threads that stop together. In a secured cluster, each has one right on its stream. */
 final class ClientThreads {
     private static final Logger LOGGER = LoggerFactory.getLogger(ClientThreads.class);
 
     private final History history;
-    private final Endpoints endpoints;
-    private final TierstreamClient client;
+    private final ClientPool clients;
     private final Random random;
     private final List<Thread> threads = new ArrayList<>();
     private volatile boolean isStopping;
     private volatile String lastFinishedName = "";
 
-    ClientThreads(History history, Endpoints endpoints, TierstreamClient client, Random random) {
+    ClientThreads(History history, ClientPool clients, Random random) {
         this.history = history;
-        this.endpoints = endpoints;
-        this.client = client;
+        this.clients = clients;
         this.random = random;
     }
 
     /** Repeats {@code operation} with random delays, until it has succeeded and the stop signal is set. */
-    void startLoop(String name, StreamHistory stream, int meanDelayMillis, Consumer<ClientContext> operation) {
-        startThread(name, stream, context -> {
+    void startLoop(
+            String name, Right right, StreamHistory stream, int meanDelayMillis, Consumer<ClientContext> operation) {
+        startThread(name, right, stream, context -> {
             do {
                 RunClock.sleepMillis(context.random().nextInt(2 * meanDelayMillis + 1));
                 context.retryOperation(() -> operation.accept(context));
@@ -45,13 +44,20 @@ final class ClientThreads {
     }
 
     /** Repeats {@code operation} until it has succeeded once. */
-    void startOperation(String name, StreamHistory stream, Consumer<ClientContext> operation) {
-        startThread(name, stream, context -> context.retryOperation(() -> operation.accept(context)));
+    void startOperation(String name, Right right, StreamHistory stream, Consumer<ClientContext> operation) {
+        startThread(name, right, stream, context -> context.retryOperation(() -> operation.accept(context)));
     }
 
-    private void startThread(String name, StreamHistory stream, Consumer<ClientContext> body) {
+    private void startThread(String name, Right right, StreamHistory stream, Consumer<ClientContext> body) {
+        ClientPool.PooledClient pooled = clients.getOrConnectClient(new Permission(right, stream.getName()));
         var context = new ClientContext(
-                name, history, stream, endpoints, client, new Random(random.nextLong()), () -> isStopping);
+                name,
+                history,
+                stream,
+                pooled.endpoints(),
+                pooled.client(),
+                new Random(random.nextLong()),
+                () -> isStopping);
         threads.add(Thread.ofPlatform()
                 .daemon()
                 .name(name + "@" + stream.getName())

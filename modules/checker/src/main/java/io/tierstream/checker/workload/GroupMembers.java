@@ -22,12 +22,18 @@ final class GroupMembers {
     /** Runs a member whose session outlasts every fault and that leaves in order, so that nothing may be repeated. */
     static void runOrderlyMember(ClientContext context, ReadHistory group) {
         GroupOptions options = GroupOptions.DEFAULT.withSessionTimeout(Duration.ofMinutes(2));
+        Map<String, ReadHistory.IndexRange> uncommittedRanges = new HashMap<>();
         try (GroupReader reader =
                 context.client().joinReaderGroup(context.getStreamName(), group.getClientName(), options)) {
-            consumeEvents(context, group, () -> JavaReaders.pollEvents(context, reader, group), reader::commit);
+            consumeEvents(
+                    context,
+                    group,
+                    () -> JavaReaders.pollEvents(context, reader, group),
+                    reader::commit,
+                    uncommittedRanges);
             reader.commitAndClose();
         } catch (TierstreamException exception) {
-            group.recordMemberFailure();
+            group.recordUncommittedEvents(uncommittedRanges);
             throw exception;
         }
     }
@@ -39,25 +45,43 @@ final class GroupMembers {
         context.runWithNewClient(member -> {
             GroupReader reader =
                     member.client().joinReaderGroup(context.getStreamName(), group.getClientName(), options);
-            consumeEvents(context, group, () -> JavaReaders.pollEvents(context, reader, group), reader::commit);
+            consumeEvents(
+                    context,
+                    group,
+                    () -> JavaReaders.pollEvents(context, reader, group),
+                    reader::commit,
+                    new HashMap<>());
             if (context.random().nextBoolean()) {
                 reader.close();
             }
         });
     }
 
-    /** Polls and commits for a random time. After the stop signal, it continues until the group has every event. */
+    /**
+     * Polls and commits for a random time. After the stop signal, it continues until the group has every event.
+     *
+     * @param uncommittedRanges is updated with the events of each key that were received after the last commit
+     */
     static void consumeEvents(
-            ClientContext context, ReadHistory group, Supplier<List<Delivery>> poll, Runnable commit) {
+            ClientContext context,
+            ReadHistory group,
+            Supplier<List<Delivery>> poll,
+            Runnable commit,
+            Map<String, ReadHistory.IndexRange> uncommittedRanges) {
         long leaveMicros = context.chooseDeadlineMicros(MAX_MEMBERSHIP);
         long commitMicros = context.chooseDeadlineMicros(MAX_COMMIT_INTERVAL);
-        Map<String, Integer> endIndexes = new HashMap<>();
         while (context.isRunning() ? RunClock.getMicros() < leaveMicros : !group.hasReachedTail()) {
-            poll.get().forEach(delivery -> endIndexes.merge(delivery.key().intern(), delivery.index() + 1, Math::max));
+            poll.get()
+                    .forEach(delivery -> uncommittedRanges.merge(
+                            delivery.key().intern(),
+                            new ReadHistory.IndexRange(delivery.index(), delivery.index() + 1),
+                            ReadHistory.IndexRange::mergeRange));
             if (RunClock.getMicros() > commitMicros) {
                 commit.run();
+                Map<String, Integer> endIndexes = new HashMap<>();
+                uncommittedRanges.forEach((key, range) -> endIndexes.put(key, range.endIndex()));
                 group.recordCommit(new ReadHistory.Commit(RunClock.getMicros(), Map.copyOf(endIndexes)));
-                endIndexes.clear();
+                uncommittedRanges.clear();
                 commitMicros = context.chooseDeadlineMicros(MAX_COMMIT_INTERVAL);
             }
         }

@@ -83,21 +83,21 @@ final class HttpClients {
         Selection selection = Selections.chooseKeysAndTimes(context);
         Map<String, String> parameters = JsonLines.encodeSelection(selection);
         parameters.put("cuts", "true");
-        ReadHistory read = null;
+        var attempt = new ReadAttempt(context, selection);
         while (context.isRunning()) {
             long requestMicros = RunClock.getMicros();
             HttpURLConnection connection = createConnection(context, parameters);
             try (var lines = new BufferedReader(new InputStreamReader(openResponse(connection), UTF_8))) {
                 Interval opening = RunClock.getIntervalSince(requestMicros);
-                if (read == null) {
-                    read = context.stream().addRead(context.name(), ReadHistory.Kind.READER, selection, opening);
-                }
+                ReadHistory read = attempt.getOrAddRead(ReadHistory.Kind.READER, opening);
                 recordLines(context, lines, read, cut -> parameters.put("from", cut));
                 read.recordEnd(opening);
                 return;
             } catch (IOException exception) {
                 context.recordFailure(new UncheckedIOException(exception));
                 RunClock.sleepMillis(200);
+            } catch (RequestException exception) {
+                throw attempt.recordExpiry(exception);
             } finally {
                 connection.disconnect();
             }

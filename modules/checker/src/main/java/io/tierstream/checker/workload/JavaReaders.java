@@ -58,12 +58,15 @@ final class JavaReaders {
 
     /** Reads from a cut at an earlier start of the stream, which must fail if its next event has since expired. */
     static void readFromOldStart(ClientContext context) {
+        var attempt = new ReadAttempt(context, Selection.ALL);
         GroupStart.Cut cut;
         try (var reader = context.client().createReader(context.getStreamName(), ReaderOptions.DEFAULT)) {
             cut = reader.getCut();
+        } catch (TierstreamException exception) {
+            throw attempt.recordExpiry(exception);
         }
         RunClock.sleepMillis(context.random().nextInt(4_000));
-        runRead(context, ReadHistory.Kind.READER, Selection.ALL, ReaderOptions.DEFAULT.withFromCut(cut), NEVER_RESUMED);
+        runAttempt(context, ReadHistory.Kind.READER, attempt, ReaderOptions.DEFAULT.withFromCut(cut), NEVER_RESUMED);
     }
 
     /** Follows the stream for {@code duration}, without waiting for an outage to end. */
@@ -72,27 +75,24 @@ final class JavaReaders {
     }
 
     static void followBriefly(ClientContext context, Selection selection, Duration duration, Runnable onOpened) {
+        var attempt = new ReadAttempt(context, selection);
         long requestMicros = RunClock.getMicros();
         try (var reader = context.client()
                 .createReader(context.getStreamName(), addStart(ReaderOptions.DEFAULT.withFollow(true), selection))) {
-            ReadHistory read = context.stream()
-                    .addRead(
-                            context.name(),
-                            ReadHistory.Kind.READER,
-                            selection,
-                            RunClock.getIntervalSince(requestMicros));
+            ReadHistory read = attempt.getOrAddRead(ReadHistory.Kind.READER, RunClock.getIntervalSince(requestMicros));
             onOpened.run();
             long endMicros = RunClock.getMicrosAfter(duration);
             while (RunClock.getMicros() < endMicros && context.isRunning()) {
                 pollEvents(context, reader, read);
             }
+        } catch (TierstreamException exception) {
+            throw attempt.recordExpiry(exception);
         }
     }
 
     static void readRandomSelection(ClientContext context) {
         Selection selection = Selections.chooseKeysAndTimes(context);
         ReaderOptions options = ReaderOptions.DEFAULT;
-        ReadHistory.Kind kind = ReadHistory.Kind.READER;
         int variant = context.random().nextInt(8);
         if (variant < 2) {
             long toMicros = context.chooseDeadlineMicros(Duration.ofSeconds(2));
@@ -102,11 +102,10 @@ final class JavaReaders {
             options = options.withFollow(true);
         } else if (variant == 2 && selection.hasFromTime()) {
             options = options.withSpeed(5);
-            kind = ReadHistory.Kind.KEY_ORDERED;
         } else if (variant == 3) {
             options = options.withBufferBytes(1 << 20);
         }
-        runRead(context, kind, selection, options, Duration.ofSeconds(1));
+        runRead(context, ReadHistory.Kind.READER, selection, options, Duration.ofSeconds(1));
     }
 
     private static ReadHistory runRead(
@@ -115,12 +114,27 @@ final class JavaReaders {
             Selection selection,
             ReaderOptions baseOptions,
             Duration maxResumeInterval) {
+        return runAttempt(context, kind, new ReadAttempt(context, selection), baseOptions, maxResumeInterval);
+    }
+
+    private static ReadHistory runAttempt(
+            ClientContext context,
+            ReadHistory.Kind kind,
+            ReadAttempt attempt,
+            ReaderOptions baseOptions,
+            Duration maxResumeInterval) {
+        Selection selection = attempt.getSelection();
         ReaderOptions options = addFilters(baseOptions, selection);
         long requestMicros = RunClock.getMicros();
-        ResumableReader reader = context.client().createReader(context.getStreamName(), addStart(options, selection));
+        ResumableReader reader;
+        try {
+            reader = context.client().createReader(context.getStreamName(), addStart(options, selection));
+        } catch (TierstreamException exception) {
+            throw attempt.recordExpiry(exception);
+        }
         try {
             Interval opening = RunClock.getIntervalSince(requestMicros);
-            ReadHistory read = context.stream().addRead(context.name(), kind, selection, opening);
+            ReadHistory read = attempt.getOrAddRead(kind, opening);
             long resumeMicros = context.chooseDeadlineMicros(maxResumeInterval.dividedBy(4));
             while (!reader.isEndOfStream()) {
                 boolean hasEvents = !pollEvents(context, reader, read).isEmpty();
@@ -145,6 +159,8 @@ final class JavaReaders {
             // No selected event may appear after a follower has ended.
             read.recordEnd(options.follow() ? new Interval(Interval.NEVER, Interval.NEVER) : opening);
             return read;
+        } catch (TierstreamException exception) {
+            throw attempt.recordExpiry(exception);
         } finally {
             reader.close();
         }

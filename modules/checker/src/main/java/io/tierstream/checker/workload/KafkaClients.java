@@ -77,7 +77,7 @@ final class KafkaClients {
 
     /** Runs the only member of a consumer group, so that no replaced member can return a committed record. */
     static void runGroupMember(ClientContext context, ReadHistory group) {
-        group.recordMemberFailure(); // It leaves without committing its last polls.
+        Map<String, ReadHistory.IndexRange> uncommittedRanges = new HashMap<>();
         Map<String, Object> settings = Map.of(
                 "group.id",
                 context.getStreamName(),
@@ -100,13 +100,20 @@ final class KafkaClients {
                 @Override
                 public void onPartitionsAssigned(Collection<TopicPartition> partitions) {}
             });
-            GroupMembers.consumeEvents(context, group, () -> pollRecords(context, consumer, group, Map.of()), () -> {
-                if (hasLostPartitions.get()) {
-                    throw new RebalanceInProgressException(
-                            "a rebalance has reset the positions that were to be committed");
-                }
-                consumer.commitSync();
-            });
+            GroupMembers.consumeEvents(
+                    context,
+                    group,
+                    () -> pollRecords(context, consumer, group, Map.of()),
+                    () -> {
+                        if (hasLostPartitions.get()) {
+                            throw new RebalanceInProgressException(
+                                    "a rebalance has reset the positions that were to be committed");
+                        }
+                        consumer.commitSync();
+                    },
+                    uncommittedRanges);
+        } finally {
+            group.recordUncommittedEvents(uncommittedRanges); // It leaves without committing its last polls.
         }
     }
 
@@ -121,6 +128,7 @@ final class KafkaClients {
     }
 
     private static ReadHistory readToLatestOffsets(ClientContext context, boolean isFromTail, long skippedOffsetCount) {
+        var attempt = new ReadAttempt(context, isFromTail ? Selection.ALL.withFromTail() : Selection.ALL);
         try (var consumer = createConsumer(context, Map.of("auto.offset.reset", "none"))) {
             List<TopicPartition> partitions = IntStream.range(0, Workload.PARTITION_COUNT)
                     .mapToObj(partition -> new TopicPartition(context.getStreamName(), partition))
@@ -130,12 +138,7 @@ final class KafkaClients {
             Map<TopicPartition, Long> startOffsets =
                     isFromTail ? consumer.endOffsets(partitions) : consumer.beginningOffsets(partitions);
             startOffsets.forEach(consumer::seek);
-            ReadHistory read = context.stream()
-                    .addRead(
-                            context.name(),
-                            ReadHistory.Kind.READER,
-                            isFromTail ? Selection.ALL.withFromTail() : Selection.ALL,
-                            RunClock.getIntervalSince(requestMicros));
+            ReadHistory read = attempt.getOrAddRead(ReadHistory.Kind.READER, RunClock.getIntervalSince(requestMicros));
             RunClock.sleepMillis(isFromTail ? 1_000 : 0);
             requestMicros = RunClock.getMicros();
             Map<TopicPartition, Long> endOffsets = consumer.endOffsets(partitions);
@@ -152,6 +155,8 @@ final class KafkaClients {
                             read.getDeliveryCount());
             read.recordEnd(RunClock.getIntervalSince(requestMicros));
             return read;
+        } catch (RequestException exception) {
+            throw attempt.recordExpiry(exception);
         }
     }
 

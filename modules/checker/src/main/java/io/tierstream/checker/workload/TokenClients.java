@@ -25,8 +25,7 @@ final class TokenClients {
     private TokenClients() {}
 
     /** Creates a token that may only append, and revokes it while its writer is open. */
-    static void useAndRevokeToken(ClientContext context, Credentials adminCredentials) {
-        Admin admin = context.client().getAdmin();
+    static void useAndRevokeToken(ClientContext context, Admin admin, Credentials adminCredentials) {
         Token token = admin.createToken("trucks", List.of(new Permission(Right.APPEND, context.getStreamName())));
         var credentials = new Credentials(adminCredentials.caFile(), token);
         var source = new EventSource(context.stream(), context.random(), 1, EventCodec.MetadataKind.NONE);

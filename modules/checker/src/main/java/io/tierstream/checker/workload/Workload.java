@@ -12,9 +12,9 @@ import io.tierstream.checker.history.StreamHistory;
 import io.tierstream.client.ClientOptions;
 import io.tierstream.client.Credentials;
 import io.tierstream.client.EventWriter;
-import io.tierstream.client.TierstreamClient;
 import io.tierstream.client.WriterOptions;
 import io.tierstream.protocol.model.Priority;
+import io.tierstream.protocol.model.Right;
 import io.tierstream.protocol.model.Routing;
 import io.tierstream.protocol.model.StreamConfig;
 import java.nio.file.Path;
@@ -44,7 +44,7 @@ public final class Workload {
     private final Random random;
     private final int eventsPerSecond;
     private final Duration progressTimeout;
-    private final TierstreamClient client;
+    private final ClientPool clients;
     private final long startMicros = RunClock.getMicros();
     private final String namePrefix = "check-" + Long.toString(startMicros, Character.MAX_RADIX) + "-";
     /** Writers, bounded reads and administration. */
@@ -70,10 +70,10 @@ public final class Workload {
         this.random = new Random(seed);
         this.eventsPerSecond = eventsPerSecond;
         this.progressTimeout = progressTimeout;
-        client = endpoints.connectClient(CLIENT_OPTIONS);
-        load = new ClientThreads(history, endpoints, client, random);
-        followers = new ClientThreads(history, endpoints, client, random);
-        expiries = new ClientThreads(history, endpoints, client, random);
+        clients = new ClientPool(endpoints, CLIENT_OPTIONS);
+        load = new ClientThreads(history, clients, random);
+        followers = new ClientThreads(history, clients, random);
+        expiries = new ClientThreads(history, clients, random);
         long targetBytesPerSecond = 15L * eventsPerSecond;
         var config = new StreamConfig(Routing.ORDERED, targetBytesPerSecond, 0, Priority.NORMAL);
         ordered = createStream("ordered", config);
@@ -86,7 +86,7 @@ public final class Workload {
     }
 
     private StreamHistory createStream(String suffix, StreamConfig config) {
-        client.getAdmin().createStream(namePrefix + suffix, config, List.of());
+        clients.getAdmin().createStream(namePrefix + suffix, config, List.of());
         return history.addStream(
                 namePrefix + suffix,
                 new Retention(Duration.ofMillis(config.retentionMillis()), config.retentionBytes()));
@@ -103,26 +103,33 @@ public final class Workload {
         startGroups();
         Credentials credentials = endpoints.credentials();
         if (credentials != null) {
-            load.startLoop("token", hashed, 200, context -> TokenClients.useAndRevokeToken(context, credentials));
+            load.startLoop(
+                    "token",
+                    Right.APPEND,
+                    hashed,
+                    200,
+                    context -> TokenClients.useAndRevokeToken(context, clients.getAdmin(), credentials));
         }
         for (StreamHistory stream : List.of(ordered, truncated, retained)) {
-            load.startLoop("scale", stream, 700, AdminClients::scaleStream);
+            load.startLoop("scale", Right.ADMIN, stream, 700, AdminClients::scaleStream);
         }
         for (StreamHistory stream : List.of(partitioned, sized)) {
-            load.startLoop("move", stream, 2_000, AdminClients::movePartition);
+            load.startLoop("move", Right.ADMIN, stream, 2_000, AdminClients::movePartition);
         }
-        load.startLoop("truncate", truncated, 3_000, AdminClients::truncateStream);
+        load.startLoop("truncate", Right.ADMIN, truncated, 3_000, AdminClients::truncateStream);
         for (StreamHistory stream : List.of(retained, sized)) {
-            expiries.startLoop("retention", stream, 2_000, AdminClients::awaitRetention);
+            expiries.startLoop("retention", Right.READ, stream, 2_000, AdminClients::awaitRetention);
         }
         load.startLoop(
                 "recreate",
+                Right.ADMIN,
                 history.addStream(namePrefix + "recreated", Retention.NONE),
                 200,
                 context -> AdminClients.recreateStream(
                         context, created -> created.runWithNewClient(Workload::appendAndRead)));
         load.startLoop(
                 "recreate-http",
+                Right.ADMIN,
                 history.addStream(namePrefix + "recreated-http", Retention.NONE),
                 200,
                 context -> AdminClients.recreateStream(
@@ -142,7 +149,8 @@ public final class Workload {
     /** Starts the queries, which need the files of the bucket in {@code objectDirectory}. */
     public void startSqlClients(Path objectDirectory) {
         for (StreamHistory stream : List.of(ordered, truncated)) {
-            load.startLoop("sql", stream, 4_000, context -> SqlClient.queryAfterFlush(context, objectDirectory));
+            load.startLoop(
+                    "sql", Right.ADMIN, stream, 4_000, context -> SqlClient.queryAfterFlush(context, objectDirectory));
         }
     }
 
@@ -152,22 +160,30 @@ public final class Workload {
         for (StreamHistory stream : getStreams()) {
             load.startLoop(
                     "java-writer",
+                    Right.APPEND,
                     stream,
                     0,
                     context -> JavaWriters.runWriter(context, WriterOptions.DEFAULT, 1.5 * share));
         }
         for (boolean isDedicated : List.of(false, true)) {
             WriterOptions options = WriterOptions.DEFAULT.withDedicatedConnections(isDedicated);
-            load.startLoop("java-writer", ordered, 0, context -> JavaWriters.runWriter(context, options, 3 * share));
+            load.startLoop(
+                    "java-writer",
+                    Right.APPEND,
+                    ordered,
+                    0,
+                    context -> JavaWriters.runWriter(context, options, 3 * share));
         }
         load.startLoop(
                 "failing-writer",
+                Right.APPEND,
                 ordered,
                 0,
                 context -> JavaWriters.runWriter(context, JavaWriters.SHORT_TIMEOUTS, share / 2));
         for (StreamHistory stream : List.of(ordered, partitioned, truncated)) {
             load.startLoop(
                     "restarting-writer",
+                    Right.APPEND,
                     stream,
                     0,
                     context -> BatchWriter.runWriter(context, JavaWriters::sendBatchWithCrashes, share / 2, 1_000));
@@ -175,53 +191,78 @@ public final class Workload {
         for (StreamHistory stream : List.of(ordered, hashed)) {
             load.startLoop(
                     "http-writer",
+                    Right.APPEND,
                     stream,
                     0,
                     context -> BatchWriter.runWriter(context, HttpClients::sendBatch, share / 2, 200));
         }
         load.startLoop(
                 "cli-writer",
+                Right.APPEND,
                 ordered,
                 0,
                 context -> BatchWriter.runWriter(context, CommandClients::sendBatch, share / 2, 5_000));
         for (StreamHistory stream : List.of(ordered, partitioned, partitioned, sized)) {
-            load.startLoop("kafka-producer", stream, 0, context -> KafkaClients.runProducer(context, share));
+            load.startLoop(
+                    "kafka-producer", Right.APPEND, stream, 0, context -> KafkaClients.runProducer(context, share));
         }
         for (StreamHistory stream : List.of(ordered, partitioned, sized)) {
-            load.startLoop("kcat-producer", stream, 0, context -> KcatProducer.runProducer(context, share / 2));
+            load.startLoop(
+                    "kcat-producer", Right.APPEND, stream, 0, context -> KcatProducer.runProducer(context, share / 2));
         }
     }
 
     private void startReaders() {
         followers.startLoop(
-                "follower", ordered, 0, context -> JavaReaders.followStream(context, JavaReaders.NEVER_RESUMED));
+                "follower",
+                Right.READ,
+                ordered,
+                0,
+                context -> JavaReaders.followStream(context, JavaReaders.NEVER_RESUMED));
         for (StreamHistory stream : getStreams()) {
             followers.startLoop(
                     "resuming-follower",
+                    Right.READ,
                     stream,
                     0,
                     context -> JavaReaders.followStream(context, Duration.ofSeconds(10)));
             load.startLoop(
-                    "java-reader", stream, stream.equals(ordered) ? 200 : 1_000, JavaReaders::readRandomSelection);
+                    "java-reader",
+                    Right.READ,
+                    stream,
+                    stream.equals(ordered) ? 200 : 1_000,
+                    JavaReaders::readRandomSelection);
         }
         for (StreamHistory stream : List.of(ordered, truncated)) {
             load.startLoop(
                     "new-client-reader",
+                    Right.READ,
                     stream,
                     500,
                     context -> context.runWithNewClient(JavaReaders::readRandomSelection));
-            load.startLoop("http-reader", stream, 700, HttpClients::readRandomSelection);
+            load.startLoop("http-reader", Right.READ, stream, 700, HttpClients::readRandomSelection);
         }
         load.startLoop(
                 "start-reader",
+                Right.READ,
                 truncated,
                 200,
                 context -> context.runWithNewClient(
                         reader -> JavaReaders.followBriefly(reader, Selection.ALL, Duration.ofMillis(500))));
-        load.startLoop("old-cut-reader", truncated, 200, JavaReaders::readFromOldStart);
-        load.startLoop("cli-reader", ordered, 6_000, CommandClients::readRandomSelection);
-        load.startLoop("kafka-reader", partitioned, 500, context -> KafkaClients.readToLatestOffsets(context, true));
-        load.startLoop("kafka-start-reader", sized, 500, context -> KafkaClients.readToLatestOffsets(context, false));
+        load.startLoop("old-cut-reader", Right.READ, truncated, 200, JavaReaders::readFromOldStart);
+        load.startLoop("cli-reader", Right.READ, ordered, 6_000, CommandClients::readRandomSelection);
+        load.startLoop(
+                "kafka-reader",
+                Right.READ,
+                partitioned,
+                500,
+                context -> KafkaClients.readToLatestOffsets(context, true));
+        load.startLoop(
+                "kafka-start-reader",
+                Right.READ,
+                sized,
+                500,
+                context -> KafkaClients.readToLatestOffsets(context, false));
     }
 
     private void startGroups() {
@@ -236,7 +277,7 @@ public final class Workload {
                 name, ReadHistory.Kind.GROUP, Selection.ALL, RunClock.getIntervalSince(RunClock.getMicros()));
         groups.add(group);
         for (int index = 0; index < memberCount; index++) {
-            followers.startLoop(name, stream, 200, context -> member.accept(context, group));
+            followers.startLoop(name, Right.READ, stream, 200, context -> member.accept(context, group));
         }
     }
 
@@ -258,18 +299,21 @@ public final class Workload {
         boolean haveFollowersFinished = followers.stopThreads(progressTimeout);
         groups.forEach(group -> group.recordEnd(end));
         LOGGER.info("Reading every stream");
-        var readers = new ClientThreads(history, endpoints, client, random);
+        var readers = new ClientThreads(history, clients, random);
         for (StreamHistory stream : getStreams()) {
-            readers.startOperation("final-reader", stream, context -> {
+            readers.startOperation("final-reader", Right.READ, stream, context -> {
                 JavaReaders.readWholeStream(context);
-                client.getAdmin().flushStream(stream.getName());
+                clients.getAdmin().flushStream(stream.getName());
                 JavaReaders.readWholeStream(context);
                 AdminClients.recordTotals(context);
             });
         }
         for (StreamHistory stream : List.of(partitioned, sized)) {
             readers.startOperation(
-                    "final-kafka-reader", stream, context -> KafkaClients.readToLatestOffsets(context, false));
+                    "final-kafka-reader",
+                    Right.READ,
+                    stream,
+                    context -> KafkaClients.readToLatestOffsets(context, false));
         }
         boolean haveReadersFinished = readers.stopThreads(progressTimeout);
         history.setFinalReadsPending(!haveReadersFinished);
@@ -279,16 +323,17 @@ public final class Workload {
     /** Appends and scales for a few more seconds, after the flush of {@link #finishClients}. */
     public void appendUnflushedEvents() {
         flush = new Interval(RunClock.getMicros(), Interval.NEVER);
-        var threads = new ClientThreads(history, endpoints, client, random);
+        var threads = new ClientThreads(history, clients, random);
         for (StreamHistory stream : getStreams()) {
             // An event that no reader saw and the restore drops would look like a gap in its segment's offsets.
             var followerOpened = new CompletableFuture<Void>();
-            threads.startLoop("java-writer", stream, 0, context -> {
+            threads.startLoop("java-writer", Right.APPEND, stream, 0, context -> {
                 followerOpened.join();
                 JavaWriters.runWriter(context, WriterOptions.DEFAULT, eventsPerSecond / 20.0);
             });
             threads.startLoop(
                     "java-reader",
+                    Right.READ,
                     stream,
                     0,
                     context -> JavaReaders.followBriefly(
@@ -297,20 +342,20 @@ public final class Workload {
                             progressTimeout,
                             () -> followerOpened.complete(null)));
         }
-        threads.startLoop("scale", ordered, 100, AdminClients::scaleStream);
-        threads.startLoop("move", partitioned, 500, AdminClients::movePartition);
+        threads.startLoop("scale", Right.ADMIN, ordered, 100, AdminClients::scaleStream);
+        threads.startLoop("move", Right.ADMIN, partitioned, 500, AdminClients::movePartition);
         RunClock.sleepMillis(8_000);
         if (threads.stopThreads(progressTimeout)) {
-            client.close();
+            clients.close();
         }
     }
 
     /** Restores the streams into a new cluster at the same endpoints, reads them and deletes them. */
     public void restoreStreams() {
         LOGGER.info("Restoring from the bucket");
-        try (var newClient = endpoints.connectClient(CLIENT_OPTIONS)) {
+        try (var newClients = new ClientPool(endpoints, CLIENT_OPTIONS)) {
             Map<String, Long> completeMicrosByName = new HashMap<>();
-            newClient
+            newClients
                     .getAdmin()
                     .restoreCluster()
                     .streams()
@@ -321,26 +366,28 @@ public final class Workload {
                     "restored streams",
                     getStreams().stream().map(StreamHistory::getName).collect(Collectors.toSet()),
                     completeMicrosByName.keySet());
-            var readers = new ClientThreads(history, endpoints, newClient, random);
+            var readers = new ClientThreads(history, newClients, random);
             for (StreamHistory stream : getStreams()) {
                 Long completeMicros = completeMicrosByName.get(stream.getName());
 
                 if (completeMicros != null) {
                     readers.startOperation(
                             "restored-reader",
+                            Right.READ,
                             stream,
                             context -> JavaReaders.readRestoredStream(context, flush, completeMicros));
                 }
             }
             readers.startOperation(
                     "restored-kafka-reader",
+                    Right.READ,
                     partitioned,
                     context -> KafkaClients.readRestoredPartitions(context).recordEnd(flush));
             if (readers.stopThreads(progressTimeout)) {
-                newClient
+                newClients
                         .getAdmin()
                         .listStreams()
-                        .forEach(stream -> newClient.getAdmin().deleteStream(stream.name()));
+                        .forEach(stream -> newClients.getAdmin().deleteStream(stream.name()));
             }
         }
     }

@@ -245,6 +245,108 @@ class HistoryCheckerTest {
     }
 
     @Test
+    void permitsOnlyTheRepetitionOfAFailedMembersUncommittedEvents() {
+        Map<String, ReadHistory.IndexRange> uncommitted = Map.of("a", new ReadHistory.IndexRange(1, 3));
+        addGroupRead(0, 1, 2, 1, 2, 3).recordUncommittedEvents(uncommitted);
+        assertViolations();
+        addGroupRead(0, 1, 2, 0, 1, 2, 3).recordUncommittedEvents(uncommitted);
+        addGroupRead(0, 1, 2, 3, 1, 2, 3).recordUncommittedEvents(uncommitted);
+        addGroupRead(0, 1, 2, 1, 2, 3).recordUncommittedEvents(Map.of("b", new ReadHistory.IndexRange(1, 3)));
+        assertViolations(Promise.GROUP_DELIVERY, Promise.GROUP_DELIVERY, Promise.GROUP_DELIVERY);
+    }
+
+    private ReadHistory addGroupRead(int... indexes) {
+        return addRead(ReadHistory.Kind.GROUP, Selection.ALL, AFTER_APPENDS, indexes);
+    }
+
+    @Test
+    void detectsAnEarlySuccessorAfterAMemberFailure() {
+        Delivery inPredecessor = addEvent("b", 400, getPosition(4));
+        Delivery inSuccessor = addEvent("a", 500, new Position.Native(2, 0, 505));
+        ReadHistory valid = addGroupRead(0, 1, 2, 3);
+        valid.recordMemberFailure();
+        recordDeliveries(valid, inPredecessor, inSuccessor, inPredecessor);
+        assertViolations();
+        ReadHistory invalid = addGroupRead(0, 1, 2, 3);
+        invalid.recordMemberFailure();
+        recordDeliveries(invalid, inSuccessor, inPredecessor);
+        assertViolations(Promise.PREDECESSORS_FIRST);
+    }
+
+    @Test
+    void detectsAnEarlySuccessorInAFilteredReadOnlyThroughASelectedKey() {
+        Delivery inPredecessor = addEvent("b1", 400, getPosition(4));
+        addEvent("a", 500, new Position.Native(2, 0, 505));
+        Delivery inSuccessor = addEvent("b2", 600, new Position.Native(2, 1, 605));
+        recordDeliveries(addRead(Selection.ALL.withKeys("b", false)), inSuccessor, inPredecessor);
+        assertViolations();
+        addEvent("b1", 700, new Position.Native(2, 2, 705));
+        assertViolations(Promise.PREDECESSORS_FIRST);
+    }
+
+    private static void recordDeliveries(ReadHistory read, Delivery... deliveries) {
+        for (Delivery delivery : deliveries) {
+            read.recordDelivery(delivery, AFTER_APPENDS);
+        }
+    }
+
+    /** Adds a read that begins at 1,000, receives {@code indexes}, and fails with DATA_EXPIRED at 2,000. */
+    private void addExpiredRead(Selection selection, int... indexes) {
+        ReadHistory read = stream.addRead("reader", ReadHistory.Kind.READER, selection, AFTER_APPENDS);
+        deliverEvents(read, AFTER_APPENDS, indexes);
+        stream.recordExpiryError(
+                new StreamHistory.ExpiryError("reader", selection, new Interval(1_000, 2_000), read, ""));
+    }
+
+    @Test
+    void permitsAnExpiryErrorOnlyForAnUnreadExpiredEvent() {
+        stream.recordTruncation(205, new Interval(1_500, Interval.NEVER));
+        stream.recordTruncation(400, new Interval(2_001, 2_010));
+        addExpiredRead(Selection.ALL, 0);
+        addExpiredRead(Selection.ALL.withKeys("b", false));
+        assertViolations();
+        addExpiredRead(Selection.ALL, 0, 1);
+        addExpiredRead(Selection.ALL.withTimes(106, Long.MAX_VALUE));
+        addExpiredRead(Selection.ALL.withFromTail());
+        assertViolations(Promise.EXPIRY, Promise.EXPIRY, Promise.EXPIRY);
+    }
+
+    @Test
+    void detectsAnExpiryErrorForEventsThatExpiredBeforeTheRead() {
+        stream.recordTruncation(205, new Interval(500, Interval.NEVER));
+        addExpiredRead(Selection.ALL);
+        assertViolations();
+        stream.recordTruncation(205, new Interval(500, 510));
+        assertViolations(Promise.EXPIRY);
+    }
+
+    @Test
+    void permitsAnExpiryErrorForAnEventWithAnUnknownAppendTime() {
+        stream.recordTruncation(500, new Interval(1_500, 1_510));
+        addExpiredRead(Selection.ALL, 0, 1, 2, 3);
+        assertViolations(Promise.EXPIRY);
+        stream.getOrAddKey("a").recordSend(400);
+        assertViolations();
+    }
+
+    @Test
+    void reportsPromisesWithoutRecordsAndDisabledChecks() {
+        List<Promise> promises = List.of(Promise.ACCESS, Promise.DURABILITY, Promise.GROUP_DELIVERY);
+        assertThat(promises).noneMatch(promise -> CheckCoverage.isChecked(history, promise));
+        assertThat(CheckCoverage.listSkippedChecks(history)).isEmpty();
+
+        history.recordObservation(Promise.ACCESS, "refusal", true, true);
+        addRead(ReadHistory.Kind.FINAL, Selection.ALL, AFTER_APPENDS, 0, 1, 2, 3);
+        addGroupRead(0, 1, 2, 3).recordMemberFailure();
+        history.recordSkippedCheck("hung_disk");
+        stream.recordTruncation(5, AFTER_APPENDS);
+
+        assertThat(promises).allMatch(promise -> CheckCoverage.isChecked(history, promise));
+        assertThat(String.join("\n", CheckCoverage.listSkippedChecks(history)))
+                .contains("hung_disk", "offsets of stream=fleet", "group=reader");
+    }
+
+    @Test
     void detectsTheRepetitionOfACommittedEvent() {
         ReadHistory group = addRead(ReadHistory.Kind.GROUP, Selection.ALL, AFTER_APPENDS, 0, 1, 2, 3);
         group.recordMemberFailure();
