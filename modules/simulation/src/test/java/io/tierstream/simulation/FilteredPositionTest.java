@@ -1,0 +1,156 @@
+package io.tierstream.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tierstream.client.Event;
+import io.tierstream.client.GroupOptions;
+import io.tierstream.client.GroupStart;
+import io.tierstream.client.ReaderOptions;
+import io.tierstream.client.WriterOptions;
+import io.tierstream.client.cluster.ClusterClient;
+import io.tierstream.client.cluster.Failures;
+import io.tierstream.client.group.GroupMember;
+import io.tierstream.client.group.GroupOperations;
+import io.tierstream.client.writer.StreamWriter;
+import io.tierstream.client.writer.WriterFactory;
+import io.tierstream.protocol.event.EventRecord;
+import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.LineageMark;
+import io.tierstream.testkit.ExpectedFailure;
+import io.tierstream.testkit.SimulatedProcess;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A filtered position must expire with a selected event that follows it, and should not expire with an excluded one. */
+class FilteredPositionTest {
+    private static final String STREAM_NAME = "fleet";
+    private static final String GROUP_NAME = "group";
+    private static final String EXPIRY_PATTERN = "the next events of stream=fleet in segmentId=\\d+ have expired";
+    private static final long SELECTED_TIME_SECONDS = 1000;
+    private static final ReaderOptions KEY_FILTER = ReaderOptions.DEFAULT.withKey("a");
+    private static final ReaderOptions EVENT_TIME_FILTER =
+            ReaderOptions.DEFAULT.withEventTimes(Instant.ofEpochSecond(SELECTED_TIME_SECONDS), null);
+
+    private final RestoreScenario scenario = new RestoreScenario(1, Duration.ofSeconds(1), 3);
+    private final SimulatedProcess process = scenario.world.startProcess("reader");
+    private final ClusterClient client =
+            new ClusterClient(process.createEventLoop(), scenario.getCluster().getAddresses(), Duration.ofSeconds(30));
+
+    @BeforeEach
+    void createCaughtUpGroup() {
+        scenario.createStream(STREAM_NAME, 2);
+        appendEvent("a", SELECTED_TIME_SECONDS);
+        scenario.moveGroupToTail(STREAM_NAME);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "filtered-position-expires", message = EXPIRY_PATTERN)
+    void cutContinuesAfterAnExcludedKeyHasExpired() {
+        appendEvent("aa", 0);
+        truncateAndAppendSelectedEvent();
+
+        assertThat(readFromCut(KEY_FILTER)).hasSize(1);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "filtered-position-expires", message = EXPIRY_PATTERN)
+    void cutContinuesAfterAnExcludedEventTimeHasExpired() {
+        appendEvent("a", 0);
+        truncateAndAppendSelectedEvent();
+
+        assertThat(readFromCut(EVENT_TIME_FILTER)).hasSize(1);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "filtered-position-expires", message = EXPIRY_PATTERN)
+    void groupContinuesAfterAnExcludedEventTimeHasExpired() {
+        assertThat(pollGroup(EVENT_TIME_FILTER)).isEmpty();
+        appendEvent("a", 0);
+        truncateAndAppendSelectedEvent();
+
+        assertThat(pollGroup(EVENT_TIME_FILTER)).hasSize(1);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "filtered-position-expires", message = "segmentId=\\d+ has expired")
+    void cutInASealedSegmentContinuesAfterAnEventOfAnotherKeyRangeHasExpired() {
+        List<Bytes> boundaries = List.of(Bytes.ofUtf8("am"));
+        for (int count = 0; count < LineageMark.INTERVAL_EPOCHS; count++) {
+            scenario.awaitResult(scenario.getAdmin().scaleStream(STREAM_NAME, boundaries, List.of()));
+            scenario.awaitResult(scenario.getAdmin().scaleStream(STREAM_NAME, List.of(), boundaries));
+            scenario.world.runFor(Duration.ofMillis(500));
+        }
+        appendEvent("z", 0);
+        truncateAndAppendSelectedEvent();
+
+        assertThat(readFromCut(KEY_FILTER)).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void cutAndGroupContinueAfterOnlyEarlierEventsHaveExpired(boolean byKey) {
+        ReaderOptions filter = byKey ? KEY_FILTER : EVENT_TIME_FILTER;
+        truncateAndAppendSelectedEvent();
+
+        assertThat(readFromCut(filter)).extracting(Event::offset).containsExactly(1L);
+        assertThat(pollGroup(filter)).extracting(Event::offset).containsExactly(1L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void cutAndGroupFailAfterASelectedEventHasExpired(boolean byKey) {
+        ReaderOptions filter = byKey ? KEY_FILTER : EVENT_TIME_FILTER;
+        appendEvent("a", SELECTED_TIME_SECONDS);
+        truncateAndAppendSelectedEvent();
+
+        assertThatThrownBy(() -> readFromCut(filter)).satisfies(FilteredPositionTest::checkExpiryCode);
+        assertThatThrownBy(() -> pollGroup(filter)).satisfies(FilteredPositionTest::checkExpiryCode);
+    }
+
+    private static void checkExpiryCode(Throwable error) {
+        assertThat(Failures.unwrapError(error).getCode()).isEqualTo(ErrorCode.DATA_EXPIRED);
+    }
+
+    private void appendEvent(String key, long eventTimeSeconds) {
+        StreamWriter writer = scenario.awaitResult(
+                new WriterFactory(client, Duration.ZERO).openWriter(STREAM_NAME, WriterOptions.DEFAULT));
+        long eventTimeMicros = TimeUnit.SECONDS.toMicros(eventTimeSeconds);
+        writer.append(
+                0,
+                EventRecord.encode(Bytes.ofUtf8(key).getArray(), new byte[1], eventTimeMicros, List.of()),
+                (_, _) -> {},
+                0);
+        scenario.awaitResult(writer.flush());
+        writer.close();
+    }
+
+    private void truncateAndAppendSelectedEvent() {
+        scenario.world.runFor(Duration.ofSeconds(1));
+        scenario.truncateStream(STREAM_NAME);
+        scenario.world.runFor(Duration.ofSeconds(10));
+        appendEvent("a", SELECTED_TIME_SECONDS);
+    }
+
+    private List<Event> readFromCut(ReaderOptions filter) {
+        GroupStart.Cut cut = scenario.awaitResult(
+                        new GroupOperations(client, process.getWorkers()).describeGroup(STREAM_NAME, GROUP_NAME))
+                .getCut();
+        return scenario.readEvents(STREAM_NAME, filter.withFromCut(cut));
+    }
+
+    private List<Event> pollGroup(ReaderOptions filter) {
+        GroupMember member = scenario.awaitResult(GroupMember.join(
+                client, process.getWorkers(), STREAM_NAME, GROUP_NAME, GroupOptions.DEFAULT.withSelection(filter)));
+        List<Event> events = scenario.awaitResult(member.poll(TimeUnit.SECONDS.toNanos(10)));
+        scenario.awaitResult(member.close());
+        return events;
+    }
+}
