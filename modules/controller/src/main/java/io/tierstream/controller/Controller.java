@@ -310,12 +310,19 @@ public final class Controller {
         }
         if (request instanceof DeclareNodeLost(long requestToken, int nodeId)
                 && leader != null
+                && !isLivenessUndecided(nodeId)
                 && votersDeclaredLost.remove(nodeId)
                 && detector.isAlive(state.getView(), nodeId)) {
             leader.recordSuccess(requestToken, _ -> {});
             return new Success(); // The declaration was about a running voter's empty disk, and has had its effect.
         }
         return null;
+    }
+
+    /** Returns whether the leader makes a declaration wait: the node is about to be marked down, or to end its recovery. */
+    private boolean isLivenessUndecided(int nodeId) {
+        ClusterView.Member member = state.getView().findMember(nodeId);
+        return member != null && member.isRunning() && !detector.isAlive(state.getView(), nodeId);
     }
 
     private boolean isQuorumLost() {

@@ -12,6 +12,7 @@ import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ClusterView.NodeState;
 import io.tierstream.testkit.ExpectedFailure;
 import java.time.Duration;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -69,6 +70,28 @@ class RollbackTest {
         restartVoters(() -> {});
 
         assertThat(cluster.createStream("scratch").stream().name()).isEqualTo("scratch");
+    }
+
+    /** A voter with an empty disk counts as alive only once it has caught up, which is after the election. */
+    @Test
+    void declarationThatRestoredTheQuorumSucceedsIfItsVoterReturnsBetweenTwoAttempts() {
+        restartVoters(rollBack);
+        TestNode elected = cluster.nodes.get(cluster.consensus.getLeaderId());
+        int declaredId = elected.info.nodeId() % 3 + 1;
+        cluster.nodes.get(declaredId).process.kill();
+        var request = new DeclareNodeLost(cluster.createToken(), declaredId);
+        assertThat(Stream.generate(() -> cluster.callNode(elected, request))
+                        .limit(10_000)
+                        .filter(answer -> !(answer instanceof Redirect))
+                        .findFirst())
+                .get()
+                .asString()
+                .contains("not yet DOWN");
+
+        cluster.startNode(declaredId);
+        cluster.world.runFor(Duration.ofSeconds(5));
+
+        assertThat(cluster.callController(request)).isEqualTo(new Success());
     }
 
     @ParameterizedTest
