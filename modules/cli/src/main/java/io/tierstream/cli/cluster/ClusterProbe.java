@@ -35,7 +35,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the state of a cluster that may be starting or without a quorum. Unlike the client, it needs no node to be
- * reachable, and returns no answer as an empty result. Its methods block. Thread-safe.
+ * reachable, and returns no answer as an empty result. Its methods block, and throw if a node refuses the protocol version.
+ * Thread-safe.
  */
 public final class ClusterProbe implements AutoCloseable {
     private final CompletableFuture<Message> fatalError = new CompletableFuture<>();
@@ -162,7 +163,9 @@ public final class ClusterProbe implements AutoCloseable {
         loop.execute(() -> sender.accept(result::complete));
         Object answer = CompletableFuture.anyOf(result, fatalError).join();
         if (answer instanceof Failure failure
-                && (failure.code() == ErrorCode.UNAUTHENTICATED || failure.code() == ErrorCode.PERMISSION_DENIED)) {
+                && (failure.code() == ErrorCode.UNAUTHENTICATED
+                        || failure.code() == ErrorCode.PERMISSION_DENIED
+                        || failure.code() == ErrorCode.UNSUPPORTED_VERSION)) {
             throw failure.toException();
         }
         return answer;
