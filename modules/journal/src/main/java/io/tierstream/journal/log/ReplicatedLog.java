@@ -193,6 +193,7 @@ final class ReplicatedLog implements ContainerLog {
                 TimeUnit.NANOSECONDS.toMillis(fencedNanos - startNanos),
                 TimeUnit.NANOSECONDS.toMillis(context.loop.getNanos() - fencedNanos));
         truncationService = new TruncationService(context, registry, register, writer, listener::onTruncationRequested);
+        truncationService.scheduleHigherFactorTruncation();
         new Repairer(context, register, fetcher).scheduleRound();
         listener.onRecovered(writer.getCommitIndex());
     }

@@ -1,5 +1,6 @@
 package io.tierstream.journal.log;
 
+import io.tierstream.protocol.model.Extent;
 import io.tierstream.protocol.message.JournalMessage.LogStart;
 import io.tierstream.protocol.message.JournalMessage.RequestTruncation;
 import io.tierstream.protocol.message.Message;
@@ -58,6 +59,21 @@ final class TruncationService implements ConnectionHandler {
     @Override
     public void onClosed(Connection connection) {
         connections.remove(connection);
+    }
+
+    /**
+     * Asks the owner, until it does, to truncate the extents whose replication factor exceeds its own. They keep that factor,
+     * which may need more nodes than the cluster has, and the replicas of an idle log never request a truncation.
+     */
+    void scheduleHigherFactorTruncation() {
+        register.getExtents().stream()
+                .filter(extent -> extent.isSealed() && extent.replicationFactor() > context.config.replicationFactor())
+                .mapToLong(Extent::endIndex)
+                .max()
+                .ifPresent(endIndex -> context.schedule(context.config.replicaTimeoutNanos(), () -> {
+                    forwardRequest(endIndex);
+                    scheduleHigherFactorTruncation();
+                }));
     }
 
     void close() {

@@ -29,6 +29,25 @@ class ChangedSettingsTest {
     }
 
     @Test
+    void anExtentOfAHigherReplicationFactorKeepsItUntilItsOwnerTruncatesOnRequest() {
+        var cluster = new TestCluster(1, 3, JournalConfig.createSmall(5, 1 << 20));
+        cluster.commitEntries(cluster.recoverOwner(0), 5, 100);
+
+        restartNodes(cluster, JournalConfig.createSmall(3, 1 << 20));
+        TestOwner owner = recoverWithoutTruncating(cluster);
+        cluster.commitEntries(owner, 2, 100);
+        cluster.world.runFor(Duration.ofSeconds(10));
+        assertThat(cluster.getExtents()).extracting(Extent::replicationFactor).containsExactly(5, 3);
+
+        owner.obeysTruncationRequests = true;
+        cluster.world.runFor(Duration.ofSeconds(10));
+
+        assertThat(cluster.getExtents()).extracting(Extent::replicationFactor).containsExactly(3);
+        assertThat(owner.requestedIndexes).containsOnly(5L);
+        assertThat(cluster.recoverOwner(1).recoveredIndex).isEqualTo(7);
+    }
+
+    @Test
     void aRaisedCapacityIsFreeAlthoughItsFilesAreLarger() {
         var cluster = new TestCluster(1, 3, JournalConfig.createSmall(3, 500 << 10));
         cluster.fillJournal(cluster.recoverOwner(0), 15);

@@ -112,7 +112,7 @@ public interface ContainerLog {
         /** The entries below {@code endIndex} are committed, which also proves that no later owner had recovered. */
         void onCommitted(long endIndex);
 
-        /** A replica is short of space, and asks the owner to truncate at or beyond {@code index} soon. */
+        /** Asks for a truncation at or beyond {@code index} soon: a replica lacks space, or the replication factor was lowered. */
         void onTruncationRequested(long index);
 
         /** A later owner exists. The log has closed itself. */
