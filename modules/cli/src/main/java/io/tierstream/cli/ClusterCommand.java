@@ -75,7 +75,9 @@ final class ClusterCommand {
             // The controller cannot tell an unknown node from a repeated request.
             if (client.getAdmin().getClusterStatus().view().findMember(nodeId) == null) {
                 throw new TierstreamException(
-                        ErrorCode.INVALID_ARGUMENT, "nodeId=%d is not a member of the cluster: it is already removed, or the id is wrong".formatted(nodeId));
+                        ErrorCode.INVALID_ARGUMENT,
+                        "nodeId=%d is not a member of the cluster: it is already removed, or the id is wrong"
+                                .formatted(nodeId));
             }
             client.getAdmin().removeNode(nodeId);
         }

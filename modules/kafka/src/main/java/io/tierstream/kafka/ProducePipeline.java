@@ -1,5 +1,6 @@
 package io.tierstream.kafka;
 
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -10,6 +11,7 @@ final class ProducePipeline {
     private final RandomGenerator random;
     private long id;
     private boolean closed;
+    private final BooleanSupplier closedCondition = this::isClosed;
 
     ProducePipeline(RandomGenerator random) {
         this.random = random;
@@ -21,8 +23,12 @@ final class ProducePipeline {
         return id;
     }
 
-    /** Returns whether the connection has closed, so that the client waits for no answer. */
-    boolean isClosed() {
+    /** Returns this connection's only instance of the condition that it has closed, so that the client waits for no answer. */
+    BooleanSupplier getClosedCondition() {
+        return closedCondition;
+    }
+
+    private boolean isClosed() {
         return closed;
     }
 

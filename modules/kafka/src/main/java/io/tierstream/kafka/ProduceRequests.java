@@ -111,7 +111,7 @@ record ProduceRequests(Backend backend, ProducePipeline pipeline, Runnable unava
         List<CompletableFuture<?>> results = new ArrayList<>();
         Iterator<CompletableFuture<Layout>> layoutIterator = layouts.iterator();
         boolean acknowledged = request.acks() != 0;
-        BooleanSupplier abandoned = () -> acknowledged && pipeline.isClosed();
+        BooleanSupplier abandoned = acknowledged ? pipeline.getClosedCondition() : () -> false;
         long decodedBytes = 0;
         for (TopicProduceData topic : request.topicData()) {
             CompletableFuture<Layout> layout = layoutIterator.next();

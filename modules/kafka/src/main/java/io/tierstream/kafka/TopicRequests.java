@@ -62,8 +62,9 @@ record TopicRequests(Backend backend) {
 
     CompletableFuture<CreateTopicsResponseData> createTopics(CreateTopicsRequestData request, ChangeGuard guard) {
         var response = new CreateTopicsResponseData();
+        var topicGuard = new TopicChangeGuard(guard);
         return Futures.collectResults(request.topics().stream()
-                        .map(topic -> convertOutcome(createTopic(topic, request.validateOnly(), guard))
+                        .map(topic -> convertOutcome(createTopic(topic, request.validateOnly(), topicGuard))
                                 .thenApply(error -> new CreatableTopicResult()
                                         .setName(topic.name())
                                         .setErrorCode(error.error().code())
@@ -73,9 +74,10 @@ record TopicRequests(Backend backend) {
     }
 
     CompletableFuture<DeleteTopicsResponseData> deleteTopics(DeleteTopicsRequestData request, ChangeGuard guard) {
+        var topicGuard = new TopicChangeGuard(guard);
         return Futures.collectResults(request.topicNames().stream()
                         .distinct()
-                        .map(name -> convertOutcome(deleteTopic(name, guard))
+                        .map(name -> convertOutcome(deleteTopic(name, topicGuard))
                                 .thenApply(error -> new DeletableTopicResult()
                                         .setName(name)
                                         .setErrorCode(error.error().code())))

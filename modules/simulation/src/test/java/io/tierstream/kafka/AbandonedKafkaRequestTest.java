@@ -93,9 +93,7 @@ class AbandonedKafkaRequestTest {
     @ParameterizedTest
     @MethodSource("listRequests")
     void refusesARequestThatWaitedThroughAPause(ApiMessage request) {
-        listeners.processes.getFirst().pause();
-        listeners.world.runFor(Duration.ofSeconds(3));
-        listeners.processes.getFirst().resume();
+        pauseListener();
 
         assertThat(exchangeRequest(request))
                 .singleElement()
@@ -111,9 +109,7 @@ class AbandonedKafkaRequestTest {
     @ValueSource(shorts = {-1, 0, 1})
     void appendsARecordThatWaitedThroughAPauseOnlyIfItsProducerExpectsNoAnswer(short acks) {
         ProduceRequestData request = createProduce(acks, 7);
-        listeners.processes.getFirst().pause();
-        listeners.world.runFor(Duration.ofSeconds(3));
-        listeners.processes.getFirst().resume();
+        pauseListener();
 
         EmbeddedChannel channel = sendRequest(request);
         listeners.world.runFor(Duration.ofSeconds(2));
@@ -121,6 +117,18 @@ class AbandonedKafkaRequestTest {
         assertThat(listeners.readValues()).hasSize(acks == 0 ? 1 : 0);
         assertThat(channel.isOpen()).isEqualTo(acks == 0);
         channel.finishAndReleaseAll();
+    }
+
+    /** Kafka's admin client repeats a topic change after no other error. */
+    @Test
+    void refusesATopicChangeWithNotController() {
+        var creation = new CreateTopicsRequestData();
+        creation.topics().add(new CreatableTopic().setName("new").setNumPartitions(1));
+        pauseListener();
+
+        assertThat(exchangeRequest(creation)).containsExactly(Errors.NOT_CONTROLLER);
+        assertThat(exchangeRequest(new DeleteTopicsRequestData().setTopicNames(List.of(TOPIC))))
+                .containsExactly(Errors.NOT_CONTROLLER);
     }
 
     /** At each message timeout, librdkafka closes its connection, and sends the remaining records under a new epoch. */
@@ -176,11 +184,33 @@ class AbandonedKafkaRequestTest {
         assertThat(listeners.readValues()).containsExactly(0, 2, 4, 6, 8, 9);
     }
 
+    /** Five batches fill the window. When the first is dropped, the values 5 and 6 are sent as one batch. */
+    @Test
+    void keepsTheBatchOfAClosedConnectionWhoseLaterBatchIsStillStored() {
+        assertThat(exchangeRequest(createProduce((short) -1, 0))).containsExactly(Errors.NONE);
+        listeners.cluster.getNodes().forEach(node -> node.getProcess().kill());
+        EmbeddedChannel firstChannel = sendRequest(createProduce((short) -1, 9));
+        EmbeddedChannel closingChannel = sendRequest(createProduce((short) -1, 1));
+        EmbeddedChannel openChannel = sendRequest(createProduce((short) -1, 2));
+        writeRequest(openChannel, createProduce((short) -1, 3));
+        writeRequest(openChannel, createProduce((short) -1, 4));
+        writeRequest(closingChannel, createProduce((short) -1, 5));
+        writeRequest(openChannel, createProduce((short) -1, 6));
+        writeRequest(closingChannel, createProduce((short) -1, 7));
+        for (EmbeddedChannel channel : List.of(firstChannel, closingChannel)) {
+            channel.finishAndReleaseAll();
+            listeners.world.runFor(Duration.ofSeconds(2));
+        }
+        listeners.cluster.getNodes().forEach(SimulatedNode::start);
+        listeners.world.runFor(Duration.ofSeconds(20));
+
+        assertThat(listeners.readValues()).containsExactly(0, 1, 2, 3, 4, 5, 6, 7);
+        openChannel.finishAndReleaseAll();
+    }
+
     @Test
     void ignoresAnIdempotentBatchThatWaitedThroughAPause() {
-        listeners.processes.getFirst().pause();
-        listeners.world.runFor(Duration.ofSeconds(3));
-        listeners.processes.getFirst().resume();
+        pauseListener();
         EmbeddedChannel channel = sendRequest(listeners.createProduceRequest(0, 0, 0, List.of(0)));
         listeners.world.runFor(Duration.ofSeconds(2));
 
@@ -228,6 +258,12 @@ class AbandonedKafkaRequestTest {
                 .isEqualTo(3);
     }
 
+    private void pauseListener() {
+        listeners.processes.getFirst().pause();
+        listeners.world.runFor(Duration.ofSeconds(3));
+        listeners.processes.getFirst().resume();
+    }
+
     private void recreateTopicAsOrderedStream() {
         listeners.awaitResult(listeners.admin.deleteStream(TOPIC));
         listeners.awaitResult(listeners.admin.createStream(TOPIC, StreamConfig.DEFAULT, List.of()));
@@ -255,10 +291,15 @@ class AbandonedKafkaRequestTest {
     private Set<Errors> exchangeRequest(ApiMessage request) {
         EmbeddedChannel channel = sendRequest(request);
         listeners.world.runUntil(() -> !channel.outboundMessages().isEmpty(), SimulatedListeners.TIMEOUT);
+        Set<Errors> errors = readErrors(channel, request);
+        channel.finishAndReleaseAll();
+        return errors;
+    }
+
+    private static Set<Errors> readErrors(EmbeddedChannel channel, ApiMessage request) {
         var frame = (ByteBuf) channel.outboundMessages().element();
         AbstractResponse response =
                 AbstractResponse.parseResponse(frame.skipBytes(Integer.BYTES).nioBuffer(), createHeader(request));
-        channel.finishAndReleaseAll();
         return response.errorCounts().keySet();
     }
 
@@ -270,10 +311,14 @@ class AbandonedKafkaRequestTest {
             }
         };
         channel.pipeline().addLast(new KafkaConnection(loop, channel, EdgeSecurity.DISABLED, groups));
+        writeRequest(channel, request);
+        return channel;
+    }
+
+    private static void writeRequest(EmbeddedChannel channel, ApiMessage request) {
         RequestHeader header = createHeader(request);
         ByteBuffer body = RequestUtils.serialize(header.data(), header.headerVersion(), request, header.apiVersion());
         channel.writeInbound(Unpooled.wrappedBuffer(body));
-        return channel;
     }
 
     private static RequestHeader createHeader(ApiMessage request) {

@@ -3,10 +3,10 @@ package io.tierstream.cli.cluster;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.netty.NettyRuntime;
-import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.runtime.Connection;
 import io.tierstream.protocol.runtime.ConnectionHandler;
 import io.tierstream.protocol.runtime.Service;

@@ -138,7 +138,11 @@ public final class PartitionWriter {
         return batch.result;
     }
 
-    /** Like {@link #append} for a producer without sequences. The writer supplies its own, so that its retries add no duplicate. */
+    /**
+     * Like {@link #append} for a producer without sequences. The writer supplies its own, so that its retries add no duplicate.
+     *
+     * @param abandoned the same instance for all batches of one connection, whose order it identifies
+     */
     public CompletableFuture<Long> appendUnsequenced(
             int eventCount, Bytes records, @Nullable Bytes original, BooleanSupplier abandoned) {
         return unsequencedWindow.appendBatch(eventCount, records, original, abandoned);

@@ -9,7 +9,10 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -24,8 +27,10 @@ final class UnsequencedWindow {
     private final Sender sender;
     private final Deque<WaitingBatch> waitingBatches = new ArrayDeque<>(0);
 
-    /** The results from the oldest unanswered batch on. */
-    private final Deque<CompletableFuture<Long>> sentResults = new ArrayDeque<>(0);
+    /** The batches from the oldest unanswered one on. */
+    private final Deque<SentBatch> sentBatches = new ArrayDeque<>(0);
+
+    private long nextBatchIndex;
 
     interface Sender {
         CompletableFuture<Long> sendBatch(
@@ -43,6 +48,8 @@ final class UnsequencedWindow {
         }
     }
 
+    private record SentBatch(List<WaitingBatch> parts, long index, CompletableFuture<Long> result) {}
+
     UnsequencedWindow(Sender sender) {
         this.sender = sender;
     }
@@ -56,10 +63,10 @@ final class UnsequencedWindow {
     }
 
     private void sendWaitingBatches() {
-        while (!sentResults.isEmpty() && sentResults.element().isDone()) {
-            sentResults.remove();
+        while (!sentBatches.isEmpty() && sentBatches.element().result.isDone()) {
+            sentBatches.remove();
         }
-        while (!waitingBatches.isEmpty() && sentResults.size() < PartitionMessage.MAX_RECENT_BATCH_COUNT) {
+        while (!waitingBatches.isEmpty() && sentBatches.size() < PartitionMessage.MAX_RECENT_BATCH_COUNT) {
             if (waitingBatches.element().isAbandoned()) {
                 waitingBatches
                         .remove()
@@ -76,8 +83,9 @@ final class UnsequencedWindow {
             } while (!waitingBatches.isEmpty()
                     && !waitingBatches.element().isAbandoned()
                     && byteCount + waitingBatches.element().records.getLength() <= MAX_CONCATENATED_BYTES);
-            CompletableFuture<Long> result = sendParts(parts, byteCount);
-            sentResults.add(result);
+            long index = nextBatchIndex++;
+            CompletableFuture<Long> result = sendParts(parts, byteCount, () -> canDropBatch(parts, index));
+            sentBatches.add(new SentBatch(parts, index, result));
             result.whenComplete((offset, error) -> {
                 if (error == null) {
                     completeParts(parts, offset);
@@ -94,18 +102,37 @@ final class UnsequencedWindow {
         }
     }
 
-    private CompletableFuture<Long> sendParts(List<WaitingBatch> parts, int byteCount) {
+    private CompletableFuture<Long> sendParts(List<WaitingBatch> parts, int byteCount, BooleanSupplier abandoned) {
         if (parts.size() == 1) {
             WaitingBatch batch = parts.get(0);
-            return sender.sendBatch(batch.eventCount, batch.records, batch.original, batch.abandoned);
+            return sender.sendBatch(batch.eventCount, batch.records, batch.original, abandoned);
         }
         ByteBuffer records = ByteBuffer.allocate(byteCount);
         parts.forEach(part -> records.put(part.records.getArray()));
         return sender.sendBatch(
-                parts.stream().mapToInt(WaitingBatch::eventCount).sum(),
-                Bytes.wrap(records.array()),
-                null,
-                () -> areAllAbandoned(parts));
+                parts.stream().mapToInt(WaitingBatch::eventCount).sum(), Bytes.wrap(records.array()), null, abandoned);
+    }
+
+    /**
+     * A concatenated batch is sent as long as any of its producers waits. The earlier batches of all its producers are then kept
+     * too, so that what is stored of each connection is a prefix.
+     */
+    private boolean canDropBatch(List<WaitingBatch> parts, long index) {
+        if (!areAllAbandoned(parts)) {
+            return false;
+        }
+        Set<BooleanSupplier> keptProducers = new HashSet<>();
+        for (Iterator<SentBatch> iterator = sentBatches.descendingIterator(); iterator.hasNext(); ) {
+            SentBatch batch = iterator.next();
+            if (batch.index > index && isAnyPartKept(batch.parts, keptProducers)) {
+                batch.parts.forEach(part -> keptProducers.add(part.abandoned));
+            }
+        }
+        return !isAnyPartKept(parts, keptProducers);
+    }
+
+    private static boolean isAnyPartKept(List<WaitingBatch> parts, Set<BooleanSupplier> keptProducers) {
+        return parts.stream().anyMatch(part -> !part.isAbandoned() || keptProducers.contains(part.abandoned));
     }
 
     private static boolean areAllAbandoned(List<WaitingBatch> parts) {

@@ -1,11 +1,11 @@
 package io.tierstream.journal.log;
 
-import io.tierstream.protocol.model.Extent;
 import io.tierstream.protocol.message.JournalMessage.LogStart;
 import io.tierstream.protocol.message.JournalMessage.RequestTruncation;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Request;
 import io.tierstream.protocol.message.Message.Response;
+import io.tierstream.protocol.model.Extent;
 import io.tierstream.protocol.runtime.Connection;
 import io.tierstream.protocol.runtime.ConnectionHandler;
 import io.tierstream.protocol.runtime.Service;
