@@ -11,4 +11,4 @@ since the narrower members would skip its events. A reset clears the filter only
 **Tests.** `GroupFilterTest.refusesAnotherFilterAlsoAfterAPowerCut` and `forgetsTheFilterOnlyAtAResetWithoutMembers`.
 
 **Cost.** New components of `GroupSnapshot`, `GroupStarted`, `MemberJoined` and `AttachMember`. A job that passes a duration as `--event-from` to a
-group is refused from its second run on.
+group was refused from its second run on, until the fix of `relative-event-time-locks-group`.

@@ -222,6 +222,10 @@ final class ReadCommand implements Callable<Integer> {
         if (toTime != null && follow) {
             throw Converters.createUsageError("with --group, --to and --follow exclude each other");
         }
+        if (eventToTime instanceof TimeArgument.Relative) {
+            throw Converters.createUsageError("with --group, --event-to must be an absolute time, because the group"
+                    + " would discard events that its next run selects; --to leaves later events unread");
+        }
         GroupOptions options = GroupOptions.DEFAULT
                 .withStart(start)
                 .withMemberName(GroupPrinter.createMemberName())
@@ -241,6 +245,8 @@ final class ReadCommand implements Callable<Integer> {
         };
         options = toTime == null ? options : options.withToTime(toTime.resolveTime(connection::getClusterTime));
         options = options.withEventTimes(connection.resolveTime(eventFromTime), connection.resolveTime(eventToTime));
+        options =
+                eventFromTime instanceof TimeArgument.Relative(Duration age) ? options.withEventFromAge(age) : options;
         options = speed == null ? options : options.withSpeed(speed);
         options = key == null ? options : options.withKey(key);
         return (keyPrefix == null ? options : options.withKeyPrefix(keyPrefix)).withFollow(follow);

@@ -118,6 +118,26 @@ class EventTimeIT {
                 .contains("must not be after --event-to");
     }
 
+    @Test
+    void resumesAGroupWithTheSameRelativeEventTime() throws IOException {
+        client.getAdmin().createStream("recent");
+        assertThat(commands.runFailingCommand(2, "read recent --group g --event-to 1h"))
+                .contains("--event-to must be an absolute time");
+
+        for (int index = 0; index < 2; index++) {
+            String selected = "{\"n\":%d,\"t\":\"%s\"}".formatted(index, Instant.now());
+            String excluded = "{\"t\":\"2020-01-01T00:00:00Z\"}";
+            commands.runWithInput("append recent --key a --event-time-field t", excluded + "\n" + selected)
+                    .assertStatus(0);
+            assertThat(readLines("recent --group g --event-from 1h")).containsExactly(selected);
+        }
+
+        for (String filter : List.of("", " --event-from 2h", " --event-from 1h --event-to 2200-01-01")) {
+            assertThat(commands.runFailingCommand(2, "read recent --group g" + filter))
+                    .contains("with event times from 3600000 ms ago, but this member");
+        }
+    }
+
     /** Returns the values whose event time is in [{@code from}, {@code to}). Each batch fills a tiering window. */
     private List<String> appendHistory(String streamName, Instant from, Instant to) {
         client.getAdmin().createStream(streamName);

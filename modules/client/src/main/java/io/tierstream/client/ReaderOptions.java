@@ -2,6 +2,7 @@ package io.tierstream.client;
 
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.Limits;
+import java.time.Duration;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
@@ -34,9 +35,15 @@ public record ReaderOptions(
     public static final ReaderOptions DEFAULT =
             new ReaderOptions(false, null, null, false, Bytes.EMPTY, false, 128 << 20, null, null, EventTimes.ALL);
 
-    /** An inclusive lower and an exclusive upper bound on event time, of which either may be null. */
+    /**
+     * An inclusive lower and an exclusive upper bound on event time, of which either may be null.
+     *
+     * @param fromAge see {@link ReaderOptions#withEventFromAge}
+     */
     public record EventTimes(
-            @Nullable Instant from, @Nullable Instant to) {
+            @Nullable Instant from,
+            @Nullable Instant to,
+            @Nullable Duration fromAge) {
         /** Selects every event, with or without an event time. */
         public static final EventTimes ALL = new EventTimes(null, null);
 
@@ -44,6 +51,13 @@ public record ReaderOptions(
             if (from != null && to != null && from.isAfter(to)) {
                 throw OptionChecks.createError("event time from=%s must not be after to=%s".formatted(from, to));
             }
+            if (fromAge != null && from == null) {
+                throw OptionChecks.createError("event time fromAge=%s needs a bound from".formatted(fromAge));
+            }
+        }
+
+        public EventTimes(@Nullable Instant from, @Nullable Instant to) {
+            this(from, to, null);
         }
     }
 
@@ -91,17 +105,20 @@ public record ReaderOptions(
      * events that have no event time. {@code to} does not end a follower, since an event can arrive late.
      */
     public ReaderOptions withEventTimes(@Nullable Instant from, @Nullable Instant to) {
+        return replaceEventTimes(new EventTimes(from, to));
+    }
+
+    /**
+     * Declares that the lower bound of the preceding {@link #withEventTimes} was computed as {@code age} before the present.
+     * A reader group then compares {@code age} between its members, instead of that bound.
+     */
+    public ReaderOptions withEventFromAge(Duration age) {
+        return replaceEventTimes(new EventTimes(eventTimes.from(), eventTimes.to(), age));
+    }
+
+    private ReaderOptions replaceEventTimes(EventTimes times) {
         return new ReaderOptions(
-                fromTail,
-                fromTime,
-                toTime,
-                follow,
-                keyPrefix,
-                exactKey,
-                bufferBytes,
-                fromCut,
-                speed,
-                new EventTimes(from, to));
+                fromTail, fromTime, toTime, follow, keyPrefix, exactKey, bufferBytes, fromCut, speed, times);
     }
 
     public ReaderOptions withFollow(boolean enabled) {

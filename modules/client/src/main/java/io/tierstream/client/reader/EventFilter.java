@@ -11,7 +11,9 @@ import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.Routing;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.Slice;
+import java.time.Duration;
 import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The keys, append times and event times that a reader selects. Immutable. */
@@ -23,6 +25,7 @@ public final class EventFilter {
     private final boolean ordered;
     private final TimeBounds times;
     private final EventTimeRanges.@Nullable Range eventTimes;
+    private final @Nullable Long eventFromAgeMillis;
 
     public EventFilter(ReaderOptions options, Routing routing) {
         this(options, routing, Long.MIN_VALUE);
@@ -43,6 +46,8 @@ public final class EventFilter {
         this.times = new TimeBounds(
                 cut == null ? Math.max(bounds.fromMicros(), startMicros) : cut.fromMicros(), bounds.toMicros());
         this.eventTimes = convertEventTimes(options);
+        Duration fromAge = options.eventTimes().fromAge();
+        this.eventFromAgeMillis = fromAge == null ? null : TimeUnit.MILLISECONDS.convert(fromAge);
     }
 
     private static EventTimeRanges.@Nullable Range convertEventTimes(ReaderOptions options) {
@@ -59,7 +64,10 @@ public final class EventFilter {
 
     /** Returns the conditions by which a group member counts an event as processed without delivering it. */
     public GroupFilter createGroupFilter() {
-        return new GroupFilter(Bytes.copyOf(keyPrefix, keyPrefix.length), exactKey, eventTimes);
+        EventTimeRanges.Range sharedTimes = eventTimes == null || eventFromAgeMillis == null
+                ? eventTimes
+                : new EventTimeRanges.Range(EventRecord.NO_EVENT_TIME + 1, eventTimes.maxMicros());
+        return new GroupFilter(Bytes.copyOf(keyPrefix, keyPrefix.length), exactKey, sharedTimes, eventFromAgeMillis);
     }
 
     /** Returns a range that holds the routing bytes of every selected key. */

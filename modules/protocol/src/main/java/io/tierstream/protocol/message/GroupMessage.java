@@ -44,9 +44,15 @@ public sealed interface GroupMessage extends Message {
      * The events that a group's members select. The others count as processed, so all members must have the same filter.
      *
      * @param eventTimes null if the members do not select by event time
+     * @param eventFromAgeMillis if not null, each member's lower bound on event time is this long before its start, and
+     *     {@code eventTimes} has no lower bound
      */
-    record GroupFilter(Bytes keyPrefix, boolean exactKey, EventTimeRanges.@Nullable Range eventTimes) {
-        public static final GroupFilter ALL = new GroupFilter(Bytes.EMPTY, false, null);
+    record GroupFilter(
+            Bytes keyPrefix,
+            boolean exactKey,
+            EventTimeRanges.@Nullable Range eventTimes,
+            @Nullable Long eventFromAgeMillis) {
+        public static final GroupFilter ALL = new GroupFilter(Bytes.EMPTY, false, null, null);
     }
 
     /** Creates a group unless it exists. The result is {@code Success}. */

@@ -71,7 +71,9 @@ final class GroupValidation {
             return keys;
         }
         boolean hasStart = times.minMicros() > EventRecord.NO_EVENT_TIME + 1;
+        Long ageMillis = filter.eventFromAgeMillis();
         return keys + " with event times" + (hasStart ? " from " + convertTime(times.minMicros()) : "")
+                + (ageMillis == null ? "" : " from %d ms ago".formatted(ageMillis))
                 + (times.maxMicros() < Long.MAX_VALUE ? " before " + convertTime(times.maxMicros() + 1) : "");
     }
 
