@@ -329,6 +329,7 @@ final class MemberAssignment implements SegmentReader.Listener {
         if (grant.fromMicros() != null) {
             seekingSegments.put(segment.segmentId, segment);
         }
+        reader.paceAssignedSegment(segment.segmentId);
         reader.startSegment(
                 segment.info, segment.polledOffset, Objects.requireNonNullElse(grant.fromMicros(), Long.MIN_VALUE));
         recordChange(segment, Kind.ASSIGNED);

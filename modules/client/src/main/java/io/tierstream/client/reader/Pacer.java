@@ -5,16 +5,19 @@ import io.tierstream.protocol.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
  * Delays events so that one second of their append or event time passes in {@code 1 / speed} seconds. No event is early; one
  * that arrives late, or follows a later one of its segment, is passed on at the next tick.
- * The origin is the oldest first event of the segments. An older append time, as of a segment that starts later, moves it back.
+ * The origin is the oldest first event of the segments. An older append time moves it back, except after {@link #addAssignedSegment}.
  * Each segment has a queue, so its events and actions keep their order. Delayed events
  * count against the reader's buffer. Confined to its event loop.
  */
@@ -34,6 +37,13 @@ final class Pacer {
     private final Consumer<EventBatch> consumer;
     private final Map<Long, Deque<Entry>> queuesBySegment = new LinkedHashMap<>();
     private final Deque<Runnable> finalActions = new ArrayDeque<>();
+
+    /** The segments that were assigned after the start, until their first event. */
+    private final Set<Long> newSegmentIds = new HashSet<>();
+
+    /** For those of them whose first event preceded the origin, the append time by which they trail the others. */
+    private final Map<Long, Double> lagMicrosBySegment = new HashMap<>();
+
     private boolean tickScheduled;
     private boolean started;
 
@@ -92,13 +102,23 @@ final class Pacer {
         }
         eventsBySegment.forEach((segmentId, events) -> {
             long timeMicros = getTimeMicros(events.element());
-            if (timeMicros < startTimeMicros && !(started && byEventTime)) {
+            boolean precedesOrigin = timeMicros < startTimeMicros && !(started && byEventTime);
+            if (newSegmentIds.remove(segmentId) && precedesOrigin) {
+                lagMicrosBySegment.put(segmentId, computeElapsedMicros(0) + (double) (startTimeMicros - timeMicros));
+            } else if (precedesOrigin && !lagMicrosBySegment.containsKey(segmentId)) {
                 startTimeMicros = timeMicros;
                 startNanos = started ? loop.getNanos() : startNanos;
             }
             queuesBySegment.computeIfAbsent(segmentId, id -> new ArrayDeque<>()).add(new Events(events, source));
         });
         scheduleTick();
+    }
+
+    /** After the start, paces a segment from its own first event if that precedes the origin, until it is discarded. */
+    void addAssignedSegment(long segmentId) {
+        if (started) {
+            newSegmentIds.add(segmentId);
+        }
     }
 
     /** Forgets the origin. */
@@ -112,7 +132,9 @@ final class Pacer {
             return !queuesBySegment.isEmpty() && !queuesBySegment.containsKey(segmentId);
         }
         return !queuesBySegment.isEmpty()
-                && isDue(appendTimeMicros, started ? computeElapsedMicros(URGENCY_LEAD_NANOS) : 0);
+                && isDue(
+                        appendTimeMicros,
+                        started ? computeElapsedMicros(URGENCY_LEAD_NANOS) - getLagMicros(segmentId) : 0);
     }
 
     /** Runs {@code task} after the events of a segment that have been added, which may be inside this call. */
@@ -148,6 +170,8 @@ final class Pacer {
 
     /** Drops the events and actions of a segment. */
     void discardSegment(long segmentId) {
+        newSegmentIds.remove(segmentId);
+        lagMicrosBySegment.remove(segmentId);
         Deque<Entry> queue = queuesBySegment.remove(segmentId);
         while (queue != null && !queue.isEmpty()) {
             if (queue.remove() instanceof Events entry) {
@@ -200,11 +224,15 @@ final class Pacer {
         return (loop.getNanos() + leadNanos - startNanos) / 1000.0 * speed;
     }
 
+    private double getLagMicros(long segmentId) {
+        return lagMicrosBySegment.getOrDefault(segmentId, 0.0);
+    }
+
     private void deliverDueEvents() {
         double elapsedMicros = computeElapsedMicros(0);
         for (long segmentId : List.copyOf(queuesBySegment.keySet())) {
             Deque<Entry> queue = queuesBySegment.get(segmentId);
-            if (queue != null && drainQueue(queue, elapsedMicros)) {
+            if (queue != null && drainQueue(queue, elapsedMicros - getLagMicros(segmentId))) {
                 queuesBySegment.remove(segmentId, queue);
             }
         }

@@ -89,6 +89,13 @@ public final class SegmentReader {
                 : new Pacer(cluster.getLoop(), speed, filter.getEventTimes() != null, origin, listener::onEvents);
     }
 
+    /** Keeps the older events of a newly assigned segment from delaying the others, until {@link #stopSegment}. */
+    public void paceAssignedSegment(long segmentId) {
+        if (pacer != null) {
+            pacer.addAssignedSegment(segmentId);
+        }
+    }
+
     /** Paces the next segments from their own oldest event. Call it while no segment is started. */
     public void restartPace() {
         if (pacer != null) {

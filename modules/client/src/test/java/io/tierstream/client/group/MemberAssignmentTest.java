@@ -11,6 +11,7 @@ import io.tierstream.client.ReaderOptions;
 import io.tierstream.client.fake.ClientFixture;
 import io.tierstream.client.fake.FakeCluster;
 import io.tierstream.client.fake.FakeSegment;
+import io.tierstream.client.fake.RecordingReader;
 import io.tierstream.protocol.message.GroupMessage.Assignment;
 import io.tierstream.protocol.message.GroupMessage.Grant;
 import io.tierstream.protocol.message.GroupMessage.Progress;
@@ -125,6 +126,25 @@ class MemberAssignmentTest implements MemberAssignment.Listener {
     }
 
     @Test
+    void pacesAnOlderSegmentFromItsAssignmentWithoutDelayingTheOthers() {
+        List<FakeSegment> successors = fixture.cluster.scaleSegments(List.of(segment), "m");
+        for (long timeSeconds : new long[] {0, 3, 100, 102}) {
+            fixture.cluster.appendTimeMicros = timeSeconds * 1_000_000;
+            fixture.cluster.storeEvent(timeSeconds < 100 ? "a" : "z", Long.toString(timeSeconds));
+        }
+        assignment = createAssignment(ReaderOptions.DEFAULT.withSpeed(1));
+
+        addGrant(successors.get(1));
+        assertThat(takeEventsAfterOneSecond()).containsExactly("z=100");
+        addGrant(successors.get(0));
+
+        assertThat(takeEventsAfterOneSecond()).containsExactly("a=0");
+        assertThat(takeEventsAfterOneSecond()).containsExactly("z=102");
+        assertThat(takeEventsAfterOneSecond()).isEmpty();
+        assertThat(takeEventsAfterOneSecond()).containsExactly("a=3");
+    }
+
+    @Test
     void encodesACutAsTextAndRefusesOtherText() {
         var cut = new GroupStart.Cut(1, List.of(new SegmentPosition(info, 7)));
         String text = cut.encodeText();
@@ -172,6 +192,18 @@ class MemberAssignmentTest implements MemberAssignment.Listener {
         var grant = new Grant(new SegmentPosition(info, offset), generation, null);
         assignment.applyAssignment(new Assignment(true, List.of(grant), List.of()));
         fixture.runForMillis(100);
+    }
+
+    private void addGrant(FakeSegment assigned) {
+        var grant = new Grant(new SegmentPosition(assigned.info, 0), 1, null);
+        assignment.applyAssignment(new Assignment(false, List.of(grant), List.of()));
+    }
+
+    private List<String> takeEventsAfterOneSecond() {
+        fixture.runForMillis(1000);
+        return assignment.takeEvents().stream()
+                .map(RecordingReader::formatEvent)
+                .toList();
     }
 
     private List<Long> takeOffsets() {
