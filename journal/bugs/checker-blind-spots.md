@@ -11,9 +11,11 @@
 - With `--secure`, nearly all clients had the administrator's token. Each now has one right on one stream.
 - Any `DATA_EXPIRED` was permitted on a stream that can expire. Now only a read may get it, and only with an unread event that can have expired.
   That event may have an unselected key or follow the end time.
+- Kafka's batches never expired, and its group never rebalanced between members. Two more producers have a delivery timeout of 1 s and one event
+  in flight. A second group has three members, and is checked for loss and order, but not for repetitions.
 - All faults healed before the final reads. The object store now stays slow during them.
 
-**Tests.** `HistoryCheckerTest` has a valid and a violating history for each new rule. The tokens and the slow object store are covered only by runs of the checker.
+**Tests.** `HistoryCheckerTest` has a valid and a violating history for each new rule. The tokens, the Kafka clients and the slow object store are covered only by runs of the checker.
 
 **Cost.** The final reads take about 20 s instead of 4 s.
 

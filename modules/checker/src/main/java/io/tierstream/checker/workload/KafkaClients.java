@@ -54,6 +54,30 @@ final class KafkaClients {
         }
     }
 
+    /**
+     * Runs an idempotent producer whose batches expire during most faults, after which it changes its epoch. It sends one event at
+     * a time, and continues with new keys after a failure, so that no key has a gap.
+     */
+    static void runExpiringProducer(ClientContext context) {
+        Map<String, Object> settings = createSettings(context);
+        settings.put("enable.idempotence", true);
+        settings.put("max.request.size", MAX_REQUEST_BYTES);
+        settings.put("request.timeout.ms", 500);
+        settings.put("delivery.timeout.ms", 1_000);
+        try (var producer = new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer())) {
+            while (context.isRunning()) {
+                var source = new EventSource(context.stream(), context.random(), 1, EventCodec.MetadataKind.FULL);
+                EventSource.SentEvent event;
+                do {
+                    RunClock.sleepMillis(10);
+                    event = source.createEvent(RunClock.getMicros());
+                    sendEvent(context, producer, event);
+                    producer.flush();
+                } while (context.isRunning() && event.key().getConfirmedCount() > event.index());
+            }
+        }
+    }
+
     private static void sendEvent(
             ClientContext context, KafkaProducer<byte[], byte[]> producer, EventSource.SentEvent event) {
         var record = new ProducerRecord<>(
@@ -78,18 +102,7 @@ final class KafkaClients {
     /** Runs the only member of a consumer group, so that no replaced member can return a committed record. */
     static void runGroupMember(ClientContext context, ReadHistory group) {
         Map<String, ReadHistory.IndexRange> uncommittedRanges = new HashMap<>();
-        Map<String, Object> settings = Map.of(
-                "group.id",
-                context.getStreamName(),
-                "auto.offset.reset",
-                "earliest",
-                "session.timeout.ms",
-                4_000,
-                "heartbeat.interval.ms",
-                1_000,
-                "max.poll.interval.ms",
-                20_000);
-        try (var consumer = createConsumer(context, settings)) {
+        try (var consumer = createConsumer(context, createGroupSettings(context))) {
             var hasLostPartitions = new AtomicBoolean();
             consumer.subscribe(List.of(context.getStreamName()), new ConsumerRebalanceListener() {
                 @Override
@@ -115,6 +128,38 @@ final class KafkaClients {
         } finally {
             group.recordUncommittedEvents(uncommittedRanges); // It leaves without committing its last polls.
         }
+    }
+
+    /**
+     * Runs one of several members, whose joins and departures rebalance the group. Its commits are not recorded, because a replaced
+     * member can still return a record that another has committed.
+     */
+    static void runRebalancingMember(ClientContext context, ReadHistory group) {
+        group.recordMemberFailure();
+        try (var consumer = createConsumer(context, createGroupSettings(context))) {
+            consumer.subscribe(List.of(context.getStreamName()));
+            long leaveMicros = context.chooseDeadlineMicros(Duration.ofSeconds(40));
+            while (context.isRunning() ? RunClock.getMicros() < leaveMicros : !group.hasReachedTail()) {
+                if (!pollRecords(context, consumer, group, Map.of()).isEmpty()
+                        && context.random().nextInt(20) == 0) {
+                    context.tryOperation(consumer::commitSync);
+                }
+            }
+        }
+    }
+
+    private static Map<String, Object> createGroupSettings(ClientContext context) {
+        return Map.of(
+                "group.id",
+                context.getStreamName() + "-" + context.name(),
+                "auto.offset.reset",
+                "earliest",
+                "session.timeout.ms",
+                4_000,
+                "heartbeat.interval.ms",
+                1_000,
+                "max.poll.interval.ms",
+                20_000);
     }
 
     /** Reads up to the latest offsets, from the earliest ones or from the latest ones of a second before. */

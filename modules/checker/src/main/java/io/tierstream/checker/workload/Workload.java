@@ -206,6 +206,9 @@ public final class Workload {
             load.startLoop(
                     "kafka-producer", Right.APPEND, stream, 0, context -> KafkaClients.runProducer(context, share));
         }
+        for (StreamHistory stream : List.of(ordered, partitioned)) {
+            load.startLoop("expiring-kafka-producer", Right.APPEND, stream, 1_000, KafkaClients::runExpiringProducer);
+        }
         for (StreamHistory stream : List.of(ordered, partitioned, sized)) {
             load.startLoop(
                     "kcat-producer", Right.APPEND, stream, 0, context -> KcatProducer.runProducer(context, share / 2));
@@ -269,6 +272,9 @@ public final class Workload {
         startGroup("orderly-group", ordered, 3, GroupMembers::runOrderlyMember);
         startGroup("failing-group", hashed, 3, GroupMembers::runFailingMember);
         startGroup("kafka-group", partitioned, 1, KafkaClients::runGroupMember);
+        startGroup("rebalancing-kafka-group", partitioned, 3, KafkaClients::runRebalancingMember);
+        history.recordSkippedCheck(
+                "repetitions of committed events in group=rebalancing-kafka-group, which a replaced member can return");
     }
 
     private void startGroup(
