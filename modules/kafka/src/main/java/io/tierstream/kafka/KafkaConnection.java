@@ -8,6 +8,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.IdleStateEvent;
@@ -74,6 +75,7 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
     private static final int MAX_PIPELINED_REQUESTS = 64;
     private static final long AUTHENTICATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final int IDLE_TIMEOUT_SECONDS = 600;
+    private static final long LINGER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private final KafkaLoop loop;
     private final Channel channel;
@@ -103,6 +105,18 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
      * another leader, and a lost connection does.
      */
     private boolean draining;
+
+    /** Whether the latest produce request expects a response, without which its client sends the records again. */
+    private boolean producerExpectsResponses;
+
+    private CloseState closeState = CloseState.OPEN;
+
+    /** In each state but {@code OPEN}, new requests are read and discarded. */
+    private enum CloseState {
+        OPEN,
+        ANSWERING_STARTED_REQUESTS,
+        AWAITING_PEER_CLOSE
+    }
 
     /** A started request. A response of null is not sent. */
     private record Exchange(
@@ -135,6 +149,10 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object frame) {
+        if (closeState != CloseState.OPEN) {
+            ((ByteBuf) frame).release();
+            return;
+        }
         if (frames.isEmpty()) {
             readNanos = loop.getEventLoop().getNanos();
         }
@@ -186,15 +204,20 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
         try {
             sendResponses();
             if (draining && exchanges.isEmpty()) {
-                closeChannel("a produce request has timed out, and the client may have a better leader");
+                closeAfterResponses("a produce request has timed out, and the client may have a better leader");
             }
             while (!frames.isEmpty() && canStart(frames.element())) {
                 ByteBuf frame = frames.remove();
                 try {
                     startRequest(frame);
+                } catch (RuntimeException exception) {
+                    closeAfterResponses(exception.toString());
                 } finally {
                     releaseFrame(frame);
                 }
+            }
+            if (closeState == CloseState.ANSWERING_STARTED_REQUESTS && exchanges.isEmpty()) {
+                shutDownOutput();
             }
             channel.config().setAutoRead(frames.isEmpty());
         } catch (RuntimeException exception) {
@@ -285,6 +308,7 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
 
     /** The records of {@code request} are views of {@code frame}. */
     private CompletableFuture<@Nullable ApiMessage> startProduce(ProduceRequestData request, ByteBuf frame) {
+        producerExpectsResponses = request.acks() != 0;
         var produce = createProduceRequests();
         ChangeGuard guard = createGuard();
         CompletableFuture<List<CompletableFuture<Layout>>> layouts = produce.admitRequest(request);
@@ -298,13 +322,15 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
                     ProduceRequests.checkProducer(request, guard);
                     return produce.appendRecords(request, results);
                 })
-                .whenComplete((_, error) -> {
+                .handle((response, error) -> {
                     releaseFrame(frame);
                     awaitingAdmission = false;
                     if (error != null) {
-                        closeChannel(String.valueOf(error.getMessage())); // A later request must not overtake this one.
+                        // A later request must not overtake this one.
+                        closeAfterResponses(String.valueOf(error.getMessage()));
                     }
                     queueAdvance();
+                    return error == null ? response : CompletableFuture.<@Nullable ApiMessage>completedFuture(null);
                 })
                 .thenCompose(Function.identity());
     }
@@ -373,13 +399,38 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
         return frame.writerIndex(Integer.BYTES + length);
     }
 
+    /** Starts no further request, and lets a producer receive the responses of those whose records may be stored. */
+    private void closeAfterResponses(String reason) {
+        if (!producerExpectsResponses) {
+            closeChannel(reason);
+        } else if (closeState == CloseState.OPEN) {
+            closeState = CloseState.ANSWERING_STARTED_REQUESTS;
+            discardRequests(reason);
+        }
+    }
+
+    /** A close with unread input would send a reset, at which the client can lose the responses that it has not read. */
+    private void shutDownOutput() {
+        closeState = CloseState.AWAITING_PEER_CLOSE;
+        if (channel instanceof DuplexChannel socket && socket.isActive()) {
+            socket.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> socket.shutdownOutput());
+            loop.getEventLoop().schedule(LINGER_TIMEOUT_NANOS, socket::close);
+        } else {
+            channel.close();
+        }
+    }
+
     private void closeChannel(String reason) {
+        discardRequests(reason);
+        channel.close();
+    }
+
+    private void discardRequests(String reason) {
         if (channel.isActive()) {
             LOGGER.warn("Closing the Kafka connection of {}: {}", channel.remoteAddress(), reason);
         }
         frames.forEach(this::releaseFrame);
         frames.clear();
-        channel.close();
     }
 
     /** Cuts the input into requests, and refuses an invalid length before it buffers the request. */

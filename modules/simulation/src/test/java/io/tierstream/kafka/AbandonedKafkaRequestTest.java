@@ -119,6 +119,29 @@ class AbandonedKafkaRequestTest {
         channel.finishAndReleaseAll();
     }
 
+    /** A producer without idempotence sends every unanswered record again. */
+    @Test
+    void answersTheStartedProduceRequestsBeforeItClosesForARefusedOne() {
+        assertThat(exchangeRequest(createProduce((short) -1, 0))).containsExactly(Errors.NONE);
+        ProduceRequestData startedRequest = createProduce((short) -1, 1);
+        EmbeddedChannel channel = sendRequest(startedRequest);
+        listeners.cluster.getNodes().forEach(node -> node.getProcess().pause());
+        listeners.world.runFor(Duration.ofMillis(50));
+        pauseListener();
+
+        writeRequest(channel, createProduce((short) -1, 2));
+        listeners.world.runFor(Duration.ofMillis(1_500));
+        writeRequest(channel, createProduce((short) -1, 3));
+        listeners.cluster.getNodes().forEach(node -> node.getProcess().resume());
+        listeners.world.runFor(Duration.ofSeconds(5));
+
+        assertThat(channel.outboundMessages()).hasSize(1);
+        assertThat(readErrors(channel, startedRequest)).containsExactly(Errors.NONE);
+        assertThat(channel.isOpen()).isFalse();
+        assertThat(listeners.readValues()).containsExactly(0, 1);
+        channel.finishAndReleaseAll();
+    }
+
     /** Kafka's admin client repeats a topic change after no other error. */
     @Test
     void refusesATopicChangeWithNotController() {
