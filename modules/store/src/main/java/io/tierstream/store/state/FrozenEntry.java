@@ -1,5 +1,8 @@
 package io.tierstream.store.state;
 
+import java.util.Iterator;
+import java.util.Comparator;
+import java.util.ArrayList;
 import io.tierstream.protocol.model.EventDigest;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.WriterEntry;
@@ -10,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A {@link WriterEntry} outside a slot, with the time of its last append on this process's monotonic clock. */
 record FrozenEntry(WriterSession session, KeyRange range, long lastSequence, long lastAppendMillis, int stamp) {
+    static final Comparator<FrozenEntry> START_ORDER = Comparator.comparing(entry -> entry.range.start());
+
     static FrozenEntry of(WriterEntry entry, long nowMillis) {
         return new FrozenEntry(
                 entry.session(), entry.range(), entry.lastSequence(), nowMillis - entry.idleMillis(), entry.stamp());
@@ -53,5 +58,25 @@ record FrozenEntry(WriterSession session, KeyRange range, long lastSequence, lon
             entries.removeIf(entry -> coverage.test(this, entry));
             entries.add(this);
         }
+    }
+
+    /** Returns those of {@code entries} that no other covers. It compares only entries whose ranges overlap. */
+    static List<FrozenEntry> selectUncovered(List<FrozenEntry> entries, BiPredicate<FrozenEntry, FrozenEntry> coverage) {
+        List<FrozenEntry> sortedEntries = new ArrayList<>(entries);
+        sortedEntries.sort(START_ORDER);
+        List<FrozenEntry> uncoveredEntries = new ArrayList<>(entries.size());
+        List<FrozenEntry> overlappingEntries = new ArrayList<>();
+        for (FrozenEntry entry : sortedEntries) {
+            for (Iterator<FrozenEntry> iterator = overlappingEntries.iterator(); iterator.hasNext(); ) {
+                FrozenEntry earlierEntry = iterator.next();
+                if (!earlierEntry.range.contains(entry.range.start())) {
+                    uncoveredEntries.add(earlierEntry);
+                    iterator.remove();
+                }
+            }
+            entry.addUncovered(overlappingEntries, coverage);
+        }
+        uncoveredEntries.addAll(overlappingEntries);
+        return uncoveredEntries;
     }
 }

@@ -1,5 +1,7 @@
 package io.tierstream.store.state;
 
+import java.util.Comparator;
+import java.util.Collections;
 import static io.tierstream.store.state.WriterSlots.ATTEMPT;
 import static io.tierstream.store.state.WriterSlots.EPOCH;
 import static io.tierstream.store.state.WriterSlots.FLAGS;
@@ -41,6 +43,7 @@ public final class SegmentWriter {
     private static final int DIGEST = 1 << 6;
 
     private final WriterRegistry registry;
+    private final FrozenEntryIndex entryIndex = new FrozenEntryIndex();
     private @Nullable WriterShard shard;
     private byte[] slots = new byte[0];
     private int slotIndex;
@@ -62,8 +65,7 @@ public final class SegmentWriter {
             if (hasFlag(FROZEN_ENTRIES)) {
                 absorbEntries(_ -> hasFlag(APPENDED));
             }
-            List<FrozenEntry> entries = new ArrayList<>();
-            listEntries().forEach(entry -> entry.addUncovered(entries, FrozenEntry::covers));
+            List<FrozenEntry> entries = FrozenEntry.selectUncovered(listEntries(), FrozenEntry::covers);
             EventDigest digest = getDigest();
             resetSession(candidate);
             inheritDigest(digest);
@@ -193,7 +195,7 @@ public final class SegmentWriter {
         boolean stored = sequence <= getOwnSequence() && scanner.isKeyInOwnRange(this);
         if (hasFlag(FROZEN_ENTRIES)) {
             WriterSession session = getSession();
-            for (FrozenEntry entry : getOverflow().frozenEntries()) {
+            for (FrozenEntry entry : entryIndex.findCandidates(getOverflow().frozenEntries(), scanner)) {
                 if (sequence <= entry.lastSequence() && entry.appliesTo(session) && scanner.isKeyIn(entry.range())) {
                     if (entry.session().epoch() < session.epoch()) {
                         return StoredBy.EARLIER_SESSION;
@@ -262,18 +264,24 @@ public final class SegmentWriter {
         }
     }
 
-    void addEntry(FrozenEntry entry) {
-        getShard().scheduleExpiry(entry.getExpiryMillis());
-        boolean latest = selectSession(entry.session());
-        if (latest && !hasFlag(INLINE_RANGE | LONG_RANGE)) {
-            setOwnRange(entry.range());
-            setOwnSequence(entry.lastSequence());
-            setLastAppendMillis(entry.lastAppendMillis());
-            recordStamp(entry.stamp());
-        } else {
-            List<FrozenEntry> entries = new ArrayList<>(getOverflow().frozenEntries());
-            entry.addUncovered(entries, FrozenEntry::coversInSession);
-            setFrozenEntries(entries);
+    /** Adds entries of this writer id, at least one. A call visits all of the writer's entries, so callers pass many at once. */
+    void addEntries(List<FrozenEntry> addedEntries) {
+        selectSession(Collections.max(addedEntries, Comparator.comparingLong(entry -> entry.session().epoch())).session());
+        List<FrozenEntry> entries = new ArrayList<>();
+        for (FrozenEntry entry : addedEntries) {
+            getShard().scheduleExpiry(entry.getExpiryMillis());
+            if (entry.session().epoch() == getEpoch() && !hasFlag(INLINE_RANGE | LONG_RANGE)) {
+                setOwnRange(entry.range());
+                setOwnSequence(entry.lastSequence());
+                setLastAppendMillis(entry.lastAppendMillis());
+                recordStamp(entry.stamp());
+            } else {
+                entries.add(entry);
+            }
+        }
+        if (!entries.isEmpty()) {
+            entries.addAll(0, getOverflow().frozenEntries());
+            setFrozenEntries(FrozenEntry.selectUncovered(entries, FrozenEntry::coversInSession));
         }
     }
 

@@ -1,5 +1,8 @@
 package io.tierstream.store.state;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Collection;
 import io.tierstream.protocol.model.WriterEntry;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -76,19 +79,17 @@ public final class WriterTable {
     }
 
     void addEntries(List<WriterEntry> entries, long nowNanos) {
-        entries.forEach(entry -> addEntry(getWriter(new WriterKey(entry.session())), entry, nowNanos));
+        for (List<WriterEntry> group : groupByWriterId(entries)) {
+            addWriterEntries(getWriter(new WriterKey(group.getFirst().session())), group, nowNanos);
+        }
     }
 
     /** Replaces all that is known of the writer ids of {@code entries}, in which those of one id are adjacent. */
     void replaceEntries(List<WriterEntry> entries, long nowNanos) {
-        String lastWriterId = "";
-        for (WriterEntry entry : entries) {
-            SegmentWriter writer = getWriter(new WriterKey(entry.session()));
-            if (!entry.session().writerId().equals(lastWriterId)) {
-                lastWriterId = entry.session().writerId();
-                writer.resetSession(entry.session());
-            }
-            addEntry(writer, entry, nowNanos);
+        for (List<WriterEntry> group : groupByWriterId(entries)) {
+            SegmentWriter writer = getWriter(new WriterKey(group.getFirst().session()));
+            writer.resetSession(group.getFirst().session());
+            addWriterEntries(writer, group, nowNanos);
         }
     }
 
@@ -128,10 +129,22 @@ public final class WriterTable {
         size = 0;
     }
 
-    private void addEntry(SegmentWriter writer, WriterEntry entry, long nowNanos) {
-        writer.addEntry(FrozenEntry.of(entry, toMillis(nowNanos)));
-        writer.inheritDigest(entry.digest());
-        registry.raiseMaxStamp(entry.stamp());
+    private void addWriterEntries(SegmentWriter writer, List<WriterEntry> entries, long nowNanos) {
+        List<FrozenEntry> frozenEntries = new ArrayList<>(entries.size());
+        entries.forEach(entry -> frozenEntries.add(FrozenEntry.of(entry, toMillis(nowNanos))));
+        writer.addEntries(frozenEntries);
+        for (WriterEntry entry : entries) {
+            writer.inheritDigest(entry.digest());
+            registry.raiseMaxStamp(entry.stamp());
+        }
+    }
+
+    private static Collection<List<WriterEntry>> groupByWriterId(List<WriterEntry> entries) {
+        Map<String, List<WriterEntry>> groups = new LinkedHashMap<>();
+        for (WriterEntry entry : entries) {
+            groups.computeIfAbsent(entry.session().writerId(), _ -> new ArrayList<>(1)).add(entry);
+        }
+        return groups.values();
     }
 
     private static long computeHash(WriterEntry entry) {

@@ -1,5 +1,8 @@
 package io.tierstream.store.state;
 
+import io.tierstream.protocol.event.EventRecord;
+import io.netty.buffer.Unpooled;
+import org.junit.jupiter.api.Timeout;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.protocol.model.Bytes;
@@ -46,6 +49,30 @@ class SegmentTest {
         copy.addWriterEntries(collectEntries(segment), 0);
 
         assertThat(copy.getWriterCount()).isEqualTo(600_000);
+    }
+
+    /** With a scan of the writer's entries for each added entry or resent event, this takes many minutes. */
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void inheritsAndSearchesTheEntriesOfOneWriterFromManyParents() {
+        var session = new WriterSession("gateway", 1, true);
+        List<WriterEntry> entries = IntStream.range(100_000, 300_000)
+                .mapToObj(index -> new WriterEntry(session, KeyRange.ofKey(Bytes.ofUtf8("k" + index)), index, 0))
+                .toList();
+
+        segment.addWriterEntries(entries.reversed(), 0);
+        segment.addWriterEntries(entries, 0);
+        SegmentWriter writer = segment.getWriter(new WriterKey(session));
+        writer.selectSession(new WriterSession("gateway", 2, true));
+
+        var scanner = new KeyScanner();
+        for (WriterEntry entry : entries) {
+            byte[] record = EventRecord.encode(entry.range().start().getArray(), new byte[0], 0, List.of());
+            scanner.loadKey(segment.getRouting(), Unpooled.wrappedBuffer(record), 0);
+            assertThat(writer.findStoringSession(entry.lastSequence(), scanner)).isEqualTo(SegmentWriter.StoredBy.EARLIER_SESSION);
+            assertThat(writer.findStoringSession(entry.lastSequence() + 1, scanner)).isEqualTo(SegmentWriter.StoredBy.NONE);
+        }
+        assertThat(collectEntries(segment)).isEqualTo(entries);
     }
 
     @Test
