@@ -7,6 +7,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.tierstream.client.StreamUpdate;
 import io.tierstream.client.admin.AdminOperations;
 import io.tierstream.client.cluster.ClusterClient;
+import io.tierstream.client.cluster.TimeBounds;
 import io.tierstream.client.group.GroupOperations;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.message.ControllerMessage.ListStreams;
@@ -40,6 +41,7 @@ final class AdminHandler implements RequestHandler {
     private final Parameters parameters;
     private final ClusterClient cluster;
     private final RequestBody body;
+    private final FileListMeter fileListMeter;
 
     AdminHandler(Exchange exchange, Route route, Parameters parameters) {
         this.exchange = exchange;
@@ -47,6 +49,7 @@ final class AdminHandler implements RequestHandler {
         this.parameters = parameters;
         this.cluster = exchange.getClients().getCluster();
         this.body = new RequestBody(exchange, route);
+        this.fileListMeter = new FileListMeter(exchange.getLoop().getFileListBudget());
     }
 
     void start() {
@@ -66,6 +69,7 @@ final class AdminHandler implements RequestHandler {
     @Override
     public void onClosed() {
         body.release();
+        fileListMeter.close();
     }
 
     private CompletableFuture<Map<String, Object>> executeRequest() {
@@ -112,13 +116,13 @@ final class AdminHandler implements RequestHandler {
                     case TimeArgument.Absolute(Instant time) -> describeSuccess(admin.truncateStream(name, time));
                     case TimeArgument.Relative(Duration age) -> describeSuccess(admin.truncateStream(name, age));
                 };
-            case LIST_FILES ->
-                admin.listChunkUrls(
-                                name,
-                                requireNonNullElse(parameters.findKey("key_prefix"), Bytes.EMPTY),
-                                parameters.findTime("from"),
-                                parameters.findTime("to"))
+            case LIST_FILES -> {
+                Bytes keyPrefix = requireNonNullElse(parameters.findKey("key_prefix"), Bytes.EMPTY);
+                TimeBounds times = TimeBounds.of(parameters.findTime("from"), parameters.findTime("to"));
+                yield admin.getLayout(name)
+                        .thenCompose(layout -> admin.listChunkUrls(layout, keyPrefix, times, fileListMeter::chargeUrls))
                         .thenApply(urls -> Map.of("files", urls));
+            }
             case LIST_SEGMENTS ->
                 LineageReport.fetchLineage(cluster, name, parameters.findTime("from"), parameters::getClusterTime);
             case LIST_GROUPS -> GroupListing.fetchGroups(cluster, groups, name, parameters.getFlag("lag"));

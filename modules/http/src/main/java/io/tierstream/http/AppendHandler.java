@@ -39,11 +39,18 @@ final class AppendHandler implements RequestHandler {
     /** An estimate of the memory that an unacknowledged event occupies besides its record. */
     private static final int EVENT_OVERHEAD_BYTES = 96;
 
+    /** Bounds what encoding adds to the bytes of the lines between two checks of the budget. */
+    private static final int MAX_BATCH_OVERHEAD_BYTES = 256 << 10;
+
     private final Exchange exchange;
     private final String streamName;
     private final @Nullable String writerId;
     private final LineParser parser;
     private final MemoryBudget budget;
+
+    /** Includes the {@code key} parameter, of which every record holds a copy. */
+    private final int lineOverheadBytes;
+
     private final LineSplitter splitter = new LineSplitter(Limits.MAX_EVENT_BYTES);
     private final Deque<Encoding> encodings = new ArrayDeque<>();
     private final AppendCallback callback = this::recordOutcome;
@@ -62,10 +69,16 @@ final class AppendHandler implements RequestHandler {
     private long pendingBytes;
     private long encodingBytes;
     private long chargedBytes;
+
+    /** Whether {@link #splitter} may hold complete lines. */
+    private boolean linesBuffered;
+
+    private boolean bodyEnded;
     private boolean inputEnded;
     private boolean advanceScheduled;
     private @Nullable IOException inputFailure;
     private @Nullable TierstreamException writerFailure;
+    private @Nullable TierstreamException budgetFailure;
 
     private record Encoding(CompletableFuture<RecordBatch> result, long byteCount) {}
 
@@ -85,6 +98,7 @@ final class AppendHandler implements RequestHandler {
         }
         this.parser = new LineParser(
                 key, keyField, sequenceField, parameters.findEventTimeField(), "key_field", "sequence_field");
+        this.lineOverheadBytes = EVENT_OVERHEAD_BYTES + (key == null ? 0 : key.getLength());
     }
 
     void start() {
@@ -116,18 +130,18 @@ final class AppendHandler implements RequestHandler {
 
     @Override
     public void onContent(ByteBuf content, boolean last) {
-        splitter.addBytes(content);
-        if (last) {
-            splitter.endInput();
-            inputEnded = true;
+        if (content.isReadable() && budgetFailure == null) {
+            budgetFailure = budget.findLimitFailure();
         }
-        try {
-            for (List<Line> lines = splitter.takeLines(); !lines.isEmpty(); lines = splitter.takeLines()) {
-                startEncoding(lines);
-            }
-        } catch (InvalidLineException exception) {
-            encodings.add(new Encoding(CompletableFuture.completedFuture(new RecordBatch(List.of(), exception)), 0));
+        if (budgetFailure != null) {
             inputEnded = true;
+        } else {
+            splitter.addBytes(content);
+            linesBuffered = true;
+            if (last) {
+                splitter.endInput();
+                bodyEnded = true;
+            }
         }
         advanceRequest();
     }
@@ -167,11 +181,28 @@ final class AppendHandler implements RequestHandler {
         }
     }
 
+    private void encodeNextLines() {
+        try {
+            int maxLineCount = Math.ceilDiv(MAX_BATCH_OVERHEAD_BYTES, lineOverheadBytes);
+            List<Line> lines = splitter.takeLines(maxLineCount);
+            if (lines.isEmpty()) {
+                linesBuffered = false;
+                inputEnded = bodyEnded;
+            } else {
+                budget.checkLimit();
+                startEncoding(lines);
+            }
+        } catch (InvalidLineException exception) {
+            encodings.add(new Encoding(CompletableFuture.completedFuture(new RecordBatch(List.of(), exception)), 0));
+            inputEnded = true;
+        }
+    }
+
     /** Validating JSON is several times slower than appending it, so workers share all but small inputs. */
     private void startEncoding(List<Line> lines) {
         long byteCount = 0;
         for (Line line : lines) {
-            byteCount += line.bytes().length + EVENT_OVERHEAD_BYTES;
+            byteCount += line.bytes().length + lineOverheadBytes;
         }
         CompletableFuture<RecordBatch> result;
         if (byteCount <= MAX_INLINE_BYTES) {
@@ -254,25 +285,39 @@ final class AppendHandler implements RequestHandler {
         chargedBytes = heldBytes;
     }
 
-    private void advanceRequest() {
-        sendEncodedBatches();
-        updateBudget();
+    /** Returns whether the request must wait for its writer, or for events that are being encoded or appended. */
+    private boolean isBlocked() {
         boolean idle = acknowledgedCount + failedCount == sentCount && (encodings.isEmpty() || writerFailure != null);
-        if (writer == null
+        return writer == null
                 || (!idle
                         && (inputEnded
                                 || writerFailure != null
                                 || pendingBytes + encodingBytes > MAX_PENDING_BYTES
-                                || budget.isAboveTarget()))) {
+                                || budget.isAboveTarget()));
+    }
+
+    private void advanceRequest() {
+        sendEncodedBatches();
+        updateBudget();
+        while (linesBuffered && !inputEnded && writerFailure == null && !isBlocked()) {
+            encodeNextLines();
+            sendEncodedBatches();
+            updateBudget();
+        }
+        if (isBlocked()) {
             exchange.pauseInput();
         } else if (writerFailure != null) {
             handleWriterFailure(writerFailure);
         } else if (inputFailure != null) {
             throw HttpErrors.createInvalid(
                     inputFailure.getMessage() + ". The lines before it are stored, and none after it.");
+        } else if (budgetFailure != null) {
+            throw budgetFailure;
         } else if (inputEnded) {
             exchange.sendJson(
-                    HttpResponseStatus.OK, JsonReports.describeAppend(acknowledgedCount, writer.getDuplicateCount()));
+                    HttpResponseStatus.OK,
+                    JsonReports.describeAppend(
+                            acknowledgedCount, requireNonNull(writer).getDuplicateCount()));
         } else {
             budget.checkLimit();
             exchange.resumeInput();

@@ -30,6 +30,7 @@ import io.tierstream.protocol.model.TokenInfo;
 import io.tierstream.protocol.netty.EdgeChangeGuard;
 import io.tierstream.protocol.rpc.ChangeGuard;
 import io.tierstream.protocol.security.EdgeSession;
+import io.tierstream.protocol.security.IdleConnectionLimiter;
 import io.tierstream.text.JsonText;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -55,6 +56,7 @@ final class Exchange {
     private final long readNanos;
     private final HttpResponse response = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
     private @Nullable EdgeSession session;
+    private IdleConnectionLimiter.@Nullable Scope retainedConnections;
     private @Nullable RequestHandler handler;
     private @Nullable ChannelFuture lastWrite;
     private boolean keepAlive;
@@ -97,7 +99,12 @@ final class Exchange {
     }
 
     TokenClients getClients() {
-        return loop.getClients(requireNonNull(session));
+        TokenClients clients = loop.getClients(requireNonNull(session));
+        if (retainedConnections == null && !finished) {
+            retainedConnections = clients.getConnections();
+            retainedConnections.addUser();
+        }
+        return clients;
     }
 
     /**
@@ -326,6 +333,9 @@ final class Exchange {
             if (handler != null) {
                 handler.onClosed();
                 handler = null; // The connection can outlive it, and its buffers are no longer counted.
+            }
+            if (retainedConnections != null) {
+                retainedConnections.removeUser();
             }
             connection.resumeInput();
         }

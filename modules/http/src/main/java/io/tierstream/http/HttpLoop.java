@@ -5,6 +5,7 @@ import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.PauseDetector;
 import io.tierstream.protocol.security.EdgeSession;
+import io.tierstream.protocol.security.IdleConnectionLimiter;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Executor;
@@ -20,8 +21,10 @@ final class HttpLoop {
     private final Executor workers;
     private final MemoryBudget inputBudget;
     private final MemoryBudget headBudget;
+    private final MemoryBudget fileListBudget;
     private final ReadAdmission readAdmission;
     private final PauseDetector pauses;
+    private final IdleConnectionLimiter idleConnections;
     private final Map<Long, TokenClients> clientsByToken = new HashMap<>();
     private @Nullable ClusterView view;
 
@@ -32,8 +35,10 @@ final class HttpLoop {
         long budgetBytes = Runtime.getRuntime().maxMemory() / 16 / config.loopCount();
         this.inputBudget = new MemoryBudget("request bodies", budgetBytes);
         this.headBudget = new MemoryBudget("request lines and headers", 0);
+        this.fileListBudget = new MemoryBudget("file lists", budgetBytes);
         this.readAdmission = new ReadAdmission(loop, workers, readMemory, budgetBytes);
         this.pauses = new PauseDetector(loop);
+        this.idleConnections = IdleConnectionLimiter.createForListener(loop, config.loopCount());
         loop.execute(this::sweepClients);
     }
 
@@ -57,6 +62,10 @@ final class HttpLoop {
         return headBudget;
     }
 
+    MemoryBudget getFileListBudget() {
+        return fileListBudget;
+    }
+
     ReadAdmission getReadAdmission() {
         return readAdmission;
     }
@@ -71,7 +80,8 @@ final class HttpLoop {
     /** Returns the clients that act with the rights of {@code session}. */
     TokenClients getClients(EdgeSession session) {
         return clientsByToken.computeIfAbsent(session.getTokenId(), _ -> {
-            var clients = new TokenClients(session, loop, config.self().address());
+            var clients = new TokenClients(
+                    session, idleConnections.createScope(), config.self().address());
             if (view != null) {
                 clients.getCluster().getViewTracker().offerView(view);
             }

@@ -3,6 +3,7 @@ package io.tierstream.http;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Limits;
 import io.tierstream.protocol.model.TierstreamException;
+import org.jspecify.annotations.Nullable;
 
 /** Counts the heap that the requests of one loop hold. They pause above the target, and are refused above twice that. */
 final class MemoryBudget {
@@ -19,16 +20,30 @@ final class MemoryBudget {
         usedBytes += byteCount;
     }
 
+    long getLimitBytes() {
+        return 2 * targetBytes;
+    }
+
     boolean isAboveTarget() {
         return usedBytes > targetBytes;
     }
 
     /** Throws {@code THROTTLED} above the limit. */
     void checkLimit() {
-        if (usedBytes > 2 * targetBytes) {
-            throw new TierstreamException(
-                    ErrorCode.THROTTLED,
-                    "%s take %d bytes on this thread; the limit is %d".formatted(purpose, usedBytes, 2 * targetBytes));
+        TierstreamException failure = findLimitFailure();
+        if (failure != null) {
+            throw failure;
         }
+    }
+
+    /** Returns {@code THROTTLED} above the limit, and otherwise null. */
+    @Nullable
+    TierstreamException findLimitFailure() {
+        if (usedBytes > getLimitBytes()) {
+            return new TierstreamException(
+                    ErrorCode.THROTTLED,
+                    "%s take %d bytes on this thread; the limit is %d".formatted(purpose, usedBytes, getLimitBytes()));
+        }
+        return null;
     }
 }

@@ -5,8 +5,8 @@ import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.writer.StreamWriter;
 import io.tierstream.client.writer.WriterFactory;
 import io.tierstream.protocol.model.Address;
-import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.security.EdgeSession;
+import io.tierstream.protocol.security.IdleConnectionLimiter;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -21,6 +21,7 @@ final class TokenClients {
             WriterOptions.DEFAULT.withDeliveryTimeout(Duration.ofMinutes(1));
 
     private final EdgeSession session;
+    private final IdleConnectionLimiter.Scope connections;
     private final ClusterClient cluster;
     private final WriterFactory writerFactory;
     private final Map<String, SharedWriter> sharedWriters = new HashMap<>();
@@ -55,10 +56,15 @@ final class TokenClients {
         }
     }
 
-    TokenClients(EdgeSession session, EventLoop loop, Address nodeAddress) {
+    TokenClients(EdgeSession session, IdleConnectionLimiter.Scope connections, Address nodeAddress) {
         this.session = session;
-        this.cluster = new ClusterClient(session.wrapLoop(loop), List.of(nodeAddress), TIMEOUT);
+        this.connections = connections;
+        this.cluster = new ClusterClient(session.wrapLoop(connections), List.of(nodeAddress), TIMEOUT);
         this.writerFactory = new WriterFactory(cluster, MAX_BATCH_DELAY);
+    }
+
+    IdleConnectionLimiter.Scope getConnections() {
+        return connections;
     }
 
     ClusterClient getCluster() {

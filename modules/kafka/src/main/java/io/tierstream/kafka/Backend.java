@@ -9,6 +9,7 @@ import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.model.Right;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.security.EdgeSession;
+import io.tierstream.protocol.security.IdleConnectionLimiter;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -31,6 +32,7 @@ final class Backend {
 
     private final KafkaLoop loop;
     private final EdgeSession session;
+    private final IdleConnectionLimiter.Scope connections;
     private final ClusterClient cluster;
     private final LayoutCache layouts;
     private final PartitionClient partitions;
@@ -45,13 +47,12 @@ final class Backend {
 
     private record PartitionKey(long streamId, int partition) {}
 
-    Backend(KafkaLoop loop, EdgeSession session) {
+    Backend(KafkaLoop loop, EdgeSession session, IdleConnectionLimiter.Scope connections) {
         this.loop = loop;
         this.session = session;
+        this.connections = connections;
         this.cluster = new ClusterClient(
-                session.wrapLoop(loop.getEventLoop()),
-                List.of(loop.getConfig().self().address()),
-                REQUEST_TIMEOUT);
+                session.wrapLoop(connections), List.of(loop.getConfig().self().address()), REQUEST_TIMEOUT);
         cluster.getViewTracker().offerView(loop.getBrokers().view());
         this.peerProbe = new PeerProbe(loop, cluster.getLoop());
         this.layouts = new LayoutCache(cluster);
@@ -70,6 +71,10 @@ final class Backend {
 
     boolean mayRead(String topic) {
         return session.getTokenInfo().allows(Right.READ, topic);
+    }
+
+    IdleConnectionLimiter.Scope getConnections() {
+        return connections;
     }
 
     ClusterClient getCluster() {

@@ -19,6 +19,7 @@ import io.tierstream.protocol.netty.EdgeChangeGuard;
 import io.tierstream.protocol.rpc.ChangeGuard;
 import io.tierstream.protocol.security.EdgeSecurity;
 import io.tierstream.protocol.security.EdgeSession;
+import io.tierstream.protocol.security.IdleConnectionLimiter;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -88,6 +89,7 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
     private final Runnable advanceTask = this::advanceRequests;
     private final AtomicBoolean advanceQueued = new AtomicBoolean();
     private @Nullable FetchSession fetchSession;
+    private IdleConnectionLimiter.@Nullable Scope retainedConnections;
     private ClientKind clientKind = ClientKind.OTHER;
     private long unauthenticatedBytes;
 
@@ -222,6 +224,20 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
             channel.config().setAutoRead(frames.isEmpty());
         } catch (RuntimeException exception) {
             closeChannel(exception.toString());
+        }
+        updateRetainedConnections();
+    }
+
+    /** The token's connections to other nodes are in use during a request, and between the fetches of a consumer. */
+    private void updateRetainedConnections() {
+        boolean inUse = !exchanges.isEmpty() || (fetchSession != null && channel.isActive());
+        EdgeSession session = sasl.getSession();
+        if (inUse && retainedConnections == null && session != null) {
+            retainedConnections = loop.getBackend(session).getConnections();
+            retainedConnections.addUser();
+        } else if (!inUse && retainedConnections != null) {
+            retainedConnections.removeUser();
+            retainedConnections = null;
         }
     }
 

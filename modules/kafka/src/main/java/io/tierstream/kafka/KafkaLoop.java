@@ -9,6 +9,7 @@ import io.tierstream.protocol.runtime.PauseDetector;
 import io.tierstream.protocol.runtime.Ramp;
 import io.tierstream.protocol.runtime.RateMeter;
 import io.tierstream.protocol.security.EdgeSession;
+import io.tierstream.protocol.security.IdleConnectionLimiter;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -37,6 +38,7 @@ final class KafkaLoop {
     private final ProduceMemory produceMemory;
     private final ListenerHeap heap;
     private final PauseDetector pauses;
+    private final IdleConnectionLimiter idleConnections;
     private final Map<Long, Backend> backendsByToken = new HashMap<>();
     private final Set<FetchSession> fetchSessions = new LinkedHashSet<>();
     private final ByteBuf scratchBuffer = Unpooled.buffer();
@@ -51,6 +53,7 @@ final class KafkaLoop {
         this.produceMemory = new ProduceMemory(loop, heap.produceBytes() / config.loopCount());
         this.heap = heap;
         this.pauses = new PauseDetector(loop);
+        this.idleConnections = IdleConnectionLimiter.createForListener(loop, config.loopCount());
         loop.execute(this::sweepBackends);
         loop.execute(this::dropStalledCursors);
     }
@@ -116,7 +119,8 @@ final class KafkaLoop {
 
     /** Returns the clients that act with the rights of {@code session}. */
     Backend getBackend(EdgeSession session) {
-        return backendsByToken.computeIfAbsent(session.getTokenId(), _ -> new Backend(this, session));
+        return backendsByToken.computeIfAbsent(
+                session.getTokenId(), _ -> new Backend(this, session, idleConnections.createScope()));
     }
 
     /** Over the node's limit, consumers other than {@code receiver} lose their read-ahead, least recently served first. */

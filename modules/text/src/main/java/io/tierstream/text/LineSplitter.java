@@ -59,8 +59,13 @@ public final class LineSplitter {
      * @throws InvalidLineException for a line over the limit, once all the lines before it have been returned
      */
     public List<Line> takeLines() throws InvalidLineException {
+        return takeLines(Integer.MAX_VALUE);
+    }
+
+    /** Like {@link #takeLines()}, but returns at most {@code maxLineCount} lines. */
+    public List<Line> takeLines(int maxLineCount) throws InvalidLineException {
         List<Line> lines = new ArrayList<>();
-        while (true) {
+        while (lines.size() < maxLineCount) {
             int newlineIndex = buffer.indexOf(buffer.readerIndex() + scannedBytes, buffer.writerIndex(), (byte) '\n');
             int endIndex = newlineIndex >= 0 ? newlineIndex : buffer.writerIndex();
             int contentStart = skipByteOrderMark(endIndex);
@@ -81,9 +86,10 @@ public final class LineSplitter {
                 lineNumber++;
             } else {
                 scannedBytes = buffer.readableBytes();
-                return lines;
+                break;
             }
         }
+        return lines;
     }
 
     /** Returns the index of the content of the line that ends at {@code endIndex}. */

@@ -58,6 +58,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The non-blocking form of {@link Admin}, which documents the operations. Confined to its cluster client's loop. */
@@ -231,6 +232,12 @@ public final class AdminOperations {
     }
 
     public CompletableFuture<List<String>> listChunkUrls(Layout layout, Bytes keyPrefix, TimeBounds times) {
+        return listChunkUrls(layout, keyPrefix, times, page -> {});
+    }
+
+    /** Passes each page of URLs to {@code pageListener} before retaining it. An exception from the listener fails the listing. */
+    public CompletableFuture<List<String>> listChunkUrls(
+            Layout layout, Bytes keyPrefix, TimeBounds times, Consumer<List<String>> pageListener) {
         KeyRange range = layout.stream().config().routing().getPrefixRange(keyPrefix);
         var request = new ListChunks(
                 layout.stream().streamId(),
@@ -239,7 +246,7 @@ public final class AdminOperations {
                 times.toMicros(),
                 ChunkCursor.START);
         return Futures.collectResults(layout.containerIds().stream()
-                        .map(containerId -> new ChunkListing(cluster, containerId, request).collectUrls())
+                        .map(containerId -> new ChunkListing(cluster, containerId, request, pageListener).collectUrls())
                         .toList())
                 .thenApply(results -> results.stream()
                         .flatMap(Set::stream)

@@ -1,12 +1,12 @@
 package io.tierstream.store.state;
 
-import java.util.Iterator;
-import java.util.Comparator;
-import java.util.ArrayList;
 import io.tierstream.protocol.model.EventDigest;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.WriterEntry;
 import io.tierstream.protocol.model.WriterSession;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
@@ -61,7 +61,8 @@ record FrozenEntry(WriterSession session, KeyRange range, long lastSequence, lon
     }
 
     /** Returns those of {@code entries} that no other covers. It compares only entries whose ranges overlap. */
-    static List<FrozenEntry> selectUncovered(List<FrozenEntry> entries, BiPredicate<FrozenEntry, FrozenEntry> coverage) {
+    static List<FrozenEntry> selectUncovered(
+            List<FrozenEntry> entries, BiPredicate<FrozenEntry, FrozenEntry> coverage) {
         List<FrozenEntry> sortedEntries = new ArrayList<>(entries);
         sortedEntries.sort(START_ORDER);
         List<FrozenEntry> uncoveredEntries = new ArrayList<>(entries.size());

@@ -1,7 +1,5 @@
 package io.tierstream.store.state;
 
-import java.util.Comparator;
-import java.util.Collections;
 import static io.tierstream.store.state.WriterSlots.ATTEMPT;
 import static io.tierstream.store.state.WriterSlots.EPOCH;
 import static io.tierstream.store.state.WriterSlots.FLAGS;
@@ -17,6 +15,8 @@ import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.WriterSession;
 import io.tierstream.store.state.WriterShard.Overflow;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -266,7 +266,10 @@ public final class SegmentWriter {
 
     /** Adds entries of this writer id, at least one. A call visits all of the writer's entries, so callers pass many at once. */
     void addEntries(List<FrozenEntry> addedEntries) {
-        selectSession(Collections.max(addedEntries, Comparator.comparingLong(entry -> entry.session().epoch())).session());
+        selectSession(Collections.max(
+                        addedEntries,
+                        Comparator.comparingLong(entry -> entry.session().epoch()))
+                .session());
         List<FrozenEntry> entries = new ArrayList<>();
         for (FrozenEntry entry : addedEntries) {
             getShard().scheduleExpiry(entry.getExpiryMillis());

@@ -1,12 +1,12 @@
 package io.tierstream.store.state;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.Collection;
 import io.tierstream.protocol.model.WriterEntry;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -142,7 +142,8 @@ public final class WriterTable {
     private static Collection<List<WriterEntry>> groupByWriterId(List<WriterEntry> entries) {
         Map<String, List<WriterEntry>> groups = new LinkedHashMap<>();
         for (WriterEntry entry : entries) {
-            groups.computeIfAbsent(entry.session().writerId(), _ -> new ArrayList<>(1)).add(entry);
+            groups.computeIfAbsent(entry.session().writerId(), _ -> new ArrayList<>(1))
+                    .add(entry);
         }
         return groups.values();
     }

@@ -1,10 +1,9 @@
 package io.tierstream.store.state;
 
-import io.tierstream.protocol.event.EventRecord;
-import io.netty.buffer.Unpooled;
-import org.junit.jupiter.api.Timeout;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.Unpooled;
+import io.tierstream.protocol.event.EventRecord;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.Limits;
@@ -20,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class SegmentTest {
     private final WriterRegistry registry = new WriterRegistry();
@@ -69,8 +69,10 @@ class SegmentTest {
         for (WriterEntry entry : entries) {
             byte[] record = EventRecord.encode(entry.range().start().getArray(), new byte[0], 0, List.of());
             scanner.loadKey(segment.getRouting(), Unpooled.wrappedBuffer(record), 0);
-            assertThat(writer.findStoringSession(entry.lastSequence(), scanner)).isEqualTo(SegmentWriter.StoredBy.EARLIER_SESSION);
-            assertThat(writer.findStoringSession(entry.lastSequence() + 1, scanner)).isEqualTo(SegmentWriter.StoredBy.NONE);
+            assertThat(writer.findStoringSession(entry.lastSequence(), scanner))
+                    .isEqualTo(SegmentWriter.StoredBy.EARLIER_SESSION);
+            assertThat(writer.findStoringSession(entry.lastSequence() + 1, scanner))
+                    .isEqualTo(SegmentWriter.StoredBy.NONE);
         }
         assertThat(collectEntries(segment)).isEqualTo(entries);
     }
