@@ -37,6 +37,7 @@ final class GrowthAdmission {
 
     private final MetadataState state;
     private final Proposer proposer;
+    private final SplitAdmission splits;
     private final Map<Integer, CheckpointSpace> spacesByContainer = new HashMap<>();
 
     /** The growth of the commands that are proposed but not applied. */
@@ -44,7 +45,8 @@ final class GrowthAdmission {
 
     private long pendingCheckpointBytes;
 
-    GrowthAdmission(MetadataState state, Proposer proposer) {
+    GrowthAdmission(MetadataState state, Proposer proposer, SplitAdmission splits) {
+        this.splits = splits;
         this.state = state;
         this.proposer = proposer;
     }
@@ -68,6 +70,10 @@ final class GrowthAdmission {
 
     /** Submits {@code command}, which is or contains {@code epoch}. */
     void submitEpoch(StartEpoch epoch, Command command, Consumer<Message> callback) {
+        splits.admitEpoch(epoch, resultCallback -> submitWithinLimits(epoch, command, resultCallback), callback);
+    }
+
+    private void submitWithinLimits(StartEpoch epoch, Command command, Consumer<Message> callback) {
         long streamId = epoch.streamId();
         StreamState stream = state.getStreams().findStream(streamId);
         if (stream == null) {

@@ -125,7 +125,7 @@ final class Leader {
         this.voters = new VoterManager(state.getCluster(), detector, proposer, log);
         this.stops = new StopPermits(state.getCluster(), detector, voters);
         var placement = new Placement(state);
-        this.admission = new GrowthAdmission(state, proposer);
+        this.admission = new GrowthAdmission(state, proposer, new SplitAdmission(state.getStreams(), containers));
         this.streamRequests = new StreamRequests(state.getStreams(), state.getRequests(), placement, admission);
         this.clock = new ClusterClock(loop, config, state, proposer);
         this.retention = new RetentionManager(loop, state, clock, containers, proposer);

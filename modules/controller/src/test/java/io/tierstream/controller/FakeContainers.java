@@ -8,6 +8,7 @@ import io.tierstream.protocol.message.Message.Success;
 import io.tierstream.protocol.message.RetentionMessage.ExpireStream;
 import io.tierstream.protocol.message.RetentionMessage.GetRetentionReport;
 import io.tierstream.protocol.message.RetentionMessage.RetentionReport;
+import io.tierstream.protocol.message.SegmentMessage;
 import io.tierstream.protocol.message.SegmentMessage.ActivateSegment;
 import io.tierstream.protocol.message.SegmentMessage.CreateSegments;
 import io.tierstream.protocol.message.SegmentMessage.GetLoad;
@@ -122,6 +123,9 @@ final class FakeContainers {
         }
         switch (request) {
             case CreateSegments create -> createSegments(containerId, create);
+            case SegmentMessage.EstimateSplit _ -> {
+                return new SegmentMessage.SplitEstimate(0, 0);
+            }
             case SealSegment seal -> {
                 return sealSegment(getSegment(containerId, seal.segmentId()), seal.successors());
             }

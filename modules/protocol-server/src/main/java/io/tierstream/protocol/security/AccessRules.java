@@ -60,6 +60,8 @@ public final class AccessRules {
             SegmentMessage.SealSegment.class,
             SegmentMessage.SegmentSealed.class,
             SegmentMessage.GetHandoffPage.class,
+            SegmentMessage.EstimateSplit.class,
+            SegmentMessage.SplitEstimate.class,
             SegmentMessage.InheritWriterEntries.class,
             SegmentMessage.ActivateSegment.class,
             SegmentMessage.ReleaseHandoff.class,

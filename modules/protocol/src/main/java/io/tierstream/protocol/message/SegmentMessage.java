@@ -48,6 +48,14 @@ public sealed interface SegmentMessage extends Message {
     @TypeId(88)
     record GetHandoffPage(long segmentId, long firstHash) implements SegmentMessage {}
 
+    /** Asks what a split of a segment at ascending {@code boundaries} adds to the writer state. The result is {@link SplitEstimate}. */
+    @TypeId(640)
+    record EstimateSplit(long segmentId, List<Bytes> boundaries) implements SegmentMessage {}
+
+    /** The heap of the writer entries that a split would copy, and how much the answering node may still add. */
+    @TypeId(641)
+    record SplitEstimate(long growthBytes, long availableBytes) implements SegmentMessage {}
+
     /**
      * Gives a pending segment the writer entries that do not fit in its {@link ActivateSegment}; has no effect on any other.
      * The result is {@code Success}.

@@ -524,4 +524,9 @@ public final class AppendService {
         loadMeter.recordEvents(events);
         batchingLevel.recordEvents(events.eventCount(), nowNanos);
     }
+
+    /** Returns how much writer state a split may add to this node. */
+    public long getInheritableBytes() {
+        return admission.getInheritableBytes();
+    }
 }

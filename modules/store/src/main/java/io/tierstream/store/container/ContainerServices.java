@@ -301,7 +301,11 @@ final class ContainerServices {
     /** Returns whether a request adds nothing to the log, and is therefore served even when the journal is full. */
     private boolean isReadOnly(Message body) {
         return switch (body) {
-            case GetSegmentTails _, GetStreamTotals _, GetUntieredSealedSegments _, GetJournalSegments _ -> true;
+            case GetSegmentTails _,
+                    GetStreamTotals _,
+                    GetUntieredSealedSegments _,
+                    GetJournalSegments _,
+                    SegmentMessage.EstimateSplit _ -> true;
             case GetTailsAfterTime request ->
                 request.timeMicros() <= context.state().getMinAppendTimeMicros();
             default -> false;
@@ -331,6 +335,8 @@ final class ContainerServices {
             case ReleaseHandoff request -> runStep(() -> lifecycle.releaseHandoff(request.segmentId()));
             case UpdateStream request -> runStep(() -> lifecycle.updateStream(request.stream()));
             case SealSegment request -> lifecycle.sealSegment(request.segmentId(), request.successors());
+            case SegmentMessage.EstimateSplit request ->
+                lifecycle.estimateSplit(request.segmentId(), request.boundaries());
             case GetHandoffPage request -> lifecycle.getHandoffPage(request.segmentId(), request.firstHash());
             case InheritWriterEntries request ->
                 runStep(() -> lifecycle.inheritWriterEntries(request.segmentId(), request.writerEntries()));

@@ -3,6 +3,7 @@ package io.tierstream.store.container;
 import io.tierstream.protocol.message.RestoreMessage.RecreateSegments;
 import io.tierstream.protocol.message.SegmentMessage;
 import io.tierstream.protocol.message.SegmentMessage.CreateSegments;
+import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Generations;
 import io.tierstream.protocol.model.Handoff;
@@ -19,6 +20,7 @@ import io.tierstream.store.log.ContainerContext;
 import io.tierstream.store.read.ReadService;
 import io.tierstream.store.state.RetentionRecord;
 import io.tierstream.store.state.Segment;
+import io.tierstream.store.state.SplitEstimator;
 import io.tierstream.store.state.StoreRecord;
 import io.tierstream.store.state.StoreRecord.HandoffReleased;
 import io.tierstream.store.state.StoreRecord.SegmentActivated;
@@ -176,6 +178,17 @@ final class SegmentLifecycle {
                         last ? segment.createSuccessorState() : null,
                         segment.getExpiryHorizon()),
                 last ? null : page.endHash());
+    }
+
+    SegmentMessage.SplitEstimate estimateSplit(long segmentId, List<Bytes> boundaries) {
+        Segment segment = context.state().findSegment(segmentId);
+        if (segment == null) {
+            throw createNotReadyException(segmentId);
+        }
+        return new SegmentMessage.SplitEstimate(
+                SplitEstimator.estimateGrowthBytes(
+                        segment, boundaries, context.loop().getNanos()),
+                appendService.getInheritableBytes());
     }
 
     void releaseHandoff(long segmentId) {

@@ -1,0 +1,66 @@
+package io.tierstream.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tierstream.client.WriterOptions;
+import io.tierstream.client.writer.StreamWriter;
+import io.tierstream.client.writer.WriterFactory;
+import io.tierstream.protocol.event.EventRecord;
+import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.StreamConfig;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class WideSplitTest {
+    private static final List<Bytes> BOUNDARIES = IntStream.range(1000, 3000)
+            .mapToObj(index -> Bytes.ofUtf8("k" + index))
+            .toList();
+
+    private final ScriptedCluster cluster = new ScriptedCluster(1, 3, StreamConfig.DEFAULT, List.of());
+
+    @Test
+    void refusesASplitThatCopiesTooManyWriterEntries() {
+        appendWithManyWriters("a", "z");
+
+        assertThatThrownBy(() -> splitStream(BOUNDARIES)).hasMessageContaining("writerStateBytes");
+
+        assertThat(splitStream(BOUNDARIES.subList(0, 100))).isEqualTo(101);
+    }
+
+    @Test
+    void admitsTheSameSplitOutsideTheRangesOfTheWriters() {
+        appendWithManyWriters("a", "b");
+
+        assertThat(splitStream(BOUNDARIES)).isEqualTo(2001);
+    }
+
+    /** Returns the new number of segments. */
+    private int splitStream(List<Bytes> boundaries) {
+        return cluster.awaitResult(cluster.admin.scaleStream(ScriptedCluster.STREAM_NAME, boundaries, List.of()))
+                .segments()
+                .size();
+    }
+
+    private void appendWithManyWriters(String... keys) {
+        var factory = new WriterFactory(cluster.writerClient, Duration.ZERO);
+        for (int index = 0; index < 200; index++) {
+            StreamWriter writer = cluster.awaitResult(factory.openWriter(
+                    ScriptedCluster.STREAM_NAME, WriterOptions.DEFAULT.withWriterId("gateway-" + index)));
+            for (int sequence = 0; sequence < keys.length; sequence++) {
+                writer.append(
+                        sequence,
+                        EventRecord.encode(
+                                Bytes.ofUtf8(keys[sequence]).getArray(),
+                                new byte[1],
+                                EventRecord.NO_EVENT_TIME,
+                                List.of()),
+                        (_, _) -> {},
+                        0);
+            }
+            cluster.awaitResult(writer.flush());
+        }
+    }
+}
