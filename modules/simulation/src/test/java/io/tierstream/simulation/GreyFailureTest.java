@@ -1,5 +1,7 @@
 package io.tierstream.simulation;
 
+import io.tierstream.testkit.ExpectedFailure;
+import org.junit.jupiter.api.Timeout;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -133,6 +135,22 @@ class GreyFailureTest {
                 .containsExactly(tuple(ProblemCode.CONTROLLER_DISK_STALLED, victim.getNodeId()));
         load.cluster.getConsensus().setDiskStalled(victim.getNodeId(), false);
         assertRecovery(load, victim, Duration.ofSeconds(2));
+    }
+
+    @Test
+    @Timeout(900)
+    @ExpectedFailure(bug = "slow-link-stall-exceeds-bound", message = "the longest stall of seed=")
+    void slowLinkOfTheLeaderNeverStallsAKeyBeyondTheBound() {
+        for (long seed = 1; seed <= 400; seed++) {
+            var load = new LoadedCluster(seed, 3, BYTES_PER_SECOND);
+            load.world.getNetwork().limitBandwidth(load.chooseVoter(true).getAddress(), 100_000);
+            for (int second = 0; second < 90; second++) {
+                load.runLoad(Duration.ofSeconds(1));
+                load.fetchStatus();
+            }
+
+            assertThat(load.getMaxLatency()).as("the longest stall of seed=%d", seed).isLessThan(MAX_STALL);
+        }
     }
 
     @ParameterizedTest

@@ -1,5 +1,6 @@
 package io.tierstream.client.admin;
 
+import io.tierstream.protocol.message.ControllerMessage.GetCurrentLayout;
 import io.tierstream.client.Admin;
 import io.tierstream.client.RestoreResult;
 import io.tierstream.client.StreamDescription;
@@ -207,7 +208,7 @@ public final class AdminOperations {
     }
 
     public CompletableFuture<Void> flushStream(String name) {
-        return getLayout(name)
+        return fetchLayoutWithoutSegments(name)
                 .thenCompose(layout -> Futures.collectResults(layout.containerIds().stream()
                         .map(containerId ->
                                 flushContainer(containerId, layout.stream().streamId()))
@@ -310,11 +311,14 @@ public final class AdminOperations {
     }
 
     private CompletableFuture<Layout> getLayoutForChange(String name) {
-        return getLayout(name).thenApply(layout -> {
+        return fetchLayoutWithoutSegments(name).thenApply(layout -> {
             guard.checkLookup();
             return layout;
         });
     }
+
+/** Also succeeds for a stream from before the limit on layouts, whose segments exceed a frame. */
+private CompletableFuture<Layout> fetchLayoutWithoutSegments(String name) { return cluster.callController(new GetCurrentLayout(name, false, true), Layout.class); }
 
     private CompletableFuture<Void> sendCommand(Message request) {
         return cluster.callController(request, Success.class).thenRun(() -> {});

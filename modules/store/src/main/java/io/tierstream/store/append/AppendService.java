@@ -1,5 +1,6 @@
 package io.tierstream.store.append;
 
+import io.tierstream.protocol.codec.Checksums;
 import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.event.AppendBatch;
 import io.tierstream.protocol.event.EventRecord;
@@ -336,7 +337,7 @@ public final class AppendService {
         }
         chargeBatch(connection, segment, endIndex - index);
         if (writer.needsDigest()) {
-            writer.setDigest(EventDigest.computeDigest(firstSequence, batches, recordsIndex));
+            writer.setDigest(computeDigest(firstSequence, batches, recordsIndex));
         }
         long lastSequence = AppendBatch.getSequence(batches, index, eventCount - 1);
         appendEvents(
@@ -418,6 +419,17 @@ public final class AppendService {
         return null;
     }
 
+    /** The record at {@code recordIndex} must have a plain value. */
+    private static EventDigest computeDigest(long sequence, ByteBuf buffer, int recordIndex) {
+        int keyChecksum = Checksums.computeChecksum(
+                buffer, EventRecord.getKeyIndex(recordIndex), EventRecord.getKeyLength(buffer, recordIndex));
+        int valueChecksum = Checksums.computeChecksum(
+                buffer,
+                EventRecord.getValueIndex(buffer, recordIndex),
+                EventRecord.getValueLength(buffer, recordIndex));
+        return new EventDigest(sequence, 31 * keyChecksum + valueChecksum);
+    }
+
     /** Returns whether a batch has the sequence of {@code digest} for another event. */
     private static boolean contradictsDigest(EventDigest digest, ByteBuf batches, int index) {
         int recordIndex = AppendBatch.getRecordsIndex(batches, index);
@@ -425,7 +437,7 @@ public final class AppendService {
             long sequence = AppendBatch.getSequence(batches, index, eventIndex);
             if (sequence >= digest.sequence()) {
                 return sequence == digest.sequence()
-                        && !digest.equals(EventDigest.computeDigest(sequence, batches, recordIndex));
+                        && !digest.equals(computeDigest(sequence, batches, recordIndex));
             }
             recordIndex += EventRecord.getLength(batches, recordIndex);
         }
