@@ -1,7 +1,5 @@
 package io.tierstream.simulation;
 
-import io.tierstream.testkit.ExpectedFailure;
-import org.junit.jupiter.api.Timeout;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -10,6 +8,7 @@ import io.tierstream.protocol.model.ClusterView.Ownership;
 import io.tierstream.protocol.model.Problem;
 import io.tierstream.protocol.model.ProblemCode;
 import io.tierstream.simulation.cluster.SimulatedNode;
+import io.tierstream.testkit.ExpectedFailure;
 import io.tierstream.testkit.Latency;
 import java.time.Duration;
 import java.util.HashSet;
@@ -17,6 +16,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -149,7 +149,9 @@ class GreyFailureTest {
                 load.fetchStatus();
             }
 
-            assertThat(load.getMaxLatency()).as("the longest stall of seed=%d", seed).isLessThan(MAX_STALL);
+            assertThat(load.getMaxLatency())
+                    .as("the longest stall of seed=%d", seed)
+                    .isLessThan(MAX_STALL);
         }
     }
 

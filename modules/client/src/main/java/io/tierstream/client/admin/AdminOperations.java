@@ -1,6 +1,5 @@
 package io.tierstream.client.admin;
 
-import io.tierstream.protocol.message.ControllerMessage.GetCurrentLayout;
 import io.tierstream.client.Admin;
 import io.tierstream.client.RestoreResult;
 import io.tierstream.client.StreamDescription;
@@ -19,6 +18,7 @@ import io.tierstream.protocol.message.ControllerMessage.ConfigureStream;
 import io.tierstream.protocol.message.ControllerMessage.CreateStream;
 import io.tierstream.protocol.message.ControllerMessage.DeclareNodeLost;
 import io.tierstream.protocol.message.ControllerMessage.GetClusterStatus;
+import io.tierstream.protocol.message.ControllerMessage.GetCurrentLayout;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.message.ControllerMessage.ListStreams;
 import io.tierstream.protocol.message.ControllerMessage.RemoveNode;
@@ -317,8 +317,10 @@ public final class AdminOperations {
         });
     }
 
-/** Also succeeds for a stream from before the limit on layouts, whose segments exceed a frame. */
-private CompletableFuture<Layout> fetchLayoutWithoutSegments(String name) { return cluster.callController(new GetCurrentLayout(name, false, true), Layout.class); }
+    /** Also succeeds for a stream from before the limit on layouts, whose segments exceed a frame. */
+    private CompletableFuture<Layout> fetchLayoutWithoutSegments(String name) {
+        return cluster.callController(new GetCurrentLayout(name, false, true), Layout.class);
+    }
 
     private CompletableFuture<Void> sendCommand(Message request) {
         return cluster.callController(request, Success.class).thenRun(() -> {});

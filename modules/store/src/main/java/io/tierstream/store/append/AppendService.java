@@ -1,7 +1,7 @@
 package io.tierstream.store.append;
 
-import io.tierstream.protocol.codec.Checksums;
 import io.netty.buffer.ByteBuf;
+import io.tierstream.protocol.codec.Checksums;
 import io.tierstream.protocol.event.AppendBatch;
 import io.tierstream.protocol.event.EventRecord;
 import io.tierstream.protocol.message.Message.Failure;
@@ -436,8 +436,7 @@ public final class AppendService {
         for (int eventIndex = 0; eventIndex < AppendBatch.getEventCount(batches, index); eventIndex++) {
             long sequence = AppendBatch.getSequence(batches, index, eventIndex);
             if (sequence >= digest.sequence()) {
-                return sequence == digest.sequence()
-                        && !digest.equals(computeDigest(sequence, batches, recordIndex));
+                return sequence == digest.sequence() && !digest.equals(computeDigest(sequence, batches, recordIndex));
             }
             recordIndex += EventRecord.getLength(batches, recordIndex);
         }
