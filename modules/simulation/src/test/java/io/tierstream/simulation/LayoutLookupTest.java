@@ -11,18 +11,22 @@ import org.junit.jupiter.api.Test;
 
 /** A stream whose layout exceeds a frame must remain deletable. */
 class LayoutLookupTest {
-@Test
-void flushesAndDeletesAStreamWithoutFetchingItsSegments() {
-var script = new ScriptedCluster(1, 3, StreamConfig.DEFAULT, List.of());
-List<Layout> layouts = new ArrayList<>();
-script.world.getNetwork().addObserver((_, destination, _, message) -> {
-if (destination.equals(ScriptedCluster.ADMIN_ADDRESS) && message instanceof Response(_, Layout layout)) { layouts.add(layout); }
-});
+    @Test
+    void flushesAndDeletesAStreamWithoutFetchingItsSegments() {
+        var script = new ScriptedCluster(1, 3, StreamConfig.DEFAULT, List.of());
+        List<Layout> layouts = new ArrayList<>();
+        script.world.getNetwork().addObserver((_, destination, _, message) -> {
+            if (destination.equals(ScriptedCluster.ADMIN_ADDRESS)
+                    && message instanceof Response response
+                    && response.body() instanceof Layout layout) {
+                layouts.add(layout);
+            }
+        });
 
-script.awaitResult(script.admin.flushStream(ScriptedCluster.STREAM_NAME));
-script.awaitResult(script.admin.deleteStream(ScriptedCluster.STREAM_NAME));
+        script.awaitResult(script.admin.flushStream(ScriptedCluster.STREAM_NAME));
+        script.awaitResult(script.admin.deleteStream(ScriptedCluster.STREAM_NAME));
 
-assertThat(layouts).isNotEmpty().allMatch(layout -> layout.segments().isEmpty());
-assertThat(script.awaitResult(script.admin.listStreams())).isEmpty();
-}
+        assertThat(layouts).isNotEmpty().allMatch(layout -> layout.segments().isEmpty());
+        assertThat(script.awaitResult(script.admin.listStreams())).isEmpty();
+    }
 }
