@@ -45,4 +45,19 @@ class LaggingReadersTest extends StoreFixture {
         assertThat(journal.readBytes - initialBytes - scanBytes).isLessThan(10 * scanBytes);
         assertThat(readers).allMatch(reader -> reader.getEvents().equals(events));
     }
+
+    @Test
+    void releasesEntriesThatArriveAsTheContainerCloses() {
+        bucket.setUploadRefusal(key -> key.startsWith("data/"));
+        appendEvents(connect().openWriter(SESSION), 0, 2000);
+        world.runFor(Duration.ofSeconds(1));
+        connect().subscribe(ROOT, 0, UNLIMITED_CREDIT);
+        long initialBytes = journal.readBytes;
+        world.runUntil(() -> journal.readBytes > initialBytes, Duration.ofSeconds(1));
+
+        journal.getListener().onFenced();
+        world.runFor(Duration.ofSeconds(1));
+
+        assertThat(node.getAllocator().getLiveBytes()).isZero();
+    }
 }

@@ -28,6 +28,10 @@ final class JournalReadQueue {
     private final EntryLoader loader;
     private final CatchUpQueue catchUps;
     private final Deque<Read> reads = new ArrayDeque<>();
+
+    /** The retained results that wait in {@link #catchUps}, whose tasks do not run after the container has closed. */
+    private final Deque<List<ByteBuf>> undeliveredResults = new ArrayDeque<>();
+
     private int readCount;
     private boolean busy;
     private boolean closed;
@@ -50,6 +54,8 @@ final class JournalReadQueue {
 
     void close() {
         closed = true;
+        undeliveredResults.forEach(entries -> entries.forEach(ByteBuf::release));
+        undeliveredResults.clear();
     }
 
     private void startNextRead() {
@@ -85,7 +91,12 @@ final class JournalReadQueue {
         for (Read read : servedReads) {
             List<ByteBuf> shared = entries.subList((int) (read.firstIndex - firstIndex), entries.size());
             shared.forEach(ByteBuf::retain);
-            catchUps.addTask(() -> read.consumer.accept(shared));
+            undeliveredResults.addLast(shared);
+            catchUps.addTask(() -> {
+                if (!closed) {
+                    read.consumer.accept(undeliveredResults.removeFirst());
+                }
+            });
         }
         entries.forEach(ByteBuf::release);
     }
