@@ -35,9 +35,15 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 /** Appends and reads by event time on three node processes. */
 @Timeout(180)
 class EventTimeIT {
+    /** Compaction and tables are off, since the emulator's GET counter would include their reads of the chunks. */
     @RegisterExtension
     static final ClusterExtension CLUSTER = new ClusterExtension(
-            3, Map.of("tiering.window-size", "64KiB", "compaction.rate", "0B", "scaling.automatic", "false"));
+            3,
+            Map.of(
+                    "tiering.window-size", "64KiB",
+                    "compaction.rate", "0B",
+                    "table.enabled", "false",
+                    "scaling.automatic", "false"));
 
     private static final Instant START = Instant.parse("2026-03-01T00:00:00Z");
     private static final int BATCH_EVENT_COUNT = 1000;
