@@ -8,7 +8,6 @@ import io.tierstream.protocol.model.ClusterView.Ownership;
 import io.tierstream.protocol.model.Problem;
 import io.tierstream.protocol.model.ProblemCode;
 import io.tierstream.simulation.cluster.SimulatedNode;
-import io.tierstream.testkit.ExpectedFailure;
 import io.tierstream.testkit.Latency;
 import java.time.Duration;
 import java.util.HashSet;
@@ -16,7 +15,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -137,22 +135,19 @@ class GreyFailureTest {
         assertRecovery(load, victim, Duration.ofSeconds(2));
     }
 
-    @Test
-    @Timeout(900)
-    @ExpectedFailure(bug = "slow-link-stall-exceeds-bound", message = "the longest stall of seed=")
-    void slowLinkOfTheLeaderNeverStallsAKeyBeyondTheBound() {
-        for (long seed = 1; seed <= 400; seed++) {
-            var load = new LoadedCluster(seed, 3, BYTES_PER_SECOND);
-            load.world.getNetwork().limitBandwidth(load.chooseVoter(true).getAddress(), 100_000);
-            for (int second = 0; second < 90; second++) {
-                load.runLoad(Duration.ofSeconds(1));
-                load.fetchStatus();
-            }
+    /** Each seed has exceeded the bound, in the first failover or after the return of a container. */
+    @ParameterizedTest
+    @ValueSource(longs = {82, 157, 265, 334, 339})
+    void slowLinkOfTheLeaderNeverStallsAKeyBeyondTheBound(long seed) {
+        var load = new LoadedCluster(seed, 3, BYTES_PER_SECOND);
 
-            assertThat(load.getMaxLatency())
-                    .as("the longest stall of seed=%d", seed)
-                    .isLessThan(MAX_STALL);
+        load.world.getNetwork().limitBandwidth(load.chooseVoter(true).getAddress(), 100_000);
+        for (int second = 0; second < 90; second++) {
+            load.runLoad(Duration.ofSeconds(1));
+            load.fetchStatus();
         }
+
+        assertThat(load.getMaxLatency()).isLessThan(MAX_STALL);
     }
 
     @ParameterizedTest

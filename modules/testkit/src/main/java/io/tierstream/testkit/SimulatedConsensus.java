@@ -114,7 +114,7 @@ public final class SimulatedConsensus {
                 commitNextEntry();
             }
         } else if (world.getNanos() >= electionDeadlineNanos) {
-            electLeader();
+            electLeader(ConsensusLog.NO_LEADER);
         }
         voters.values().forEach(this::updateVoter);
         world.schedule(TICK_NANOS, this::runTick);
@@ -124,10 +124,11 @@ public final class SimulatedConsensus {
         return world.getNanos() + random.nextLong(MIN_ELECTION_NANOS, MAX_ELECTION_NANOS);
     }
 
-    private void electLeader() {
+    private void electLeader(int excludedNodeId) {
         leader = null;
-        List<Voter> candidates =
-                voters.values().stream().filter(this::hasQuorum).toList();
+        List<Voter> candidates = voters.values().stream()
+                .filter(voter -> voter.nodeId != excludedNodeId && hasQuorum(voter))
+                .toList();
         if (candidates.isEmpty()) {
             return;
         }
@@ -261,7 +262,10 @@ public final class SimulatedConsensus {
         public void suspectLeader(int leaderNodeId) {
             world.schedule(random.nextLong(TICK_NANOS), () -> {
                 if (leader != null && leader.nodeId == leaderNodeId && hasQuorum(this)) {
-                    electLeader();
+                    // A candidate with a higher term loses only if it lacks an entry. Then the old leader can win
+                    // again.
+                    boolean hasWholeLog = appliedEntryCount == committedEntries.size() && uncommittedEntries.isEmpty();
+                    electLeader(hasWholeLog ? leaderNodeId : NO_LEADER);
                 }
             });
         }

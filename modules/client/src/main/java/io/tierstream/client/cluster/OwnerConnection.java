@@ -257,6 +257,8 @@ public final class OwnerConnection implements ConnectionHandler, ViewTracker.Lis
         checkScheduled = false;
         if (connection != null && connection.getTransferProgress() != transferProgress) {
             recordProgress(connection);
+            // A superseded owner still reads, and its link may be too slow to deliver the view or a refusal.
+            viewTracker.requestPoll();
         }
         checkRoute();
         if (closed || !listener.isWaiting()) {

@@ -104,6 +104,21 @@ class SlowDeliveryTest {
         assertThat(writer.errors).extracting(TierstreamException::getCode).containsExactly(ErrorCode.TIMEOUT);
     }
 
+    @Test
+    void abandonsATransferWhenTheContainerMoves() {
+        cluster.createStream();
+        RecordingWriter writer = fixture.openWriter(OPTIONS);
+        fixture.world.getNetwork().limitBandwidth(fixture.nodes.get(0).getAddress(), 40_000);
+        appendEvents(writer, 1, 6_000_000);
+        fixture.runForMillis(5000);
+        assertThat(writer.acknowledged).isEmpty();
+
+        cluster.moveContainer(0, 1);
+        fixture.runForMillis(500);
+
+        assertThat(writer.acknowledged).hasSize(1);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void readsAMessageThatTakesMinutesOverASlowLink(boolean tiered) {
