@@ -10,7 +10,7 @@ The orphan collector did not check the root at all.
 **Fix.** An index update commits only if the bucket still has the previous root after its own upload. The log therefore keeps the missing root, also across restarts,
 and needs no new record. Every deletion of manifests, garbage or orphans follows a check of the root.
 
-A copy that has the present root, and lacks only the chunks of later windows, is not detected. Nothing of its history is deleted, and a read fails at the missing chunk.
+[old-bucket-copy-takes-uploads](old-bucket-copy-takes-uploads.md) covers a copy that has the present root.
 
 **Test.** `BucketSafetyTest.runningClusterKeepsTheHistoryOfAnOldCopyOfItsBucket`.
 

@@ -255,6 +255,7 @@ public final class NodeAssembly {
             bucket = new BucketGuard(
                     objectStore,
                     controlLoop,
+                    !spec.clusterId().isEmpty(),
                     spec.restoredClusterId(),
                     initialSecretHash,
                     listener::onRefused,

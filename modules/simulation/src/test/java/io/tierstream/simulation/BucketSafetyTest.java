@@ -24,6 +24,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** No incomplete, recreated or shared bucket, and no rollback of the data directories, deletes an event. */
@@ -267,6 +268,58 @@ class BucketSafetyTest {
         scenario.awaitResult(scenario.getAdmin().flushStream(STREAM_NAME));
 
         restoreHistory(scenario, scenario.fetchClusterId(), expected);
+    }
+
+    @Test
+    void clusterRestartsOnAnEmptiedBucketWithAChunkOfItsOwn() {
+        RestoreScenario scenario = createHistory(1);
+        SimulatedObjectStore bucket = scenario.getCluster().getObjectStore();
+        scenario.stopCluster();
+        Runnable putBack = bucket.removeObjects(key -> !key.startsWith("data/"));
+        recordRefusals(scenario);
+
+        scenario.startCluster(scenario.getCluster());
+        scenario.world.runFor(Duration.ofSeconds(20));
+
+        assertThat(refusals).isEmpty();
+        scenario.appendEvents(STREAM_NAME);
+        assertThat(bucket.getKeys()).isNotEmpty().allMatch(key -> key.startsWith("data/"));
+        putBack.run();
+        scenario.world.runFor(Duration.ofSeconds(10));
+        scenario.checkOperation();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, false", "1, true", "600, false", "600, true"})
+    void uploadToAnOldCopyOfTheBucketDoesNotCount(int intervalSeconds, boolean restarted) {
+        var scenario = new RestoreScenario(1, Duration.ofSeconds(intervalSeconds), 3);
+        scenario.createStream(STREAM_NAME, 2);
+        scenario.appendEvents(STREAM_NAME);
+        scenario.awaitResult(scenario.getAdmin().flushStream(STREAM_NAME));
+        SimulatedObjectStore bucket = scenario.getCluster().getObjectStore();
+        var oldCopy = new SimulatedObjectStore(scenario.world);
+        oldCopy.copyObjects(bucket);
+        scenario.appendEvents(STREAM_NAME);
+        scenario.awaitResult(scenario.getAdmin().flushStream(STREAM_NAME));
+        scenario.world.runFor(OBSERVATION_TIME);
+        scenario.appendEvents(STREAM_NAME);
+        Map<String, List<Long>> expected = readHistory(scenario);
+
+        Runnable putBack = bucket.removeObjects(_ -> true);
+        bucket.copyObjects(oldCopy);
+        if (restarted) {
+            restartCluster(scenario);
+        }
+        var _ = scenario.getAdmin().flushStream(STREAM_NAME); // It starts the uploads, and is refused.
+        scenario.world.runFor(OBSERVATION_TIME);
+        String problems = describeProblems(scenario);
+        bucket.removeObjects(_ -> true);
+        putBack.run();
+        scenario.world.runFor(OBSERVATION_TIME);
+        scenario.awaitResult(scenario.getAdmin().flushStream(STREAM_NAME));
+
+        restoreHistory(scenario, scenario.fetchClusterId(), expected);
+        assertThat(problems).contains("BUCKET_INCOMPLETE");
     }
 
     @Test

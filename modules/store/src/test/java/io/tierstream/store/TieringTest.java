@@ -237,14 +237,15 @@ class TieringTest extends StoreFixture {
         HistoryService service = startHistoryService(16 << 10);
         TestConnection history = connect(Service.HISTORY);
 
+        long earlierGetCount = bucket.getGetCount();
         Message first = history.sendRequest(new FetchSlice(slices.getFirst()));
         assertThat(connect(Service.HISTORY).sendRequest(new FetchSlice(slices.getFirst())))
                 .isEqualTo(first);
-        assertThat(bucket.getGetCount()).isEqualTo(1);
+        assertThat(bucket.getGetCount() - earlierGetCount).isEqualTo(1);
         slices.forEach(slice -> history.sendRequest(new FetchSlice(slice)));
 
         assertThat(history.sendRequest(new FetchSlice(slices.getFirst()))).isEqualTo(first);
-        assertThat(bucket.getGetCount()).isEqualTo(slices.size() + 1);
+        assertThat(bucket.getGetCount() - earlierGetCount).isEqualTo(slices.size() + 1);
         service.close();
     }
 

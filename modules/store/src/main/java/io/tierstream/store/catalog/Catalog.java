@@ -53,6 +53,7 @@ public final class Catalog {
     private final ChunkLister lister;
     private final GarbageCollector garbageCollector;
     private final ManifestVerifier verifier;
+    private final OldCopyDetector oldCopyDetector;
     /** Completes when this owner may upload. */
     private final CompletableFuture<Void> opened = new CompletableFuture<>();
 
@@ -79,10 +80,11 @@ public final class Catalog {
                 bucket,
                 pages,
                 new IndexReader(container.state().getCatalog(), pages));
-        updater = new IndexUpdater(context);
+        oldCopyDetector = new OldCopyDetector(context, key -> objectStore.getBucketIndex(key) == 0);
+        updater = new IndexUpdater(context, oldCopyDetector);
         var compactor = new Compactor(context, updater);
         var dropper = new SliceDropper(context, updater);
-        verifier = new ManifestVerifier(context, access);
+        verifier = new ManifestVerifier(context, access, oldCopyDetector);
         garbageCollector = new GarbageCollector(context, verifier);
         var orphanCollector =
                 new OrphanCollector(context, updater, verifier, new IncarnationManager(context, garbageCollector));
@@ -219,6 +221,14 @@ public final class Catalog {
         return opened.isDone() ? opened : garbageCollector.awaitCurrentManifest();
     }
 
+    /** Runs {@code upload}, whose future may complete on any thread, and fails if it may have reached an old copy of the bucket. */
+    public CompletableFuture<Void> runCheckedUpload(Supplier<CompletableFuture<Void>> upload) {
+        return oldCopyDetector
+                .checkBeforeUpload()
+                .thenCompose(_ -> upload.get())
+                .thenComposeAsync(_ -> oldCopyDetector.checkAfterUpload(), context.getLoop());
+    }
+
     /** Returns whether the first comparison of the log with the bucket may yet stop the node's containers. */
     public boolean isFirstCheckPending() {
         return verifier.isDiverged() || !(checkAttempted || verifier.isVerified());
@@ -240,7 +250,7 @@ public final class Catalog {
 
     public void close() {
         closed = true;
-        verifier.close();
+        oldCopyDetector.close();
         context.bucket().close();
     }
 
@@ -249,14 +259,7 @@ public final class Catalog {
         Tasks.handleOutcome(
                 context.getLoop(), garbageCollector.awaitCurrentManifest(), _ -> opened.complete(null), _ -> {
                     checkAttempted = true;
-                    if (verifier.isIndexMissing()) {
-                        opened.complete(
-                                null); // Chunks replace nothing, and the journal must not fill for one lost object.
-                    } else {
-                        var _ = context.bucket()
-                                .awaitDelay(OPEN_RETRY_DELAY_NANOS)
-                                .thenRun(this::openBucket);
-                    }
+                    var _ = context.bucket().awaitDelay(OPEN_RETRY_DELAY_NANOS).thenRun(this::openBucket);
                 });
     }
 

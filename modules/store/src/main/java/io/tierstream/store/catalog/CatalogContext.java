@@ -5,12 +5,10 @@ import io.tierstream.store.config.CatalogConfig;
 import io.tierstream.store.index.BucketClient;
 import io.tierstream.store.index.IndexReader;
 import io.tierstream.store.index.PageCache;
-import io.tierstream.store.index.PageReference;
 import io.tierstream.store.log.ContainerContext;
 import io.tierstream.store.state.CatalogState;
 import io.tierstream.store.state.ContainerState;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 
 /** What the parts of one container's catalog share. All of it is confined to the container's loop. */
 record CatalogContext(
@@ -43,11 +41,6 @@ record CatalogContext(
         var confirmed = new CompletableFuture<Void>();
         container.writer().runAfterCommit(() -> container.log().confirmOwnership(() -> confirmed.complete(null)));
         return confirmed;
-    }
-
-    /** Fails with {@code OBJECT_NOT_FOUND} if the bucket lacks the pack of {@code page}, whether or not the page is cached. */
-    CompletableFuture<Void> checkPack(PageReference page) {
-        return bucket.readRange(page.objectKey(), 0, 1, Function.identity()).thenAccept(_ -> {});
     }
 
     /** Returns whether background work may add records, which must not use the journal's final reserve. */

@@ -107,6 +107,7 @@ final class GarbageCollector {
                             .garbageKeys()
                             .forEach(garbageKey -> releaseNanosByKey.putIfAbsent(garbageKey, nowNanos));
                     storedRecordCount = recordCount;
+                    verifier.onManifestStored(key);
                 });
     }
 

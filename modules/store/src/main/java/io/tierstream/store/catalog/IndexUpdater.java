@@ -34,6 +34,7 @@ final class IndexUpdater {
     private static final int SPARSE_PACKS_PER_UPDATE = 4;
 
     private final CatalogContext context;
+    private final OldCopyDetector oldCopyDetector;
 
     /** Not persistent: a pack is found to be sparse again whenever another of its pages is superseded. */
     private final Deque<String> sparsePackKeys = new ArrayDeque<>();
@@ -42,7 +43,8 @@ final class IndexUpdater {
 
     private CompletableFuture<?> lastTask = CompletableFuture.completedFuture(null);
 
-    IndexUpdater(CatalogContext context) {
+    IndexUpdater(CatalogContext context, OldCopyDetector oldCopyDetector) {
+        this.oldCopyDetector = oldCopyDetector;
         this.context = context;
     }
 
@@ -88,7 +90,8 @@ final class IndexUpdater {
                     return changes.createTreeChanges();
                 })
                 .thenCompose(this::storeTree)
-                .thenCompose(tree -> checkPreviousRoot().thenApply(_ -> tree))
+                // A new root from cached pages would hide that the bucket has become an old copy.
+                .thenCompose(tree -> oldCopyDetector.checkBucket().thenApply(_ -> tree))
                 .thenCompose(tree -> commitTree(changes, flushedEntries.size(), tree));
     }
 
@@ -102,12 +105,6 @@ final class IndexUpdater {
                 .thenCompose(tree -> tree.newPages().isEmpty()
                         ? CompletableFuture.completedFuture(tree)
                         : context.bucket().writeObject(packKey, tree.pack()).thenApply(_ -> tree));
-    }
-
-    /** A new root from cached pages would hide from {@link ManifestVerifier} that the bucket has become an old copy. */
-    private CompletableFuture<Void> checkPreviousRoot() {
-        PageReference root = context.getCatalogState().getRoot();
-        return root == null ? CompletableFuture.completedFuture(null) : context.checkPack(root);
     }
 
     private CompletableFuture<Void> commitTree(IndexChanges changes, int flushedEntryCount, TreeRewriter.Result tree) {

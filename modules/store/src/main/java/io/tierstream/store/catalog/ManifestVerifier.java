@@ -2,20 +2,15 @@ package io.tierstream.store.catalog;
 
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Generations;
-import io.tierstream.protocol.model.ProblemCode;
 import io.tierstream.protocol.model.TierstreamException;
-import io.tierstream.protocol.runtime.Completions;
 import io.tierstream.protocol.runtime.ObjectStore;
-import io.tierstream.protocol.runtime.ProblemRegistry;
 import io.tierstream.store.index.IndexEntry.SliceEntry;
-import io.tierstream.store.index.PageReference;
 import io.tierstream.store.index.Tasks;
 import io.tierstream.store.state.CatalogState;
 import io.tierstream.store.state.Incarnations;
 import io.tierstream.store.state.StoreRecord.CatalogSnapshot;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -29,21 +24,19 @@ final class ManifestVerifier {
     private final CatalogContext context;
     private final BucketAccess access;
     private final BucketClaimer claimer;
-    private final ProblemRegistry.Reporter missingIndexReporter;
+    private final OldCopyDetector oldCopyDetector;
     private long newestCompleteBeforeMicros = Long.MAX_VALUE;
     private final List<String> openingKeys = new ArrayList<>();
     private boolean manifestFound;
     private boolean verified;
     private boolean diverged;
-    private boolean indexMissing;
 
     /** Must precede this owner's first record. */
-    ManifestVerifier(CatalogContext context, BucketAccess access) {
+    ManifestVerifier(CatalogContext context, BucketAccess access, OldCopyDetector oldCopyDetector) {
         this.context = context;
         this.access = access;
         this.claimer = new BucketClaimer(context, access);
-        this.missingIndexReporter =
-                context.getLoop().getProblemRegistry().createReporter(ProblemCode.BUCKET_INCOMPLETE);
+        this.oldCopyDetector = oldCopyDetector;
     }
 
     /** Returns whether the manifests were found to be of this history. */
@@ -54,6 +47,10 @@ final class ManifestVerifier {
     /** Returns the time of the newest verified manifest, or {@link Long#MAX_VALUE}. */
     long getNewestCompleteBeforeMicros() {
         return newestCompleteBeforeMicros;
+    }
+
+    void onManifestStored(String key) {
+        oldCopyDetector.onManifestStored(key);
     }
 
     /** Lets the node withdraw this owner's first manifest, unless it is the container's only one. */
@@ -74,20 +71,19 @@ final class ManifestVerifier {
         return diverged;
     }
 
-    boolean isIndexMissing() {
-        return indexMissing;
-    }
-
     /** Fails unless this owner may write a manifest. */
     CompletableFuture<Void> checkBeforeWrite() {
         return verified
-                ? checkIndexRoot()
-                : claimer.claimIfPending().thenCompose(_ -> verifyManifests()).thenCompose(_ -> checkIndexRoot());
+                ? oldCopyDetector.checkBucket()
+                : claimer.claimIfPending()
+                        .thenCompose(_ -> verifyManifests())
+                        .thenCompose(_ -> oldCopyDetector.checkBucket());
     }
 
     /** Fails unless this owner may delete objects. Returns the keys of the manifests, in order. */
     CompletableFuture<List<String>> checkBeforeDeletion() {
-        return verifyManifests().thenCompose(keys -> checkIndexRoot().thenApply(_ -> keys));
+        return verifyManifests()
+                .thenCompose(keys -> oldCopyDetector.checkBucket().thenApply(_ -> keys));
     }
 
     /** Fails unless all manifests are of this history. Returns their keys, in order. */
@@ -112,10 +108,6 @@ final class ManifestVerifier {
                 .thenCompose(keys -> context.bucket()
                         .deleteObjects(keys.subList(0, Math.clamp(keys.size() - 1, 0, ObjectStore.MAX_DELETE_KEYS))))
                 .thenAccept(_ -> {});
-    }
-
-    void close() {
-        missingIndexReporter.clearProblem();
     }
 
     /**
@@ -185,35 +177,5 @@ final class ManifestVerifier {
         return (catalog.windowCount() == state.getWindowCount() && comparable)
                 ? !ObjectKeys.isLaterVersion1Root(catalog.root(), state.getRoot())
                 : catalog.windowCount() <= state.getWindowCount();
-    }
-
-    /** In an old or incomplete copy of the bucket, a new manifest would replace the only one that can be restored. */
-    private CompletableFuture<Void> checkIndexRoot() {
-        return Optional.ofNullable(context.getCatalogState().getRoot())
-                .map(this::checkPack)
-                .orElseGet(() -> CompletableFuture.completedFuture(null))
-                .thenRun(() -> {
-                    indexMissing = false;
-                    missingIndexReporter.clearProblem();
-                });
-    }
-
-    private CompletableFuture<Void> checkPack(PageReference root) {
-        return context.checkPack(root)
-                .exceptionallyCompose(failure -> Completions.hasCode(failure, ErrorCode.OBJECT_NOT_FOUND)
-                        ? context.confirmOwnership().thenRun(() -> {
-                            throw reportMissingIndex(root);
-                        })
-                        : CompletableFuture.failedFuture(failure));
-    }
-
-    private TierstreamException reportMissingIndex(PageReference root) {
-        String message =
-                ("the bucket lacks key='%s', the index root of containerId=%d, which writes no manifest and deletes nothing"
-                                + " until the object is back. If the bucket is an old copy, restore a new cluster from it")
-                        .formatted(root.objectKey(), context.keys().getContainerId());
-        indexMissing = true;
-        missingIndexReporter.raiseProblem(message);
-        return new TierstreamException(ErrorCode.OBJECT_NOT_FOUND, message);
     }
 }

@@ -112,7 +112,7 @@ final class ContainerServices {
         this.commitProbe = new CommitProbe(context);
         this.loadMeter = new LoadMeter(context.loop());
         this.throttleMonitor = new ThrottleMonitor(context, containerId);
-        this.tierer = new Tierer(context, target, catalog.awaitOpened());
+        this.tierer = new Tierer(context, target, catalog);
         this.appendService =
                 new AppendService(context, loadMeter, writerMemory, steadyRates, target.workers(), tierer::startHour);
         this.partitionAppender = new PartitionAppender(context, appendService);

@@ -41,6 +41,10 @@ public final class BucketGuard implements BucketAccess {
     private static final List<String> HISTORY_PREFIXES =
             List.of(BucketOwner.PREFIX, "data/", "index/", "manifest/", LineageArchive.PREFIX);
 
+    /** Uploads under the other prefixes start on the last reading, so a running cluster can leave them in an emptied bucket. */
+    private static final List<String> CHECKED_PREFIXES =
+            List.of(BucketOwner.PREFIX, "manifest/", LineageArchive.PREFIX);
+
     private static final long CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private static final long FIRST_CHECK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -48,6 +52,7 @@ public final class BucketGuard implements BucketAccess {
 
     private final ObjectStore bucket;
     private final EventLoop loop;
+    private final boolean restarted;
     private final String restoredClusterId;
     private final @Nullable RevocationMarker revocation;
     private final ManifestWithdrawal withdrawal;
@@ -74,6 +79,7 @@ public final class BucketGuard implements BucketAccess {
     /**
      * Guards {@code bucket}. {@link #onViewChanged} must precede {@link #openBucket}.
      *
+     * @param restarted whether this node has run in its cluster before
      * @param restoredClusterId another owner with which the node may keep running, or empty
      * @param initialSecretHash of this cluster's token 0, or null without security
      * @param refusalHandler is called once, on {@code loop}, when the bucket has any other owner, has a history but no
@@ -83,6 +89,7 @@ public final class BucketGuard implements BucketAccess {
     public BucketGuard(
             ObjectStore bucket,
             EventLoop loop,
+            boolean restarted,
             String restoredClusterId,
             @Nullable Bytes initialSecretHash,
             Consumer<TierstreamException> refusalHandler,
@@ -91,6 +98,7 @@ public final class BucketGuard implements BucketAccess {
         this.refusalReporter = loop.getProblemRegistry().createReporter(ProblemCode.BUCKET_REFUSED);
         this.bucket = bucket;
         this.loop = loop;
+        this.restarted = restarted;
         this.restoredClusterId = restoredClusterId;
         this.refusalHandler = refusalHandler;
         this.withdrawal = new ManifestWithdrawal(loop, openBucket(Long.MAX_VALUE));
@@ -121,7 +129,7 @@ public final class BucketGuard implements BucketAccess {
     @Override
     public CompletableFuture<Void> claimBucket() {
         return refreshOwner()
-                .thenCompose(_ -> isUnused())
+                .thenCompose(_ -> isUnused(HISTORY_PREFIXES))
                 .thenCompose(unused -> unused
                         ? BucketOwner.NONE
                                 .createNext(bucket, clusterId, false)
@@ -201,17 +209,17 @@ public final class BucketGuard implements BucketAccess {
                 });
     }
 
-    /** Returns whether the bucket is one that a new cluster may claim. */
-    private CompletableFuture<Boolean> isUnused() {
+    /** Returns whether the bucket has no object under {@code prefixes}, and no other sign of an owner. */
+    private CompletableFuture<Boolean> isUnused(List<String> prefixes) {
         return ownerSeen || !restoredClusterId.isEmpty()
                 ? CompletableFuture.completedFuture(false)
-                : Tasks.mapInParallel(HISTORY_PREFIXES, prefix -> bucket.listKeys(prefix, ""))
+                : Tasks.mapInParallel(prefixes, prefix -> bucket.listKeys(prefix, ""))
                         .thenApply(pages -> pages.stream().allMatch(List::isEmpty));
     }
 
     /** Reads the owner again if there are objects, since another node of this cluster may just have claimed the bucket. */
     private CompletableFuture<BucketOwner> examineOwnerlessBucket() {
-        return isUnused().thenCompose(unused -> {
+        return isUnused(restarted ? CHECKED_PREFIXES : HISTORY_PREFIXES).thenCompose(unused -> {
             if (!unused) {
                 return refreshOwner();
             }

@@ -1,6 +1,7 @@
 package io.tierstream.store.tiering;
 
 import io.tierstream.protocol.runtime.Timer;
+import io.tierstream.store.catalog.Catalog;
 import io.tierstream.store.log.ContainerContext;
 import io.tierstream.store.state.StoreRecord.WindowClosed;
 import io.tierstream.store.state.Window;
@@ -33,6 +34,7 @@ public final class Tierer {
 
     private final ContainerContext context;
     private final TieringTarget target;
+    private final Catalog catalog;
     private final CompletableFuture<Void> firstManifest;
 
     /** Closed windows whose closing record has committed, and which wait for memory. */
@@ -60,9 +62,10 @@ public final class Tierer {
 
     private record Waiter(Object owner, long endIndex, Runnable task) {}
 
-    /** Uploads wait for {@code firstManifest}, which follows the check that the bucket is of this history. */
-    public Tierer(ContainerContext context, TieringTarget target, CompletableFuture<Void> firstManifest) {
-        this.firstManifest = firstManifest;
+    /** Uploads wait for the first manifest, which follows the check that the bucket is of this history. */
+    public Tierer(ContainerContext context, TieringTarget target, Catalog catalog) {
+        this.catalog = catalog;
+        this.firstManifest = catalog.awaitOpened();
         this.context = context;
         this.target = target;
         this.limitPercent = context.loop().getRandom().nextInt(MIN_FIRST_LIMIT_PERCENT, 101);
@@ -160,7 +163,7 @@ public final class Tierer {
                     && uploadingBytes + byteCount > context.budget().getMemoryBytes()) {
                 return;
             }
-            var upload = new WindowUpload(context, target, queuedWindows.removeFirst(), this::commitUploads);
+            var upload = new WindowUpload(context, target, catalog, queuedWindows.removeFirst(), this::commitUploads);
             uploads.addLast(upload);
             uploadingBytes += byteCount;
             upload.loadEntries();

@@ -5,6 +5,7 @@ import io.tierstream.protocol.rpc.Backoff;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.ObjectStore;
 import io.tierstream.protocol.runtime.Timer;
+import io.tierstream.store.catalog.Catalog;
 import io.tierstream.store.log.ContainerContext;
 import io.tierstream.store.log.EntryLoader;
 import io.tierstream.store.state.StoreRecord.SegmentSlice;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,7 @@ final class WindowUpload {
     private final ContainerContext context;
     private final EntryLoader loader;
     private final TieringTarget target;
+    private final Catalog catalog;
     private final Window window;
     private final Consumer<WindowUpload> completionCallback;
     private final List<SegmentSlice> slices = new ArrayList<>();
@@ -48,10 +51,15 @@ final class WindowUpload {
     private boolean failureLogged;
 
     WindowUpload(
-            ContainerContext context, TieringTarget target, Window window, Consumer<WindowUpload> completionCallback) {
+            ContainerContext context,
+            TieringTarget target,
+            Catalog catalog,
+            Window window,
+            Consumer<WindowUpload> completionCallback) {
         this.context = context;
         this.loader = new EntryLoader(context.log());
         this.target = target;
+        this.catalog = catalog;
         this.window = window;
         this.completionCallback = completionCallback;
     }
@@ -192,8 +200,9 @@ final class WindowUpload {
         if (!isUnsent(chunk) || !key.equals(getUploadKey(chunk.objectKey()))) {
             return;
         }
-        var _ = target.objectStore()
-                .putObject(key, chunk.content().retain())
+        var _ = catalog.runCheckedUpload(() -> isUnsent(chunk)
+                        ? target.objectStore().putObject(key, chunk.content().retain())
+                        : CompletableFuture.completedFuture(null))
                 .whenComplete(
                         (_, failure) -> context.loop().execute(() -> handlePutResult(chunk, key, backoff, failure)));
     }

@@ -28,8 +28,8 @@ class BucketGuardTest {
     private final SimulatedObjectStore bucket = new SimulatedObjectStore(world);
     private final SimulatedProcess node = world.startProcess("node");
     private final ObjectStore otherClient = bucket.createClient(world.startProcess("other"));
-    private final BucketGuard guard =
-            new BucketGuard(bucket.createClient(node), node.createEventLoop(), "lost", SECRET_HASH, _ -> {}, _ -> {});
+    private final BucketGuard guard = new BucketGuard(
+            bucket.createClient(node), node.createEventLoop(), false, "lost", SECRET_HASH, _ -> {}, _ -> {});
     private BucketOwner owner = BucketOwner.NONE;
 
     @BeforeEach

@@ -1,0 +1,21 @@
+# A cluster tiered into an old copy of its bucket
+
+**Found by** a model tester of the operator's tools.
+
+**Symptom.** The object store served an old copy for a while. The cluster reported `bucket_incomplete`, but uploaded chunks there and dropped them from the journal.
+When the real bucket returned, 1,000 acknowledged events were gone.
+
+**Cause.** An upload was confirmed only by the owner record, which a copy has. `Catalog` let uploads start without the index root on purpose, so that one lost object would not fill the journal.
+
+**Fix.** `OldCopyDetector`. An upload or index update counts only if the bucket afterwards has the owner's last manifest, or a later one. A running owner writes one in each
+`catalog.interval`, even if idle. A new owner knows no manifest, so it requires the index root, and the last chunk or a manifest with that chunk's window. Once a check
+has failed, nothing is uploaded until it passes.
+
+A container that has stored nothing since the copy, and starts on it, has no evidence, and uploads there. The real bucket then lacks its last manifest, so status reports that, and the
+manual has the operator add the copy's new objects. Old copies of extra buckets are not detected.
+
+**Test.** `BucketSafetyTest.uploadToAnOldCopyOfTheBucketDoesNotCount`, for running and restarted clusters, with and without an index root.
+`TieringTest.historyServiceReadsASliceOnceUntilItIsEvicted` counts only the GETs of its reads.
+
+**Cost.** One GET of one byte after each chunk upload, and one more for each manifest and index update. A lost index root stops its container's tiering, so the journal fills
+until the object is back. So do deleted manifests, until a restart.

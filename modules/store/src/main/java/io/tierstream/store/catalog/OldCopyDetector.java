@@ -1,0 +1,151 @@
+package io.tierstream.store.catalog;
+
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.ProblemCode;
+import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.runtime.Completions;
+import io.tierstream.protocol.runtime.ProblemRegistry;
+import io.tierstream.store.index.IndexEntry.SliceEntry;
+import io.tierstream.store.index.PageReference;
+import io.tierstream.store.state.CatalogState;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds that the bucket lacks what a container has stored, as an old or incomplete copy does. An object that is written there
+ * is lost when the real bucket returns, and a manifest would replace the only one that can be restored. Confined to the
+ * container's loop.
+ */
+final class OldCopyDetector {
+    private final CatalogContext context;
+    private final Predicate<String> isInFirstBucket;
+    private final ProblemRegistry.Reporter reporter;
+    private @Nullable String lastManifestKey;
+    private boolean objectMissing;
+
+    OldCopyDetector(CatalogContext context, Predicate<String> isInFirstBucket) {
+        this.context = context;
+        this.isInFirstBucket = isInFirstBucket;
+        this.reporter = context.getLoop().getProblemRegistry().createReporter(ProblemCode.BUCKET_INCOMPLETE);
+    }
+
+    void onManifestStored(String key) {
+        lastManifestKey = key;
+    }
+
+    /** Fails unless the bucket has the index root, and this owner's last manifest or, before its first, the last chunk. */
+    CompletableFuture<Void> checkBucket() {
+        return checkIndexRoot()
+                .thenCompose(_ -> lastManifestKey == null ? checkLastChunk() : checkManifest(lastManifestKey))
+                .thenRun(() -> {
+                    objectMissing = false;
+                    reporter.clearProblem();
+                });
+    }
+
+    /** Repeats a check that has failed, so that retries of an upload add nothing to a known copy. */
+    CompletableFuture<Void> checkBeforeUpload() {
+        return objectMissing ? checkBucket() : CompletableFuture.completedFuture(null);
+    }
+
+    /** Fails if an upload that has just ended may have reached an old copy. It usually needs one request. */
+    CompletableFuture<Void> checkAfterUpload() {
+        return objectMissing || lastManifestKey == null ? checkBucket() : checkManifest(lastManifestKey);
+    }
+
+    void close() {
+        reporter.clearProblem();
+    }
+
+    private CompletableFuture<Void> checkIndexRoot() {
+        PageReference root = context.getCatalogState().getRoot();
+        if (root == null) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return isStored(root.objectKey()).thenCompose(stored -> {
+            if (stored) {
+                return CompletableFuture.completedFuture(null);
+            }
+            return root.equals(context.getCatalogState().getRoot())
+                    ? reportMissingObject(root.objectKey(), "the index root")
+                    : checkIndexRoot();
+        });
+    }
+
+    /** A later manifest, also one whose upload timed out, may have replaced that of {@code key}. */
+    private CompletableFuture<Void> checkManifest(String key) {
+        return isStored(key)
+                .thenCompose(stored -> stored
+                        ? CompletableFuture.completedFuture(true)
+                        : listManifestKeys()
+                                .thenApply(keys ->
+                                        !keys.isEmpty() && keys.getLast().compareTo(key) >= 0))
+                .thenCompose(current -> current
+                        ? CompletableFuture.completedFuture(null)
+                        : reportMissingObject(key, "the last manifest"));
+    }
+
+    /** A bucket that lacks the chunk is no old copy if its manifest has the chunk's window. Only reads of that chunk fail. */
+    private CompletableFuture<Void> checkLastChunk() {
+        CatalogState state = context.getCatalogState();
+        long windowCount = state.getWindowCount();
+        return state.copyRecentEntries().reversed().stream()
+                .filter(SliceEntry.class::isInstance)
+                .map(entry -> ((SliceEntry) entry).slice().objectKey())
+                .filter(isInFirstBucket)
+                .findFirst()
+                .map(key -> isStored(key)
+                        .thenCompose(
+                                stored -> stored ? CompletableFuture.completedFuture(true) : hasManifestOf(windowCount))
+                        .thenCompose(current -> current
+                                ? CompletableFuture.<Void>completedFuture(null)
+                                : reportMissingObject(key, "the last chunk")))
+                .orElseGet(() -> CompletableFuture.completedFuture(null));
+    }
+
+    private CompletableFuture<Boolean> hasManifestOf(long windowCount) {
+        return listManifestKeys()
+                .thenCompose(keys -> keys.isEmpty()
+                        ? CompletableFuture.completedFuture(false)
+                        : context.bucket()
+                                .readObject(
+                                        keys.getLast(),
+                                        content -> CatalogManifest.decodeManifest(keys.getLast(), content))
+                                .thenApply(manifest ->
+                                        manifest.checkpoint().catalog().windowCount() >= windowCount));
+    }
+
+    private CompletableFuture<List<String>> listManifestKeys() {
+        return CatalogManifest.listKeys(
+                        context.bucket(), ManifestKey.getPrefix(context.keys().getContainerId()))
+                .thenApply(keys -> keys.stream()
+                        .filter(key -> ManifestKey.parseKey(key).isPresent())
+                        .toList());
+    }
+
+    private CompletableFuture<Boolean> isStored(String key) {
+        return context.bucket()
+                .readRange(key, 0, 1, Function.identity())
+                .thenApply(_ -> true)
+                .exceptionallyCompose(failure -> Completions.hasCode(failure, ErrorCode.OBJECT_NOT_FOUND)
+                        ? CompletableFuture.completedFuture(false)
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    /** A later owner may have deleted the object, but then this one cannot confirm its ownership. */
+    private CompletableFuture<Void> reportMissingObject(String key, String description) {
+        return context.confirmOwnership().thenRun(() -> {
+            String message =
+                    ("the bucket lacks key='%s', %s of containerId=%d, which keeps new events in the journal and deletes"
+                                    + " nothing until the object is back. If the bucket is an old copy and the real one is lost, see"
+                                    + " 'Who owns a bucket' in docs/history.md")
+                            .formatted(key, description, context.keys().getContainerId());
+            objectMissing = true;
+            reporter.raiseProblem(message);
+            throw new TierstreamException(ErrorCode.OBJECT_NOT_FOUND, message);
+        });
+    }
+}
