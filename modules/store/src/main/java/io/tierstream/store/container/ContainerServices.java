@@ -149,6 +149,7 @@ final class ContainerServices {
 
     void reportThrottling() {
         throttleMonitor.updateProblem(appendService.isPacing());
+        truncator.checkpointAfterShrinking(); // An excess reservation throttles too, and no commit may follow.
     }
 
     GroupService getGroupService() {

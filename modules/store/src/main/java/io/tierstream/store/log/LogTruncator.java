@@ -34,6 +34,9 @@ public final class LogTruncator {
 
     private static final long MIN_SHRINK_BYTES = 64 << 10;
 
+    /** The least time from a checkpoint to one that follows a removal of unknown size. */
+    private static final long MIN_REMOVAL_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+
     private final Checkpointer checkpointer;
     private final ContainerLog log;
     private final LogWriter writer;
@@ -46,6 +49,12 @@ public final class LogTruncator {
 
     /** The largest {@link #estimateStateBytes} since a checkpoint last followed a decrease. */
     private long peakStateBytes;
+
+    /** The same for the heap of the writer entries. */
+    private long peakWriterBytes;
+
+    /** {@link ContainerState#getStreamRemovalCount} as of that checkpoint. */
+    private long checkpointedRemovalCount;
 
     /** {@code bucket} provides the worker threads, and is closed with the container. */
     public LogTruncator(ContainerContext context, BucketClient bucket) {
@@ -94,17 +103,33 @@ public final class LogTruncator {
         }
     }
 
-    /** Only a checkpoint lowers the reservation, which would otherwise refuse growth in an idle cluster after deletions. */
-    private void checkpointAfterShrinking() {
+    /** Only a checkpoint lowers the reservation, which would otherwise refuse growth in an idle cluster after deletions. Also called periodically. */
+    public void checkpointAfterShrinking() {
         long stateBytes = estimateStateBytes();
         peakStateBytes = Math.max(peakStateBytes, stateBytes);
-        if (peakStateBytes - stateBytes > Math.max(MIN_SHRINK_BYTES, peakStateBytes / SHRINK_DIVISOR)
+        long writerBytes = state.getWriters().getByteCount();
+        peakWriterBytes = Math.max(peakWriterBytes, writerBytes);
+        boolean removed =
+                state.getStreamRemovalCount() > checkpointedRemovalCount || hasShrunk(peakWriterBytes, writerBytes);
+        if ((hasShrunk(peakStateBytes, stateBytes) || (removed && isCheckpointReplaceable()))
                 && budget.isCheckpointSpaceLow()
                 && !checkpointer.isWriting()
                 && checkpointer.hasSpaceFor(MIN_SHRINK_BYTES)) {
             peakStateBytes = stateBytes;
+            peakWriterBytes = writerBytes;
+            checkpointedRemovalCount = state.getStreamRemovalCount();
             checkpointer.startCheckpoint();
         }
+    }
+
+    private static boolean hasShrunk(long peakBytes, long byteCount) {
+        return peakBytes - byteCount > Math.max(MIN_SHRINK_BYTES, peakBytes / SHRINK_DIVISOR);
+    }
+
+    /** While untiered events precede the last checkpoint, further ones would accumulate in the journal. */
+    private boolean isCheckpointReplaceable() {
+        return state.getFirstUntieredIndex() >= writer.getCheckpointIndex()
+                && writer.getNanosSinceCheckpoint() >= MIN_REMOVAL_INTERVAL_NANOS;
     }
 
     private long estimateStateBytes() {

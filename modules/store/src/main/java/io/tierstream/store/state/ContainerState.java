@@ -77,6 +77,7 @@ public final class ContainerState {
     private long minAppendTimeMicros;
     private long recordCount;
     private long appliedBytes;
+    private long streamRemovalCount;
 
     /** Returns a stream that is here and has not been dropped, or null. */
     public @Nullable StoredStream findLiveStream(long streamId) {
@@ -210,6 +211,11 @@ public final class ContainerState {
         return groups.getTotalSize().checkpointBytes() + tables.getByteCount();
     }
 
+    /** Returns a number that grows when a stream is dropped, and again when its segments have left memory. */
+    public long getStreamRemovalCount() {
+        return streamRemovalCount;
+    }
+
     public int getActiveSegmentCount() {
         return activeSegmentCount;
     }
@@ -300,6 +306,7 @@ public final class ContainerState {
                 removeSegments(getStream(streamId), removal, entryIndex);
             case StreamDropped(long streamId) -> {
                 getStream(streamId).markDropped();
+                streamRemovalCount++;
                 retention.removeStream(streamId);
                 removeSegments(
                         getStream(streamId), new SegmentRemoval(Long.MIN_VALUE, Long.MAX_VALUE, List.of()), entryIndex);
@@ -549,6 +556,7 @@ public final class ContainerState {
                     && stream.getPendingRemovals().isEmpty()
                     && stream.getUnfinishedSegments().isEmpty()) {
                 streams.remove(change.streamId());
+                streamRemovalCount++;
                 changeLog.removeIfEmpty(change.streamId());
             }
         }
