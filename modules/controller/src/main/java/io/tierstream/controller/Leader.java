@@ -35,6 +35,7 @@ import io.tierstream.protocol.message.ControllerMessage.GetLayout;
 import io.tierstream.protocol.message.ControllerMessage.GetStopCondition;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.message.ControllerMessage.ListStreams;
+import io.tierstream.protocol.message.ControllerMessage.PrepareUpdate;
 import io.tierstream.protocol.message.ControllerMessage.RemoveNode;
 import io.tierstream.protocol.message.ControllerMessage.ScaleStream;
 import io.tierstream.protocol.message.ControllerMessage.SetNodeDraining;
@@ -57,7 +58,6 @@ import io.tierstream.protocol.message.SecurityMessage.Tokens;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ClusterView.Member;
 import io.tierstream.protocol.model.ErrorCode;
-import io.tierstream.protocol.model.Priority;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.rpc.ContainerClient;
@@ -93,6 +93,7 @@ final class Leader {
     private final StopPermits stops;
     private final GrowthAdmission admission;
     private final StreamRequests streamRequests;
+    private final UpdateRounds updates;
     private final AutoScaler autoScaler;
     private final ClusterClock clock;
     private final RetentionManager retention;
@@ -127,6 +128,7 @@ final class Leader {
         var placement = new Placement(state);
         this.admission = new GrowthAdmission(state, proposer, new SplitAdmission(state.getStreams(), containers));
         this.streamRequests = new StreamRequests(state.getStreams(), state.getRequests(), placement, admission);
+        this.updates = new UpdateRounds(loop, state.getStreams(), proposer);
         this.clock = new ClusterClock(loop, config, state, proposer);
         this.retention = new RetentionManager(loop, state, clock, containers, proposer);
         this.marker = new LineageMarker(state.getStreams(), containers);
@@ -163,38 +165,16 @@ final class Leader {
                 Validation.checkStreamName(scale.name());
                 runAfterBarrier(reply, () -> streamRequests.scaleStream(scale, reply));
             }
-            case ConfigureStream(
-                    long requestToken,
-                    String name,
-                    long streamId,
-                    long configVersion,
-                    Long target,
-                    Long retentionMillis,
-                    Priority priority,
-                    Long retentionBytes,
-                    Long quota) -> {
-                Validation.checkStreamName(name);
-                proposer.submitCommand(
-                        new Command.ApplyOnce(
-                                requestToken,
-                                new Command.ChangeStreamConfig(
-                                        name,
-                                        target,
-                                        retentionMillis,
-                                        priority,
-                                        retentionBytes,
-                                        quota,
-                                        streamId,
-                                        configVersion)),
-                        result -> {
-                            if (result instanceof Layout layout
-                                    && (retentionMillis != null || retentionBytes != null)) {
-                                streamRequests.awaitDelivery(layout, requestToken, reply);
-                            } else {
-                                reply.accept(result);
-                            }
-                        });
-            }
+            case PrepareUpdate prepare -> updates.prepareUpdate(prepare, reply);
+            case ConfigureStream update ->
+                updates.submitUpdate(update, result -> {
+                    if (result instanceof Layout layout
+                            && (update.retentionMillis() != null || update.retentionBytes() != null)) {
+                        streamRequests.awaitDelivery(layout, update.requestToken(), reply);
+                    } else {
+                        reply.accept(result);
+                    }
+                });
             case TruncateStream truncate -> {
                 Validation.checkStreamName(truncate.name());
                 runAfterBarrier(reply, () -> truncateStream(truncate, reply));
@@ -284,6 +264,7 @@ final class Leader {
         clock.close();
         retention.close();
         markCollector.close();
+        updates.close();
         proposer.close();
         streamRequests.close();
     }

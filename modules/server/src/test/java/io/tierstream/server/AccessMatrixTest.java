@@ -102,6 +102,7 @@ class AccessMatrixTest {
             "AttachMember");
     private static final Set<String> STREAM_ADMIN = Set.of(
             "CreateStream",
+            "PrepareUpdate",
             "ConfigureStream",
             "ScaleStream",
             "FlushStream",

@@ -21,10 +21,12 @@ import io.tierstream.protocol.message.ControllerMessage.GetClusterStatus;
 import io.tierstream.protocol.message.ControllerMessage.GetCurrentLayout;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.message.ControllerMessage.ListStreams;
+import io.tierstream.protocol.message.ControllerMessage.PrepareUpdate;
 import io.tierstream.protocol.message.ControllerMessage.RemoveNode;
 import io.tierstream.protocol.message.ControllerMessage.ScaleStream;
 import io.tierstream.protocol.message.ControllerMessage.SetNodeDraining;
 import io.tierstream.protocol.message.ControllerMessage.Streams;
+import io.tierstream.protocol.message.ControllerMessage.UpdatePrepared;
 import io.tierstream.protocol.message.IcebergMessage.GetTableVersion;
 import io.tierstream.protocol.message.IcebergMessage.PublishTable;
 import io.tierstream.protocol.message.IcebergMessage.TableVersion;
@@ -91,20 +93,28 @@ public final class AdminOperations {
     }
 
     public CompletableFuture<Layout> updateStream(String name, StreamUpdate update) {
-        return getLayoutForChange(name)
-                .thenCompose(layout -> configureStream(layout.stream(), update))
+        return prepareUpdate(name)
+                .thenCompose(prepared -> configureStream(name, prepared, update))
                 .thenCompose(layout -> update.retentionMillis() == null && update.retentionBytes() == null
                         ? CompletableFuture.completedFuture(layout)
                         : awaitManifests(layout).thenApply(ignored -> layout));
     }
 
-    /** Repeats the update, with a new lookup, if a concurrent one has replaced the settings of {@code stream}. */
-    private CompletableFuture<Layout> configureStream(StreamInfo stream, StreamUpdate update) {
+    private CompletableFuture<UpdatePrepared> prepareUpdate(String name) {
+        return cluster.callController(new PrepareUpdate(createToken(), name), UpdatePrepared.class)
+                .thenApply(prepared -> {
+                    guard.checkLookup();
+                    return prepared;
+                });
+    }
+
+    /** Repeats the update, with a new lookup, if one with a later lookup has replaced the settings. */
+    private CompletableFuture<Layout> configureStream(String name, UpdatePrepared prepared, StreamUpdate update) {
         var request = new ConfigureStream(
-                createToken(),
-                stream.name(),
-                stream.streamId(),
-                stream.configVersion(),
+                prepared.requestToken(),
+                name,
+                prepared.streamId(),
+                prepared.configVersion(),
                 update.segmentTargetBytesPerSecond(),
                 update.retentionMillis(),
                 update.priority(),
@@ -112,9 +122,13 @@ public final class AdminOperations {
                 update.quotaBytesPerSecond());
         return cluster.callController(request, Layout.class)
                 .exceptionallyCompose(error -> Failures.unwrapError(error).getCode() == ErrorCode.FENCED
-                        ? getLayoutForChange(stream.name())
-                                .thenCompose(layout ->
-                                        configureStream(StreamStarts.checkSameStream(stream, layout).stream(), update))
+                        // The first id stays, so that the controller refuses to change a recreated stream.
+                        ? prepareUpdate(name)
+                                .thenCompose(next -> configureStream(
+                                        name,
+                                        new UpdatePrepared(
+                                                next.requestToken(), prepared.streamId(), next.configVersion()),
+                                        update))
                         : CompletableFuture.failedFuture(error));
     }
 

@@ -13,7 +13,9 @@ import io.tierstream.protocol.message.ControllerMessage.GetCurrentLayout;
 import io.tierstream.protocol.message.ControllerMessage.GetLayout;
 import io.tierstream.protocol.message.ControllerMessage.GetView;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
+import io.tierstream.protocol.message.ControllerMessage.PrepareUpdate;
 import io.tierstream.protocol.message.ControllerMessage.SessionEpoch;
+import io.tierstream.protocol.message.ControllerMessage.UpdatePrepared;
 import io.tierstream.protocol.message.ControllerMessage.View;
 import io.tierstream.protocol.message.DeadlineMessage.ExpiringRequest;
 import io.tierstream.protocol.message.Message;
@@ -316,6 +318,8 @@ public final class FakeCluster {
             return answerLayout(new GetLayout(current.name(), current.initial()));
         } else if (request instanceof GetLayout getLayout) {
             return staleLayout == null ? answerLayout(getLayout) : staleLayout;
+        } else if (request instanceof PrepareUpdate prepare) {
+            return new UpdatePrepared(prepare.lookupToken(), 1, 1);
         } else if (request instanceof AllocateSessionEpoch) {
             return new SessionEpoch(++sessionEpoch);
         }

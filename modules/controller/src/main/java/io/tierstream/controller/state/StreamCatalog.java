@@ -274,18 +274,15 @@ public final class StreamCatalog {
                     "stream name='%s' has configVersion=%d, expected %d"
                             .formatted(info.name(), info.configVersion(), command.configVersion()));
         }
+        Validation.checkSettings(command);
         long target = Objects.requireNonNullElse(
                 command.segmentTargetBytesPerSecond(), info.config().segmentTargetBytesPerSecond());
         long retentionMillis = Objects.requireNonNullElse(
                 command.retentionMillis(), info.config().retentionMillis());
-        Limits.checkRange("segmentTargetBytesPerSecond", target, 1, Long.MAX_VALUE);
-        Limits.checkRange("retentionMillis", retentionMillis, 0, Long.MAX_VALUE);
         long retentionBytes = Objects.requireNonNullElse(
                 command.retentionBytes(), info.config().retentionBytes());
-        Limits.checkRange("retentionBytes", retentionBytes, 0, Long.MAX_VALUE);
         long quota = Objects.requireNonNullElse(
                 command.quotaBytesPerSecond(), info.config().quotaBytesPerSecond());
-        Limits.checkRange("quotaBytesPerSecond", quota, 0, Long.MAX_VALUE);
         Priority priority =
                 Objects.requireNonNullElse(command.priority(), info.config().priority());
 

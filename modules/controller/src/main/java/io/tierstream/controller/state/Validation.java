@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** The limits on input to the controller. Each check throws a {@code TierstreamException} of {@code INVALID_ARGUMENT}. */
 public final class Validation {
@@ -48,6 +49,19 @@ public final class Validation {
         }
         Limits.checkRange("the total length of the boundaries", byteCount, 0, MAX_BOUNDARY_BYTES_PER_REQUEST);
         return new TreeSet<>(boundaries);
+    }
+
+    public static void checkSettings(Command.ChangeStreamConfig change) {
+        checkSetting("segmentTargetBytesPerSecond", change.segmentTargetBytesPerSecond(), 1);
+        checkSetting("retentionMillis", change.retentionMillis(), 0);
+        checkSetting("retentionBytes", change.retentionBytes(), 0);
+        checkSetting("quotaBytesPerSecond", change.quotaBytesPerSecond(), 0);
+    }
+
+    private static void checkSetting(String name, @Nullable Long value, long minValue) {
+        if (value != null) {
+            Limits.checkRange(name, value, minValue, Long.MAX_VALUE);
+        }
     }
 
     public static void checkNode(NodeInfo node) {

@@ -233,6 +233,7 @@ public final class AccessRules {
 
         // Administration of streams.
         allow(ControllerMessage.CreateStream.class, (message, access) -> access.checkStream(ADMIN, message.name()));
+        allow(ControllerMessage.PrepareUpdate.class, (message, access) -> access.checkStream(ADMIN, message.name()));
         allow(ControllerMessage.ConfigureStream.class, (message, access) -> access.checkStream(ADMIN, message.name()));
         allow(ControllerMessage.ScaleStream.class, (message, access) -> access.checkStream(ADMIN, message.name()));
         allow(RetentionMessage.TruncateStream.class, (message, access) -> access.checkStream(ADMIN, message.name()));

@@ -171,10 +171,22 @@ public sealed interface ControllerMessage extends Message {
             implements ControllerMessage {}
 
     /**
+     * The lookup before a {@link ConfigureStream}. The result is {@link UpdatePrepared}.
+     *
+     * @param lookupToken a random number that identifies the repeats of this request
+     */
+    @TypeId(120)
+    record PrepareUpdate(long lookupToken, String name) implements ControllerMessage {}
+
+    /** The components of the next {@link ConfigureStream}, as of a time after the lookup arrived. */
+    @TypeId(121)
+    record UpdatePrepared(long requestToken, long streamId, long configVersion) implements ControllerMessage {}
+
+    /**
      * Changes the settings that are not null. The result is {@link Layout}; for a retention, once the containers have it.
      *
-     * @param configVersion the result is {@code FENCED} unless the stream still has it, so that a delayed first attempt cannot
-     *     undo a later update
+     * @param configVersion the result is {@code FENCED} unless the stream still has it, or only updates that were prepared
+     *     together with this one have replaced it, so that a delayed first attempt cannot undo a later update
      */
     @TypeId(111)
     record ConfigureStream(
