@@ -65,12 +65,28 @@ final class GrowthAdmission {
         submitCommand(
                 new Command.ApplyOnce(creation.requestToken(), creation),
                 repeated ? 0 : size.estimateCheckpointBytes(creation.name()),
+                segments,
                 callback);
     }
 
     /** Submits {@code command}, which is or contains {@code epoch}. */
     void submitEpoch(StartEpoch epoch, Command command, Consumer<Message> callback) {
-        splits.admitEpoch(epoch, resultCallback -> submitWithinLimits(epoch, command, resultCallback), callback);
+        splits.admitEpoch(
+                epoch,
+                resultCallback -> submitWithinLimits(epoch, command, resultCallback),
+                result -> callback.accept(
+                        result instanceof Failure failure
+                                        && failure.code() == ErrorCode.INVALID_ARGUMENT
+                                        && hasReplacedParent(epoch)
+                                ? new Failure(ErrorCode.UNAVAILABLE, "a segment to split has been replaced meanwhile")
+                                : result));
+    }
+
+    /** An earlier attempt of the same request may have been applied, whose segments then count twice. */
+    private boolean hasReplacedParent(StartEpoch epoch) {
+        return epoch.replacements().stream()
+                .flatMap(replacement -> replacement.parentIds().stream())
+                .anyMatch(parentId -> state.getStreams().findSegment(parentId) == null);
     }
 
     private void submitWithinLimits(StartEpoch epoch, Command command, Consumer<Message> callback) {
@@ -81,15 +97,19 @@ final class GrowthAdmission {
             return;
         }
         StreamSize size = stream.getSize();
-        StreamSize nextSize = computeNextSize(stream, epoch);
-        long growthBytes = nextSize.layoutBytes() - size.layoutBytes();
-        if (growthBytes <= 0) { // Merges and moves are possible beyond the limits.
+        List<NewSegment> successors = epoch.replacements().stream()
+                .flatMap(replacement -> replacement.successors().stream())
+                .toList();
+        StreamSize nextSize = computeNextSize(stream, epoch, successors);
+        long growthBytes = Math.max(0, nextSize.layoutBytes() - size.layoutBytes());
+        if (growthBytes == 0 && nextSize.segmentCount() <= size.segmentCount()) {
+            // Merges and moves are possible beyond the limits.
             proposer.submitCommand(command, callback);
             return;
         }
         String name = stream.getInfo().name();
         long layoutBytes = nextSize.layoutBytes() + pendingLayoutBytesByStream.getOrDefault(streamId, 0L);
-        if (layoutBytes > Validation.MAX_LAYOUT_BYTES) {
+        if (growthBytes > 0 && layoutBytes > Validation.MAX_LAYOUT_BYTES) {
             callback.accept(new Failure(
                     selectErrorCode(nextSize.layoutBytes(), Validation.MAX_LAYOUT_BYTES),
                     "stream name='%s' would have layoutBytes=%d, over the limit of %d; merge segments, or use shorter boundaries"
@@ -97,15 +117,17 @@ final class GrowthAdmission {
             return;
         }
         pendingLayoutBytesByStream.merge(streamId, growthBytes, Long::sum);
-        submitCommand(command, nextSize.estimateCheckpointBytes(name) - size.estimateCheckpointBytes(name), result -> {
+        long checkpointGrowthBytes = nextSize.estimateCheckpointBytes(name) - size.estimateCheckpointBytes(name);
+        submitCommand(command, Math.max(0, checkpointGrowthBytes), successors, result -> {
             pendingLayoutBytesByStream.computeIfPresent(
                     streamId, (_, byteCount) -> byteCount == growthBytes ? null : byteCount - growthBytes);
             callback.accept(result);
         });
     }
 
-    private void submitCommand(Command command, long growthBytes, Consumer<Message> callback) {
-        Failure refusal = growthBytes > 0 ? findRefusal(growthBytes) : null;
+    private void submitCommand(
+            Command command, long growthBytes, List<NewSegment> segments, Consumer<Message> callback) {
+        Failure refusal = growthBytes > 0 ? findRefusal(growthBytes, segments) : null;
         if (refusal != null) {
             callback.accept(refusal);
             return;
@@ -117,7 +139,7 @@ final class GrowthAdmission {
         });
     }
 
-    private @Nullable Failure findRefusal(long growthBytes) {
+    private @Nullable Failure findRefusal(long growthBytes, List<NewSegment> segments) {
         long checkpointBytes = state.getStreams().getCheckpointBytes() + growthBytes;
         long minShareBytes = spacesByContainer.values().stream()
                 .mapToLong(space -> space.capacityBytes() / space.containerCount())
@@ -139,7 +161,10 @@ final class GrowthAdmission {
                                             checkpointBytes + pendingCheckpointBytes, limitBytes));
         }
         // Reservations also cover the backlog of tiering, so this excess can end without a deletion.
-        return spacesByContainer.values().stream()
+        return segments.stream()
+                .map(NewSegment::containerId)
+                .distinct()
+                .map(containerId -> spacesByContainer.getOrDefault(containerId, CheckpointSpace.UNKNOWN))
                 .map(space -> space.describeExcess(growthBytes + pendingCheckpointBytes, CheckpointSpace.MAX_PERCENT))
                 .filter(excess -> !excess.isEmpty())
                 .findFirst()
@@ -152,11 +177,8 @@ final class GrowthAdmission {
         return bytesWithoutPending > limitBytes ? ErrorCode.INVALID_ARGUMENT : ErrorCode.THROTTLED;
     }
 
-    private StreamSize computeNextSize(StreamState stream, StartEpoch epoch) {
+    private StreamSize computeNextSize(StreamState stream, StartEpoch epoch, List<NewSegment> successors) {
         StreamSize size = stream.getSize();
-        List<NewSegment> successors = epoch.replacements().stream()
-                .flatMap(replacement -> replacement.successors().stream())
-                .toList();
         int segmentCount = size.segmentCount() + successors.size();
         long layoutBytes = size.layoutBytes() + estimateLayoutBytes(successors);
         for (Replacement replacement : epoch.replacements()) {

@@ -297,9 +297,9 @@ final class Leader {
     }
 
     /** A stopping leader could exit between a seal and the activation, and those keys would wait for the election. */
-    private void submitAutomaticEpoch(Command.StartEpoch epoch) {
+    private void submitAutomaticEpoch(Command.StartEpoch epoch, Consumer<Message> callback) {
         if (!streamRequests.hasBlockedRequest(epoch.streamId()) && !detector.isStopping(state.getView(), nodeId)) {
-            admission.submitEpoch(epoch, epoch, _ -> {}); // The policy decides again from the next reports.
+            admission.submitEpoch(epoch, epoch, callback);
         }
     }
 

@@ -32,10 +32,13 @@ import io.tierstream.protocol.model.WriterEntry;
 import io.tierstream.protocol.model.WriterSession;
 import io.tierstream.testkit.SimulatedWorld;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 import java.util.function.IntUnaryOperator;
@@ -55,10 +58,15 @@ final class FakeContainers {
     IntToLongFunction commitLatencyNanos = _ -> 0;
     IntUnaryOperator cpuPercent = _ -> 0;
     boolean acceptsSplits = true;
+    SegmentMessage.SplitEstimate splitEstimate = new SegmentMessage.SplitEstimate(0, 0);
+    final Set<Integer> unavailableContainerIds = new HashSet<>();
     CheckpointSpace checkpointSpace = new CheckpointSpace(16L << 30, 0, 1);
 
     /** Requests for which containers answer with a retryable failure. */
     Predicate<Message> refusedRequests = _ -> false;
+
+    /** Runs the task that handles and answers a request, at once or later. */
+    BiConsumer<Message, Runnable> requestScheduler = (_, task) -> task.run();
 
     IntFunction<LoadReport> loadReporter = this::createReport;
 
@@ -118,13 +126,13 @@ final class FakeContainers {
     }
 
     Message handleRequest(int containerId, Message request) {
-        if (refusedRequests.test(request)) {
+        if (unavailableContainerIds.contains(containerId) || refusedRequests.test(request)) {
             return new Failure(ErrorCode.UNAVAILABLE, "refused by the test");
         }
         switch (request) {
             case CreateSegments create -> createSegments(containerId, create);
             case SegmentMessage.EstimateSplit _ -> {
-                return new SegmentMessage.SplitEstimate(0, 0);
+                return splitEstimate;
             }
             case SealSegment seal -> {
                 return sealSegment(getSegment(containerId, seal.segmentId()), seal.successors());

@@ -2,7 +2,9 @@ package io.tierstream.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierstream.protocol.message.ControllerMessage.ClusterStatus;
 import io.tierstream.protocol.message.ControllerMessage.CreateStream;
+import io.tierstream.protocol.message.ControllerMessage.GetClusterStatus;
 import io.tierstream.protocol.message.ControllerMessage.GetCurrentLayout;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.message.ControllerMessage.ScaleStream;
@@ -10,14 +12,24 @@ import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Success;
 import io.tierstream.protocol.message.RetentionMessage.DeleteStream;
 import io.tierstream.protocol.message.SegmentMessage.CreateSegments;
+import io.tierstream.protocol.message.SegmentMessage.EstimateSplit;
+import io.tierstream.protocol.message.SegmentMessage.LoadReport;
+import io.tierstream.protocol.message.SegmentMessage.SplitEstimate;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.CheckpointSpace;
+import io.tierstream.protocol.model.ClusterView.Ownership;
+import io.tierstream.protocol.model.Problem;
+import io.tierstream.protocol.model.ProblemCode;
 import io.tierstream.protocol.model.StreamConfig;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The leader refuses segments that a message or the journal could not hold, and deletions proceed meanwhile. */
 class GrowthLimitsTest {
@@ -95,6 +107,126 @@ class GrowthLimitsTest {
         cluster.containers.refusedRequests = _ -> false;
         assertThat(cluster.awaitResult(creation)).isInstanceOf(Layout.class);
         assertThat(cluster.awaitResult(newerDeletion)).isEqualTo(new Success());
+    }
+
+    @Test
+    void splitsOntoOtherStoresWhileOneJournalHasNoSpaceForCheckpoints() {
+        int fullNodeId = cluster.getFollower().info.nodeId();
+        List<Integer> fullContainerIds = cluster.getView().containers().stream()
+                .filter(owner -> owner.nodeId() == fullNodeId)
+                .map(Ownership::containerId)
+                .toList();
+        cluster.createStream("fleet");
+        IntFunction<LoadReport> reporter = cluster.containers.loadReporter;
+        cluster.containers.loadReporter = containerId -> {
+            cluster.containers.checkpointSpace =
+                    new CheckpointSpace(128 << 20, fullContainerIds.contains(containerId) ? 64 << 20 : 0, 4);
+            return reporter.apply(containerId);
+        };
+        cluster.world.runFor(Duration.ofSeconds(2));
+
+        overloadStreams();
+        cluster.world.runFor(Duration.ofSeconds(3));
+
+        assertThat(cluster.getLayout("fleet").segments())
+                .hasSizeGreaterThan(10)
+                .noneMatch(segment -> fullContainerIds.contains(segment.containerId()));
+    }
+
+    @Test
+    void ignoresTheLastReportOfAnUnavailableContainerThatGetsNoSegment() {
+        int containerId = cluster.getView().containers().getLast().containerId();
+        reportSpace(64 << 20);
+        cluster.containers.unavailableContainerIds.add(containerId);
+        reportSpace(0);
+
+        assertThat(cluster.createStream("fleet").containerIds()).doesNotContain(containerId);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reportsRefusedAutomaticSplitsUntilTheySucceed(boolean refusedByStore) {
+        cluster.createStream("fleet");
+        cluster.containers.acceptsSplits = !refusedByStore;
+        reportSpace(refusedByStore ? 0 : 64 << 20);
+        overloadStreams();
+        cluster.world.runFor(Duration.ofSeconds(10));
+
+        assertThat(fetchProblems()).singleElement().satisfies(problem -> {
+            assertThat(problem.code()).isEqualTo(ProblemCode.SPLITS_REFUSED);
+            assertThat(problem.message()).contains("fleet", "journal.capacity");
+        });
+
+        cluster.containers.acceptsSplits = true;
+        reportSpace(0);
+        assertThat(cluster.getLayout("fleet").segments()).hasSizeGreaterThan(10);
+        assertThat(fetchProblems()).isEmpty();
+    }
+
+    @Test
+    void clearsTheProblemOfRefusedSplitsWhenTheLoadEnds() {
+        cluster.createStream("fleet");
+        reportSpace(64 << 20);
+        overloadStreams();
+        cluster.world.runFor(Duration.ofSeconds(10));
+        assertThat(fetchProblems()).hasSize(1);
+
+        cluster.containers.keyLoads.clear();
+        cluster.world.runFor(Duration.ofSeconds(10));
+
+        assertThat(fetchProblems()).isEmpty();
+    }
+
+    @Test
+    void refusesAScaleThatAddsSegmentsWhileItShortensTheLayout() {
+        List<Bytes> longBoundaries = createBoundaries(0).subList(0, 50);
+        var creation = new CreateStream(cluster.createToken(), "long", StreamConfig.DEFAULT, longBoundaries);
+        long streamId = ((Layout) cluster.callController(creation)).stream().streamId();
+        List<Bytes> shortBoundaries = IntStream.range(1000, 5000)
+                .mapToObj(index -> Bytes.ofUtf8(Integer.toString(index)))
+                .toList();
+        reportSpace(64 << 20);
+
+        var _ = cluster.sendRequest(new ScaleStream(
+                cluster.createToken(), "long", streamId, shortBoundaries, longBoundaries.subList(0, 49)));
+        cluster.world.runFor(Duration.ofSeconds(2));
+
+        assertThat(cluster.getLayout("long").epoch()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesADelayedAttemptOfAnAppliedSplitOnlyRetryably(boolean writerLimit) {
+        long streamId = cluster.createStream("long").stream().streamId();
+        for (int index = 0; index < (writerLimit ? 0 : 11); index++) {
+            scaleStream(streamId, createBoundaries(index), List.of());
+        }
+        var request = new ScaleStream(cluster.createToken(), "long", streamId, createBoundaries(11), List.of());
+        List<Runnable> delayedEstimates = new ArrayList<>();
+        cluster.containers.requestScheduler = (message, task) -> {
+            if (message instanceof EstimateSplit && delayedEstimates.isEmpty()) {
+                delayedEstimates.add(task);
+            } else {
+                task.run();
+            }
+        };
+        CompletableFuture<Message> delayedAttempt = cluster.sendAttempt(cluster.getLeader(), request);
+        cluster.runUntil(() -> !delayedEstimates.isEmpty());
+        assertThat(cluster.callController(request)).isInstanceOf(Layout.class);
+
+        cluster.containers.splitEstimate = new SplitEstimate(writerLimit ? 1 : 0, 0);
+        delayedEstimates.getFirst().run();
+
+        assertThat(cluster.awaitResult(delayedAttempt).toString()).contains("UNAVAILABLE", "replaced");
+    }
+
+    private void overloadStreams() {
+        IntStream.range(0, 1000)
+                .forEach(index -> cluster.containers.keyLoads.put(Bytes.ofUtf8("key-" + index), 50_000.0));
+    }
+
+    private List<Problem> fetchProblems() {
+        return ((ClusterStatus) cluster.callController(new GetClusterStatus())).problems();
     }
 
     private void reportSpace(long reservedBytes) {

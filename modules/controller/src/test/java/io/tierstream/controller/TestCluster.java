@@ -176,10 +176,14 @@ final class TestCluster {
 
     /** Sends one attempt to one node. */
     Message callNode(TestNode node, Message request) {
+        return awaitResult(sendAttempt(node, request));
+    }
+
+    CompletableFuture<Message> sendAttempt(TestNode node, Message request) {
         var result = new CompletableFuture<Message>();
         new RequestChannel(clientLoop, node.info.address(), Service.CONTROLLER)
                 .sendRequest(request, TIMEOUT.toNanos() / 2, result::complete);
-        return awaitResult(result);
+        return result;
     }
 
     /** Returns a new request token. It draws no random number, so that it leaves the run of a seed unchanged. */

@@ -142,7 +142,10 @@ final class TestNode implements NodeAgent.Listener {
                 if (containers.ownerEpochs.get(containerId) != epoch) {
                     connection.close();
                 } else if (message instanceof Request(long requestId, Message body)) {
-                    connection.send(new Response(requestId, containers.handleRequest(containerId, body)));
+                    containers.requestScheduler.accept(
+                            body,
+                            () -> connection.send(
+                                    new Response(requestId, containers.handleRequest(containerId, body))));
                 }
             }
 

@@ -118,6 +118,34 @@ class RestoredStateTest {
     }
 
     @Test
+    void restoresATruncatedStreamWhoseLayoutIsTooLargeForALineageMark() {
+        scenario.awaitResult(
+                scenario.getAdmin().createStream(STREAM_NAME, StreamConfig.DEFAULT, createBoundaries(0, 500)));
+        List<SegmentInfo> firstSegments = fetchLayout().segments();
+        scenario.appendEvents(STREAM_NAME);
+        for (int epoch = 0; epoch < LineageMark.INTERVAL_EPOCHS; epoch++) {
+            scenario.awaitResult(scenario.getAdmin()
+                    .scaleStream(STREAM_NAME, createBoundaries(500 + 10 * epoch, 510 + 10 * epoch), List.of()));
+        }
+        scenario.world.runFor(Duration.ofSeconds(1));
+        scenario.appendEvents(STREAM_NAME);
+        scenario.awaitResult(scenario.getAdmin().truncateStream(STREAM_NAME, scenario.getWallTime()));
+        scenario.appendEvents(STREAM_NAME);
+        flushStream();
+        var expectedEvents = scenario.readEvents(STREAM_NAME);
+        assertThat(scenario.awaitResult(scenario.getClient().fetchCurrentLayout(STREAM_NAME, true))
+                        .segments())
+                .isEqualTo(firstSegments);
+
+        replaceAndRestoreCluster();
+
+        assertThat(scenario.readEvents(STREAM_NAME))
+                .hasSize(6)
+                .usingRecursiveFieldByFieldElementComparator()
+                .containsExactlyInAnyOrderElementsOf(expectedEvents);
+    }
+
+    @Test
     void listsTheStreamsOfAManifestInPagesOfLimitedSize() {
         List<String> names =
                 IntStream.range(0, 3).mapToObj(index -> "stream-" + index).toList();

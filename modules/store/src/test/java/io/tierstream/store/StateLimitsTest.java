@@ -13,6 +13,7 @@ import io.tierstream.protocol.message.GroupMessage.ListGroups;
 import io.tierstream.protocol.message.GroupMessage.MemberInfo;
 import io.tierstream.protocol.message.GroupMessage.Progress;
 import io.tierstream.protocol.message.GroupMessage.ReportProgress;
+import io.tierstream.protocol.message.GroupMessage.SkipExpiredSegments;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.Message.Success;
@@ -48,6 +49,12 @@ class StateLimitsTest extends StoreFixture {
                             0),
                     0))
             .toList();
+
+    /** The first is in the parent of all {@link #POSITIONS} but the last. */
+    private static final List<SegmentPosition> PARTLY_EXPIRED_POSITIONS = List.of(
+            new SegmentPosition(
+                    new SegmentInfo(ROOT, new KeyRange(Bytes.EMPTY, Partitions.getStart(PARTITION_COUNT - 1)), 0), 0),
+            POSITIONS.getLast());
 
     @Test
     void refusesGroupsBeyondTheHeapLimitUntilOneIsDeleted() {
@@ -103,9 +110,7 @@ class StateLimitsTest extends StoreFixture {
     void failsTheMemberWhoseProgressPastASplitWouldExhaustTheHeap() {
         List<SegmentInfo> successors =
                 POSITIONS.stream().map(SegmentPosition::segment).toList();
-        var start = new SegmentPosition(new SegmentInfo(ROOT, KeyRange.ALL, 0), 0);
-        IntStream.range(0, MAX_GROUP_COUNT)
-                .forEach(index -> connect().sendRequest(new CreateGroup(createKey(index), List.of(start))));
+        createGroups(List.of(new SegmentPosition(new SegmentInfo(ROOT, KeyRange.ALL, 0), 0)));
         List<Failure> failures = List.of();
         int groupCount = 0;
         while (failures.isEmpty() && groupCount < MAX_GROUP_COUNT) {
@@ -124,6 +129,30 @@ class StateLimitsTest extends StoreFixture {
 
         assertThat(groupCount).isGreaterThan(4);
         assertThat(failures.toString()).contains("INVALID_ARGUMENT", "heapBytes");
+    }
+
+    @Test
+    void refusesToSkipToAStartThatWouldExhaustTheHeap() {
+        createGroups(PARTLY_EXPIRED_POSITIONS);
+        int groupCount = 0;
+        Message result;
+        do {
+            result = skipToWideStart(groupCount++);
+        } while (result instanceof Success && groupCount < MAX_GROUP_COUNT);
+
+        assertThat(groupCount).isGreaterThan(4);
+        assertThat(result.toString()).contains("INVALID_ARGUMENT", "heapBytes");
+    }
+
+    @Test
+    void delaysASkipBeyondTheCheckpointReserve() {
+        createGroups(PARTLY_EXPIRED_POSITIONS);
+        assertThat(skipToWideStart(0)).isEqualTo(new Success());
+        journal.capacityBytes = 8 << 20;
+        journal.freeBytes = journal.capacityBytes;
+        journal.otherReservedBytes = CheckpointSpace.MIN_LIMIT_BYTES;
+
+        assertThat(skipToWideStart(1).toString()).contains("THROTTLED", "journal.capacity");
     }
 
     @Test
@@ -146,6 +175,23 @@ class StateLimitsTest extends StoreFixture {
         return connect()
                 .openWriter(new WriterSession("w".repeat(200) + index, 1, true))
                 .append(ROOT, "a:1");
+    }
+
+    private void createGroups(List<SegmentPosition> positions) {
+        IntStream.range(0, MAX_GROUP_COUNT)
+                .forEach(index -> connect().sendRequest(new CreateGroup(createKey(index), positions)));
+    }
+
+    private Message skipToWideStart(int groupIndex) {
+        connect().send(new AttachMember(createKey(groupIndex), new MemberInfo(1, "", 10_000), true, GroupFilter.ALL));
+        List<SegmentInfo> startSegments =
+                POSITIONS.stream().map(SegmentPosition::segment).toList();
+        return connect()
+                .sendRequest(new SkipExpiredSegments(
+                        createKey(groupIndex),
+                        1,
+                        startSegments,
+                        POSITIONS.getLast().segment().range()));
     }
 
     private int createGroupsUntilRefused() {

@@ -5,6 +5,8 @@ import io.tierstream.controller.state.Command.StartEpoch;
 import io.tierstream.controller.state.MetadataState;
 import io.tierstream.controller.state.Operation;
 import io.tierstream.controller.state.StreamState;
+import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.SegmentMessage.GetLoad;
 import io.tierstream.protocol.message.SegmentMessage.LoadReport;
 import io.tierstream.protocol.model.CheckpointSpace;
@@ -29,8 +31,9 @@ public final class AutoScaler {
     private final ControllerConfig.Scaling config;
     private final MetadataState state;
     private final ContainerClient containers;
+    private final SplitRefusalMonitor refusals;
     private final ScalingPolicy policy;
-    private final Consumer<StartEpoch> submitter;
+    private final BiConsumer<StartEpoch, Consumer<Message>> submitter;
     private final BiConsumer<Integer, CheckpointSpace> spaceListener;
     private final Set<Integer> pollingContainerIds = new HashSet<>();
     private final QuotaAllocator quotas = new QuotaAllocator(this::findQuota);
@@ -43,13 +46,15 @@ public final class AutoScaler {
             MetadataState state,
             Placement placement,
             ContainerClient containers,
-            Consumer<StartEpoch> submitter,
+            BiConsumer<StartEpoch, Consumer<Message>> submitter,
             BiConsumer<Integer, CheckpointSpace> spaceListener) {
         this.loop = loop;
         this.config = config;
         this.state = state;
         this.containers = containers;
-        this.policy = new ScalingPolicy(config, state, placement, loop.getNanos());
+        this.refusals = new SplitRefusalMonitor(
+                loop, state.getStreams(), config.pollInterval().toNanos());
+        this.policy = new ScalingPolicy(config, state, placement, refusals, loop.getNanos());
         this.submitter = submitter;
         this.spaceListener = spaceListener;
         this.nextSubmissionNanos = loop.getNanos();
@@ -64,11 +69,15 @@ public final class AutoScaler {
 
     public void close() {
         closed = true;
+        refusals.close();
     }
 
     private void runRound() {
         if (closed) {
             return;
+        }
+        if (config.enabled()) {
+            refusals.updateProblem();
         }
         submitEpochs(policy.planMergesAndMoves(loop.getNanos()));
         for (Ownership container : state.getView().containers()) {
@@ -115,8 +124,21 @@ public final class AutoScaler {
         nextSubmissionNanos = loop.getNanos() + delayNanos + successorCount * NANOS_PER_SUCCESSOR;
         loop.schedule(delayNanos, () -> {
             if (!closed) {
-                submitter.accept(epoch);
+                submitter.accept(epoch, result -> {
+                    if (successorCount > 1) {
+                        recordSplitResult(epoch.streamId(), result);
+                    }
+                });
             }
         });
+    }
+
+    /** After a failure, the policy decides again from the next reports. */
+    private void recordSplitResult(long streamId, Message result) {
+        if (result instanceof Failure failure) {
+            refusals.recordRefusal(streamId, failure.message());
+        } else {
+            refusals.recordSplit(streamId);
+        }
     }
 }

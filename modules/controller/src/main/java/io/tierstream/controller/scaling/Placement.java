@@ -4,6 +4,7 @@ import io.tierstream.controller.state.Command.NewSegment;
 import io.tierstream.controller.state.MetadataState;
 import io.tierstream.protocol.message.SegmentMessage.LoadReport;
 import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.CheckpointSpace;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ClusterView.Member;
 import io.tierstream.protocol.model.ClusterView.NodeState;
@@ -16,9 +17,11 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
@@ -40,6 +43,9 @@ public final class Placement {
     /** The load that was assigned or removed in this poll interval, which its reports are too early to show. */
     private final Map<Integer, Double> roundChanges = new HashMap<>();
 
+    /** The containers whose last report had no journal space for more segments. */
+    private final Set<Integer> fullContainerIds = new HashSet<>();
+
     private final CongestionTracker congestion = new CongestionTracker();
     private List<Store> stores = List.of();
     private long storesViewVersion;
@@ -54,7 +60,8 @@ public final class Placement {
     }
 
     /**
-     * Places one segment at each of {@code starts}, and adds {@code segmentLoad} to the chosen container each time.
+     * Places one segment at each of {@code starts}, and adds {@code segmentLoad} to the chosen container each time. A store
+     * whose journal has no space for more segments is chosen only if all are alike.
      *
      * @throws TierstreamException of code {@code UNAVAILABLE} when no store is up
      */
@@ -64,8 +71,11 @@ public final class Placement {
         }
         var candidates = new PriorityQueue<>(
                 Comparator.comparingDouble(Candidate::utilization).thenComparingInt(Candidate::storeIndex));
+        boolean allFull = stores.stream().allMatch(this::isFull);
         for (int index = 0; index < stores.size(); index++) {
-            candidates.add(new Candidate(index, getUtilization(stores.get(index))));
+            if (allFull || !isFull(stores.get(index))) {
+                candidates.add(new Candidate(index, getUtilization(stores.get(index))));
+            }
         }
         List<NewSegment> segments = new ArrayList<>();
         for (Bytes start : starts) {
@@ -97,6 +107,13 @@ public final class Placement {
     void recordReport(int containerId, double load, LoadReport report) {
         loadsByContainer.put(containerId, load + roundChanges.getOrDefault(containerId, 0.0));
         placedCounts.remove(containerId);
+        if (report.checkpointSpace()
+                .describeExcess(1, CheckpointSpace.MAX_PERCENT)
+                .isEmpty()) {
+            fullContainerIds.remove(containerId);
+        } else {
+            fullContainerIds.add(containerId);
+        }
         congestion.recordLatency(containerId, report.commitLatencyNanos());
         ContainerPacker packer =
                 packersByNode.get(state.getView().containers().get(containerId).nodeId());
@@ -148,6 +165,10 @@ public final class Placement {
             }
         }
         storesViewVersion = view.version();
+    }
+
+    private boolean isFull(Store store) {
+        return store.containerIds.stream().anyMatch(fullContainerIds::contains);
     }
 
     private double getUtilization(Store store) {

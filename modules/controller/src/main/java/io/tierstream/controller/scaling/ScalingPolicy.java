@@ -64,6 +64,7 @@ public final class ScalingPolicy {
     private final StreamCatalog catalog;
     private final Placement placement;
     private final StoreBalancer balancer;
+    private final SplitRefusalMonitor refusals;
     private final long pollIntervalNanos;
     private final long mergeDelayNanos;
     private final long startNanos;
@@ -78,7 +79,13 @@ public final class ScalingPolicy {
     /** An uninterrupted run of reports from one container. {@code reportNumber} counts across runs. */
     private record Reporting(long firstNanos, long lastNanos, long reportNumber) {}
 
-    public ScalingPolicy(ControllerConfig.Scaling config, MetadataState state, Placement placement, long nowNanos) {
+    ScalingPolicy(
+            ControllerConfig.Scaling config,
+            MetadataState state,
+            Placement placement,
+            SplitRefusalMonitor refusals,
+            long nowNanos) {
+        this.refusals = refusals;
         this.state = state;
         this.catalog = state.getStreams();
         this.placement = placement;
@@ -163,6 +170,11 @@ public final class ScalingPolicy {
                         : null;
                 if (split != null) {
                     splits.add(split);
+                } else if (confirmed && !report.acceptsSplits() && isSplittable(segment, segmentLoad)) {
+                    refusals.recordRefusal(
+                            segment.streamId(),
+                            "containerId=%d throttles appends, or its checkpoints need too much of journal.capacity"
+                                    .formatted(containerId));
                 }
             }
         }
@@ -187,6 +199,11 @@ public final class ScalingPolicy {
             balancer.resetObservation();
         }
         return epochs;
+    }
+
+    private boolean isSplittable(Segment segment, SegmentLoad load) {
+        return !catalog.getStream(segment.streamId()).getInfo().config().isPartitioned()
+                && load.keySample().stream().distinct().limit(2).count() > 1;
     }
 
     private @Nullable StartEpoch planSplit(

@@ -217,6 +217,14 @@ final class GroupCoordinator {
                 throw RetentionState.createRemovedException(segment.segmentId());
             }
         }
+        long growthBytes = getGroup().estimateSkipHeapGrowth(request.startSegments());
+        heapGrowthCheck.accept(growthBytes);
+        if (growthBytes > 0 && !log.hasCheckpointSpace()) {
+            throw new TierstreamException(
+                    ErrorCode.THROTTLED,
+                    "group='%s' has no checkpoint space for more segments; delete streams or groups, or raise journal.capacity"
+                            .formatted(key.name()));
+        }
         log.checkSpace();
         log.appendRecord(key, new ExpiredSegmentsSkipped(request.startSegments()));
         rates.clear();

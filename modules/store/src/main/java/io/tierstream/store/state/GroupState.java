@@ -156,6 +156,15 @@ public final class GroupState {
         return growthBytes;
     }
 
+    /** Returns about the heap that {@link #skipExpiredSegments} adds, which can be negative. */
+    public long estimateSkipHeapGrowth(List<SegmentInfo> startSegments) {
+        var start = new SegmentFrontier(KeyRange.ALL, startSegments);
+        return estimateHeapGrowth(findExpiredSegments(startSegments).stream()
+                .map(expired ->
+                        new Progress(expired.segmentId(), 0, 0, true, List.copyOf(start.findSegments(expired.range()))))
+                .toList());
+    }
+
     public GroupSize getSize() {
         return computeSize(key, segments.size(), boundaryBytes);
     }
