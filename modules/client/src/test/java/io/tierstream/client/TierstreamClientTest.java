@@ -8,6 +8,10 @@ import io.tierstream.client.fake.FakeCluster;
 import io.tierstream.client.fake.FakeSegment;
 import io.tierstream.client.fake.RecordingReader;
 import io.tierstream.protocol.event.Header;
+import io.tierstream.protocol.message.ControllerMessage.RemoveNode;
+import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.message.Message.Failure;
+import io.tierstream.protocol.message.Message.Success;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
@@ -23,8 +27,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
@@ -299,6 +305,33 @@ class TierstreamClientTest {
         assertFailure(ErrorCode.INTERRUPTED, "interrupted", () -> reader.poll(Duration.ofDays(1)));
 
         assertThat(Thread.interrupted()).isTrue();
+    }
+
+    @Test
+    void repeatsNoRequestOfAnInterruptedAdminCall() {
+        Thread caller = Thread.currentThread();
+        var interrupted = new AtomicBoolean();
+        var laterAttemptCount = new AtomicLong();
+        List<Message> lateRequests = new CopyOnWriteArrayList<>();
+        changeCluster(() -> cluster.controllerScript = request -> {
+            if (request instanceof RemoveNode) { // Its attempts outlast several retry delays of the interrupted call.
+                if (laterAttemptCount.incrementAndGet() == 20) {
+                    return new Success();
+                }
+            } else if (!interrupted.getAndSet(true)) {
+                caller.interrupt();
+            } else if (laterAttemptCount.get() > 0) {
+                lateRequests.add(request);
+            }
+            return new Failure(ErrorCode.UNAVAILABLE, "no leader");
+        });
+
+        assertFailure(
+                ErrorCode.INTERRUPTED, "interrupted", () -> client.getAdmin().deleteStream(STREAM));
+        assertThat(Thread.interrupted()).isTrue();
+        client.getAdmin().removeNode(2);
+
+        assertThat(lateRequests).isEmpty();
     }
 
     @Test

@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One event loop's access to a cluster: its view, and retried requests to the controller and to containers. All writers,
@@ -35,6 +36,10 @@ public final class ClusterClient {
     private final ControllerClient controllerClient;
     private final ContainerClient containerClient;
     private final ContainerClient icebergClient;
+    private final BooleanSupplier callerLeft;
+    /** The client that created this one and counts its pending requests, or null. */
+    private final @Nullable ClusterClient parent;
+
     private int pendingRequestCount;
     private boolean stallCheckScheduled;
     private boolean closed;
@@ -43,6 +48,8 @@ public final class ClusterClient {
     public ClusterClient(EventLoop loop, List<Address> endpoints, Duration requestTimeout) {
         this.loop = loop;
         this.requestTimeoutNanos = requestTimeout.toNanos();
+        this.callerLeft = () -> false;
+        this.parent = null;
         this.viewTracker = new ViewTracker(loop, endpoints);
         this.controllerClient = new ControllerClient(loop, endpoints, viewTracker.getRouteSelector());
         this.containerClient = new ContainerClient(loop, viewTracker.getView(), viewTracker.getRouteSelector());
@@ -53,6 +60,22 @@ public final class ClusterClient {
             containerClient.onViewChanged(view);
             icebergClient.onViewChanged(view);
         });
+    }
+
+    private ClusterClient(ClusterClient parent, BooleanSupplier callerLeft) {
+        this.loop = parent.loop;
+        this.requestTimeoutNanos = parent.requestTimeoutNanos;
+        this.callerLeft = callerLeft;
+        this.parent = parent;
+        this.viewTracker = parent.viewTracker;
+        this.controllerClient = parent.controllerClient;
+        this.containerClient = parent.containerClient;
+        this.icebergClient = parent.icebergClient;
+    }
+
+    /** Returns a client with the connections of this one, which sends and repeats no request once {@code callerLeft} is true. */
+    public ClusterClient createCallScope(BooleanSupplier callerLeft) {
+        return new ClusterClient(this, callerLeft);
     }
 
     public EventLoop getLoop() {
@@ -110,7 +133,7 @@ public final class ClusterClient {
 
     public <T extends Message> CompletableFuture<T> callController(Message request, Class<T> resultType) {
         var result = new CompletableFuture<T>();
-        controllerClient.sendRequest(request, requestTimeoutNanos, trackRequest(result, resultType));
+        controllerClient.sendRequest(request, requestTimeoutNanos, callerLeft, trackRequest(result, resultType));
         return result;
     }
 
@@ -137,7 +160,12 @@ public final class ClusterClient {
         if (viewTracker.getView().findOwnerAddress(containerId) == null) {
             viewTracker.reportStall();
         }
-        client.sendRequest(containerId, request, requestTimeoutNanos, withdrawn, trackRequest(result, resultType));
+        client.sendRequest(
+                containerId,
+                request,
+                requestTimeoutNanos,
+                () -> withdrawn.getAsBoolean() || callerLeft.getAsBoolean(),
+                trackRequest(result, resultType));
         return result;
     }
 
@@ -157,6 +185,9 @@ public final class ClusterClient {
 
     /** Returns the callback of a request, which has the view polled if it takes long. */
     private <T> Consumer<Message> trackRequest(CompletableFuture<T> result, Class<T> resultType) {
+        if (parent != null) {
+            return parent.trackRequest(result, resultType);
+        }
         pendingRequestCount++;
         scheduleStallCheck();
         return message -> {

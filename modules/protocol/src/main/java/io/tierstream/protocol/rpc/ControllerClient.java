@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -96,7 +97,12 @@ public final class ControllerClient {
 
     /** Like the other overload, for a request that {@code requestFactory} creates anew for each attempt. */
     public void sendRequest(Supplier<Message> requestFactory, long timeoutNanos, Consumer<Message> callback) {
-        new Call(requestFactory, timeoutNanos, callback).startAttempt();
+        new Call(requestFactory, timeoutNanos, () -> false, callback).startAttempt();
+    }
+
+    /** Like the first overload, but ends with {@code UNAVAILABLE} in place of an attempt once {@code withdrawn} is true. */
+    public void sendRequest(Message request, long timeoutNanos, BooleanSupplier withdrawn, Consumer<Message> callback) {
+        new Call(() -> request, timeoutNanos, withdrawn, callback).startAttempt();
     }
 
     /** Returns whether any node has answered with a redirect, which shows that it runs even if no request completes. */
@@ -117,14 +123,24 @@ public final class ControllerClient {
                 new Failure(ErrorCode.UNAVAILABLE, "it did not reach the node before its deadline");
 
         private final Supplier<Message> requestFactory;
+        private final BooleanSupplier withdrawn;
 
-        Call(Supplier<Message> requestFactory, long timeoutNanos, Consumer<Message> callback) {
+        Call(
+                Supplier<Message> requestFactory,
+                long timeoutNanos,
+                BooleanSupplier withdrawn,
+                Consumer<Message> callback) {
             super(loop, requestFactory.get(), timeoutNanos, callback);
             this.requestFactory = requestFactory;
+            this.withdrawn = withdrawn;
         }
 
         @Override
         void sendAttempt() {
+            if (withdrawn.getAsBoolean()) {
+                completeCall(new Failure(ErrorCode.UNAVAILABLE, "the request to the controller was withdrawn"));
+                return;
+            }
             // A silent leader is left quickly, and a slow request gets longer attempts as it ages.
             long attemptTimeoutNanos =
                     Math.min(Math.max(INITIAL_ATTEMPT_TIMEOUT_NANOS, getElapsedNanos() / 4), MAX_ATTEMPT_TIMEOUT_NANOS);
