@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.errors.DisconnectException;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
@@ -39,11 +40,15 @@ record RawKafkaClient(Address address) {
                 .producerId();
     }
 
-    /** Repeats {@link #produceOnce} until the answer is not a retryable error. */
+    /** Repeats {@link #produceOnce} until the answer is not a retryable error. A node that has paused closes the connection instead. */
     PartitionProduceResponse produce(String topic, long producerId, int epoch, int firstSequence, int recordCount) {
         var result = new AtomicReference<PartitionProduceResponse>();
         KafkaClients.waitUntil("an answer from " + address, () -> {
-            result.set(produceOnce(topic, producerId, epoch, firstSequence, recordCount));
+            try {
+                result.set(produceOnce(topic, producerId, epoch, firstSequence, recordCount));
+            } catch (DisconnectException _) {
+                return false;
+            }
             return result.get().errorCode() != Errors.NOT_LEADER_OR_FOLLOWER.code()
                     && result.get().errorCode() != Errors.REQUEST_TIMED_OUT.code();
         });
@@ -122,6 +127,10 @@ record RawKafkaClient(Address address) {
     private AbstractResponse sendRequest(AbstractRequest request) {
         RequestHeader header = createHeader(request);
         byte[] frame = Utils.toArray(request.serializeWithHeader(header));
-        return AbstractResponse.parseResponse(sendFrame(frame.length, frame), header);
+        ByteBuffer response = sendFrame(frame.length, frame);
+        if (response == null) {
+            throw new DisconnectException("address=" + address + " closed the connection without an answer");
+        }
+        return AbstractResponse.parseResponse(response, header);
     }
 }

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ManagedProcess {
     private static final String LAUNCHER_PROPERTY = "tierstream.launcher";
+    private static final String JAVA_OPTIONS_VARIABLE = "TIERSTREAM_JAVA_OPTS";
     private static final Path SETSID = Path.of("/usr/bin/setsid");
     private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(10);
 
@@ -168,12 +169,29 @@ public final class ManagedProcess {
         var builder = new ProcessBuilder(command);
         // Settings that are meant for another node would override the files of the local cluster.
         builder.environment().keySet().removeIf(name -> name.startsWith(NodeConfig.VARIABLE_PREFIX));
+        if (isInTemporaryDirectory()) {
+            // A process that is killed while it extracts a native library leaves the file, which then goes with the
+            // cluster.
+            builder.environment()
+                    .merge(
+                            JAVA_OPTIONS_VARIABLE,
+                            "-Djava.io.tmpdir=" + pidFile.getParent(),
+                            (given, added) -> given + " " + added);
+        }
         Process process = builder.redirectInput(new File("/dev/null"))
                 .redirectOutput(Redirect.appendTo(logFile.toFile()))
                 .redirectErrorStream(true)
                 .start();
         child = process;
         Files.writeString(pidFile, process.pid() + "\n");
+    }
+
+    /** Returns whether the cluster is on the mount of {@code java.io.tmpdir}, under a path that a JVM flag can name. */
+    private boolean isInTemporaryDirectory() throws IOException {
+        Path temporaryDirectory = Path.of(System.getProperty("java.io.tmpdir"));
+        return pidFile.startsWith(temporaryDirectory)
+                && pidFile.toString().chars().noneMatch(Character::isWhitespace)
+                && Files.getFileStore(pidFile.getParent()).equals(Files.getFileStore(temporaryDirectory));
     }
 
     /** Throws with the end of the log if the process that {@link #launch} started has exited. */
