@@ -11,4 +11,4 @@ never answered. That happens when the node answers one that was sent 60 s later.
 
 **Test.** `SlowDeliveryTest.readsAMessageThatTakesMinutesOverASlowLink`.
 
-**Cost.** A reader stays with a node whose own link is slow, as long as bytes arrive.
+**Cost.** A reader stayed with a node whose own link is slow: see [history-read-waits-for-slow-node](history-read-waits-for-slow-node.md).

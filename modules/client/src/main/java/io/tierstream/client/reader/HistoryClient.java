@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * Fetches slices from the history services of the store nodes, on one reader's own connections. It prefers the node with the
  * fewest of its requested bytes, and moves a request when its node fails, is declared down or stays silent. A node that
  * answers other requests is only busy, and repeating those in its queue would add to its load. Nor is a node silent
- * while a part of a slice arrives, so a transfer has no time limit. Retryable failures are
+ * while a part of a slice arrives, so a transfer has no time limit. It moves only to an idle node that may be much faster. Retryable failures are
  * retried without limit. Confined to its event loop.
  */
 final class HistoryClient implements ViewTracker.Listener {
@@ -69,6 +69,7 @@ final class HistoryClient implements ViewTracker.Listener {
         /** In the order of their requests. */
         final Map<Fetch, SentRequest> requests = new LinkedHashMap<>();
 
+        final TransferMeter meter = new TransferMeter();
         long transferProgress;
         long requestedBytes;
         long avoidanceEndNanos;
@@ -168,12 +169,38 @@ final class HistoryClient implements ViewTracker.Listener {
         if (transferProgress != source.transferProgress) {
             source.transferProgress = transferProgress;
             source.silenceStartNanos = loop.getNanos();
+            source.meter.recordTransfer(POLL_INTERVAL_NANOS);
+            moveRequestsIfSlow(source);
         }
         long timeoutNanos = Math.max(minTimeoutNanos, Math.min(3 * peakLatencyNanos, MAX_TIMEOUT_NANOS));
         if (source.requestedBytes > 0 && loop.getNanos() - source.silenceStartNanos >= timeoutNanos) {
             minTimeoutNanos = Math.min(2 * minTimeoutNanos, MAX_TIMEOUT_NANOS);
             source.channel.failRequests();
             source.avoidanceEndNanos = loop.getNanos() + SILENT_NODE_AVOIDANCE_NANOS;
+        }
+    }
+
+    /** A node of unknown rate is tried only for several requests, since the slow link may be this client's own. */
+    private void moveRequestsIfSlow(Source source) {
+        if (source.requests.isEmpty() || !source.meter.isLimitedByLink()) {
+            return;
+        }
+        long nowNanos = loop.getNanos();
+        List<Fetch> fetches = List.copyOf(source.requests.keySet());
+        int maxSliceBytes = fetches.stream().mapToInt(fetch -> fetch.slice.byteLength()).max().orElseThrow();
+        for (Source target : sources.values()) {
+            boolean mayBeFaster = target.meter.isMeasured()
+                    ? source.meter.isMuchSlowerThan(target.meter, maxSliceBytes, nowNanos)
+                    : fetches.size() > 1;
+            if (mayBeFaster && target.requests.isEmpty()) {
+                source.channel.close();
+                source.requests.clear();
+                source.requestedBytes = 0;
+                source.meter.recordFailure();
+                source.avoidanceEndNanos = nowNanos + SILENT_NODE_AVOIDANCE_NANOS;
+                fetches.forEach(fetch -> fetch.sendRequest(target));
+                return;
+            }
         }
     }
 
@@ -210,10 +237,15 @@ final class HistoryClient implements ViewTracker.Listener {
             Source source = selectSource(slice);
             if (source == null) {
                 backoff.scheduleRetry(this::sendAttempt);
-                return;
+            } else {
+                sendRequest(source);
             }
+        }
+
+        void sendRequest(Source source) {
             startNanos = loop.getNanos();
             if (source.requestedBytes == 0) {
+                source.meter.skipIdleTime(startNanos - source.silenceStartNanos);
                 source.silenceStartNanos = startNanos;
             }
             source.requestedBytes += slice.byteLength();
@@ -228,7 +260,10 @@ final class HistoryClient implements ViewTracker.Listener {
             source.transferProgress = source.channel.getTransferProgress();
             source.requestedBytes -= slice.byteLength();
             source.silenceStartNanos = loop.getNanos();
-            if (result instanceof Failure failure && failure.code() != ErrorCode.OBJECT_NOT_FOUND) {
+            if (result instanceof SliceData) {
+                source.meter.recordSlice(slice.byteLength(), loop.getNanos());
+            } else if (result instanceof Failure failure && failure.code() != ErrorCode.OBJECT_NOT_FOUND) {
+                source.meter.recordFailure();
                 source.avoidanceEndNanos = loop.getNanos()
                         + (failure.code() == ErrorCode.TIMEOUT
                                 ? SILENT_NODE_AVOIDANCE_NANOS
