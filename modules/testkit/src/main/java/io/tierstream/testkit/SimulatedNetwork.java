@@ -56,6 +56,7 @@ public final class SimulatedNetwork {
     private final Map<Address, SimulatedProcess> latestProcesses = new HashMap<>();
     private final Map<Address, LimitedLink> outboundLimits = new HashMap<>();
     private final Map<Address, LimitedLink> inboundLimits = new HashMap<>();
+    private final Map<Link, LimitedLink> pathLimits = new HashMap<>();
     private final Set<Link> blockedLinks = new HashSet<>();
     private final Set<MachineService> blockedServices = new HashSet<>();
     private final Set<Address> refusingAddresses = new HashSet<>();
@@ -89,6 +90,11 @@ public final class SimulatedNetwork {
         world.trace(() -> "limit %s to %d bytes/s".formatted(address, bytesPerSecond));
         outboundLimits.put(address, new LimitedLink(bytesPerSecond));
         inboundLimits.put(address, new LimitedLink(bytesPerSecond));
+    }
+
+    /** Limits only what {@code source} sends to {@code destination}, in place of the limits of their machines, until {@link #heal}. */
+    public void limitPathBandwidth(Address source, Address destination, long bytesPerSecond) {
+        pathLimits.put(new Link(source, destination), new LimitedLink(bytesPerSecond));
     }
 
     public void removeBandwidthLimit(Address address) {
@@ -145,6 +151,7 @@ public final class SimulatedNetwork {
     public void heal() {
         world.trace(() -> "heal all links");
         blockedLinks.clear();
+        pathLimits.clear();
         blockedServices.clear();
         refusingAddresses.clear();
         retryHeldTransmissions();
@@ -212,6 +219,10 @@ public final class SimulatedNetwork {
     /** Occupies the limited links between two machines, and returns the world time at which the transfer ends. */
     long reserveTransfer(Address source, Address destination, int byteCount) {
         long nowNanos = world.getNanos();
+        LimitedLink path = pathLimits.isEmpty() ? null : pathLimits.get(new Link(source, destination));
+        if (path != null) {
+            return path.reserveTransfer(nowNanos, byteCount);
+        }
         if (outboundLimits.isEmpty() || source.equals(destination)) {
             return nowNanos;
         }

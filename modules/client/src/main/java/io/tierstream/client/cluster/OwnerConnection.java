@@ -34,6 +34,10 @@ public final class OwnerConnection implements ConnectionHandler, ViewTracker.Lis
     private static final long PROBE_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long INITIAL_SILENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
     private static final long MAX_SILENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(16);
+    private static final long COMPARISON_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** How long a slow direct route stays unused. It answers polls promptly again as soon as it is idle. */
+    private static final long BYPASS_NANOS = TimeUnit.SECONDS.toNanos(60);
 
     private final EventLoop loop;
     private final ViewTracker viewTracker;
@@ -49,6 +53,12 @@ public final class OwnerConnection implements ConnectionHandler, ViewTracker.Lis
     private long silenceStartNanos;
     private long progressNanos;
     private long transferProgress;
+
+    /** Whether the last progress was a part of a message, which a change of the route would discard. */
+    private boolean transferring;
+
+    private long nextComparisonNanos;
+    private long bypassEndNanos;
     private long silenceTimeoutNanos = INITIAL_SILENCE_TIMEOUT_NANOS;
     private boolean closed;
 
@@ -69,6 +79,11 @@ public final class OwnerConnection implements ConnectionHandler, ViewTracker.Lis
         /** Called when the connection is gone, and with it all state that the container kept for it. */
         void onDisconnected();
 
+        /** Replaces {@link #onDisconnected} when a connection that was making progress is closed for a faster route. */
+        default void onRerouted() {
+            onDisconnected();
+        }
+
         /** Called before {@link #onDisconnected} when the container gave a reason that a retry cannot remove. */
         void onRejected(TierstreamException error);
     }
@@ -87,6 +102,8 @@ public final class OwnerConnection implements ConnectionHandler, ViewTracker.Lis
         this.backoff = new Backoff(loop, INITIAL_RETRY_DELAY_NANOS, MAX_RETRY_DELAY_NANOS);
         this.ownership = findOwnership(viewTracker.getView());
         this.progressNanos = loop.getNanos();
+        this.nextComparisonNanos = progressNanos;
+        this.bypassEndNanos = progressNanos;
         viewTracker.addListener(this);
     }
 
@@ -115,7 +132,7 @@ public final class OwnerConnection implements ConnectionHandler, ViewTracker.Lis
 
     /** Replaces the connection at once, and with it all state that the container kept for it. */
     public void reconnect(String reason) {
-        disconnect(reason);
+        disconnect(reason, true);
         connect();
     }
 
@@ -139,6 +156,7 @@ public final class OwnerConnection implements ConnectionHandler, ViewTracker.Lis
             return;
         }
         recordProgress(source);
+        transferring = false;
         silenceTimeoutNanos = INITIAL_SILENCE_TIMEOUT_NANOS;
         backoff.reset();
         listener.onMessage(message);
@@ -191,11 +209,37 @@ public final class OwnerConnection implements ConnectionHandler, ViewTracker.Lis
             viewTracker.probeNode(destination.address());
         }
         // A transfer that saturates the link makes view polls time out, although the owner is reachable.
-        boolean ownerReached =
-                destination.equals(route) && loop.getNanos() - progressNanos < RouteSelector.FORWARDING_DELAY_NANOS;
-        if (!ownerReached
+        boolean keepRoute = loop.getNanos() - progressNanos < RouteSelector.FORWARDING_DELAY_NANOS
+                && (destination.equals(route) || transferring || loop.getNanos() - bypassEndNanos < 0);
+        if (!keepRoute
                 && !viewTracker.getRouteSelector().selectRoute(destination).equals(route)) {
             reconnect("the route changed");
+        }
+    }
+
+    private void handleTransfer(Connection source) {
+        recordProgress(source);
+        transferring = true;
+        Route destination = findDestination();
+        if (destination != null && destination.equals(route)) {
+            viewTracker.probeNode(destination.address());
+            if (loop.getNanos() - nextComparisonNanos >= 0
+                    && viewTracker.compareRoutes(
+                            destination.address(), forwarder -> bypassDirectRoute(source, destination, forwarder))) {
+                nextComparisonNanos = loop.getNanos() + COMPARISON_INTERVAL_NANOS;
+            }
+        }
+        // A superseded owner still reads, and its link may be too slow to deliver the view or a refusal.
+        viewTracker.requestPoll();
+    }
+
+    private void bypassDirectRoute(Connection slowConnection, Route destination, Address forwarder) {
+        if (slowConnection.equals(connection)) {
+            bypassEndNanos = loop.getNanos() + BYPASS_NANOS;
+            disconnect("the direct route is slow", false);
+            if (!closed && connection == null) {
+                openConnection(viewTracker.getRouteSelector().createForwardedRoute(forwarder, destination));
+            }
         }
     }
 
@@ -215,25 +259,33 @@ public final class OwnerConnection implements ConnectionHandler, ViewTracker.Lis
             viewTracker.reportStall();
             return;
         }
-        route = viewTracker.getRouteSelector().selectRoute(destination);
-        connection = loop.connect(route.address(), route.service(), this);
+        openConnection(viewTracker.getRouteSelector().selectRoute(destination));
+    }
+
+    private void openConnection(Route newRoute) {
+        route = newRoute;
+        connection = loop.connect(newRoute.address(), newRoute.service(), this);
         transferProgress = 0;
         connection.send(new ExpectCluster(viewTracker.getView().clusterId()));
         silenceStartNanos = loop.getNanos();
         listener.onConnected();
     }
 
-    private void disconnect(String reason) {
+    private void disconnect(String reason, boolean failed) {
         if (connection != null) {
             LOGGER.debug("Disconnecting from containerId={}: {}", containerId, reason);
             connection.close();
             connection = null;
-            listener.onDisconnected();
+            if (failed) {
+                listener.onDisconnected();
+            } else {
+                listener.onRerouted();
+            }
         }
     }
 
     private void retryLater(String reason) {
-        disconnect(reason);
+        disconnect(reason, true);
         if (closed) {
             return;
         }
@@ -256,9 +308,7 @@ public final class OwnerConnection implements ConnectionHandler, ViewTracker.Lis
     private void checkSilence() {
         checkScheduled = false;
         if (connection != null && connection.getTransferProgress() != transferProgress) {
-            recordProgress(connection);
-            // A superseded owner still reads, and its link may be too slow to deliver the view or a refusal.
-            viewTracker.requestPoll();
+            handleTransfer(connection);
         }
         checkRoute();
         if (closed || !listener.isWaiting()) {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,17 +79,23 @@ final class RouteSelector implements Route.Selector {
         }
         prober.accept(destination.address());
         if (outage.forwarder == null || !canForward(outage.forwarder, outage)) {
-            outage.forwarder = chooseForwarder(outage);
+            outage.forwarder = chooseNode(address -> canForward(address, outage));
         }
-        if (outage.forwarder == null) {
+        return outage.forwarder == null ? destination : createForwardedRoute(outage.forwarder, destination);
+    }
+
+    /** Returns {@code destination} itself if its node is not running. */
+    Route createForwardedRoute(Address forwarder, Route destination) {
+        Member member = runningMembers.get(destination.address());
+        if (member == null) {
             return destination;
         }
         Service service = destination.service().kind() == Service.Kind.CONTAINER
                 ? new Service(
                         Service.Kind.FORWARDED_CONTAINER, destination.service().id())
                 : new Service(
-                        Service.Kind.FORWARDED_CONTROLLER, outage.member.node().nodeId());
-        return new Route(outage.forwarder, service);
+                        Service.Kind.FORWARDED_CONTROLLER, member.node().nodeId());
+        return new Route(forwarder, service);
     }
 
     /** The forwarder may be cut off from the destination too, so the next route draws one again. */
@@ -101,10 +108,17 @@ final class RouteSelector implements Route.Selector {
         }
     }
 
-    private @Nullable Address chooseForwarder(Outage outage) {
+    /** Returns a running node other than {@code destination} whose last poll has not failed, or null. */
+    @Nullable
+    Address chooseOtherNode(Address destination) {
+        return chooseNode(address ->
+                !address.equals(destination) && runningMembers.containsKey(address) && !outages.containsKey(address));
+    }
+
+    private @Nullable Address chooseNode(Predicate<Address> isEligible) {
         List<Address> candidates = new ArrayList<>();
         for (Member member : members) {
-            if (canForward(member.node().address(), outage)) {
+            if (isEligible.test(member.node().address())) {
                 candidates.add(member.node().address());
             }
         }

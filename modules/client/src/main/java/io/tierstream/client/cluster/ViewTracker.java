@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,7 @@ public final class ViewTracker {
     private static final long SLOW_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(180);
     private static final long PROBE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long POLL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final long OVERDUE_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
     private final EventLoop loop;
     private final RouteSelector routes;
@@ -123,7 +125,7 @@ public final class ViewTracker {
         }
     }
 
-    Route.Selector getRouteSelector() {
+    RouteSelector getRouteSelector() {
         return routes;
     }
 
@@ -137,6 +139,35 @@ public final class ViewTracker {
                 pollSource(source);
             }
         }
+    }
+
+    /**
+     * If the poll of {@code address} is overdue, polls that node through another one too, and returns true. {@code onFaster} receives
+     * the forwarder if its answer overtakes that poll, which shows that the slow link is neither the client's nor the node's own.
+     */
+    boolean compareRoutes(Address address, Consumer<Address> onFaster) {
+        Source source = sources.stream()
+                .filter(candidate -> candidate.channel.getAddress().equals(address))
+                .findFirst()
+                .orElse(null);
+        if (closed || source == null || !source.polling || loop.getNanos() - source.pollNanos < OVERDUE_POLL_NANOS) {
+            return false;
+        }
+        Address forwarder = routes.chooseOtherNode(address);
+        if (forwarder == null) {
+            return false;
+        }
+        long pollNanos = source.pollNanos;
+        Route route = routes.createForwardedRoute(forwarder, new Route(address, Service.CONTROLLER));
+        var channel = new RequestChannel(loop, route.address(), route.service());
+        channel.sendRequest(new GetView(), POLL_TIMEOUT_NANOS, result -> {
+            result.release();
+            channel.close();
+            if (result instanceof View && route.isForwarded() && source.polling && source.pollNanos == pollNanos) {
+                onFaster.accept(forwarder);
+            }
+        });
+        return true;
     }
 
     void close() {

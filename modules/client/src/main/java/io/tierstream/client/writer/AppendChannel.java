@@ -88,6 +88,12 @@ final class AppendChannel implements OwnerConnection.Listener {
     private boolean awaitingRound;
     private int queueCount;
 
+    /** The time of the last result, or of the last progress of a request that was then lost. */
+    private long progressNanos;
+
+    /** Whether a connection has ended with a request in flight since the last result. */
+    private boolean requestLost;
+
     /** The latest stamp of this connection, or 0, and when it arrived. */
     private int stamp;
 
@@ -106,6 +112,7 @@ final class AppendChannel implements OwnerConnection.Listener {
         this.timer = timer;
         this.containerId = containerId;
         this.connection = new OwnerConnection(cluster, containerId, true, this);
+        this.progressNanos = loop.getNanos();
     }
 
     /** Returns the number of connections that have ended. */
@@ -113,9 +120,12 @@ final class AppendChannel implements OwnerConnection.Listener {
         return connectionNumber;
     }
 
-    /** See {@link OwnerConnection#getProgressNanos}. */
+    /**
+     * Returns when a request was last answered or transferred in part. A handshake and the repeat of a lost request do not count,
+     * since they also succeed, on each new connection, at a container that cannot commit.
+     */
     long getProgressNanos() {
-        return connection.getProgressNanos();
+        return sentRequests.isEmpty() || requestLost ? progressNanos : connection.getProgressNanos();
     }
 
     int getStamp() {
@@ -215,6 +225,14 @@ final class AppendChannel implements OwnerConnection.Listener {
 
     @Override
     public void onDisconnected() {
+        forEachQueueInFlight(SegmentQueue::markStalled);
+        progressNanos = getProgressNanos();
+        requestLost |= !sentRequests.isEmpty();
+        onRerouted();
+    }
+
+    @Override
+    public void onRerouted() {
         connectionNumber++;
         stamp = 0;
         stampRequested = false;
@@ -223,6 +241,7 @@ final class AppendChannel implements OwnerConnection.Listener {
         if (!probing && !sentRequests.isEmpty()) {
             sizer.halveLimit();
         }
+        progressNanos = getProgressNanos();
         sentRequests.clear();
         queuesWithEarlyReady.clear();
         probing = true;
@@ -378,6 +397,8 @@ final class AppendChannel implements OwnerConnection.Listener {
 
     private void handleResult(AppendResult result) {
         probing = false;
+        progressNanos = loop.getNanos();
+        requestLost = false;
         pacer.recordResult(result.batchingPercent());
         sizer.recordResult(result, requestFilled);
         requestFilled = false;

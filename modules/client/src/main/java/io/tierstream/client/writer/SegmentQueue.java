@@ -112,7 +112,8 @@ final class SegmentQueue {
         return stalled || channelNanos - progressNanos < 0 ? progressNanos : channelNanos;
     }
 
-    private void markStalled() {
+    /** Stops counting the progress of the channel, until the next acknowledgement or pacing. */
+    void markStalled() {
         progressNanos = getProgressNanos();
         stalled = true;
     }
@@ -284,7 +285,6 @@ final class SegmentQueue {
 
     /** Handles the loss of a connection on which the current attempt had a batch in flight. */
     void onDisconnected() {
-        markStalled();
         startAttempt();
         if (state == State.PROBE_SENT) {
             state = State.PROBE_DUE;

@@ -16,8 +16,10 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Timeouts must not discard transfers that a quota or a slow link only delays, and must still detect a stall. */
@@ -134,6 +136,55 @@ class SlowDeliveryTest {
 
         assertThat(reader.events).isEqualTo(cluster.getStoredEvents());
         assertThat(cluster.fetchedSlices).doesNotHaveDuplicates();
+    }
+
+    /** With a limited link, the probe of each new connection is a transfer too. */
+    @ParameterizedTest
+    @ValueSource(longs = {1_000_000_000, 40_000})
+    void timesOutAllWritersOfAContainerThatAnswersButCommitsNothing(long bytesPerSecond) {
+        cluster.createStream();
+        List<RecordingWriter> writers =
+                Stream.generate(() -> fixture.openWriter(OPTIONS)).limit(60).toList();
+        limitNodeBandwidth(bytesPerSecond);
+        cluster.silentContainerIds.add(0);
+
+        writers.forEach(writer -> appendEvents(writer, 1, 20_000));
+        fixture.runForMillis(13_000);
+
+        assertThat(writers.stream().flatMap(writer -> writer.errors.stream()).map(TierstreamException::getCode))
+                .hasSize(60)
+                .containsOnly(ErrorCode.TIMEOUT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 30, 400000", "2, 300, 20000", "1, 3, 400000", "2, 3, 400000"})
+    void movesFetchesFromANodeOnASlowLink(int slowNodeIndex, int sliceCount, int sliceBytes) {
+        storeSlices(sliceCount, sliceBytes);
+        RecordingReader reader = fixture.openReader(ReaderOptions.DEFAULT);
+        fixture.world.getNetwork().limitBandwidth(fixture.nodes.get(slowNodeIndex).getAddress(), 32_000);
+
+        fixture.world.runUntil(() -> reader.ended, Duration.ofSeconds(5));
+
+        assertThat(reader.events).isEqualTo(cluster.getStoredEvents());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 12})
+    void repeatsLittleWhenTheLinkOfTheReaderIsSlow(int sliceCount) {
+        storeSlices(sliceCount, 400_000);
+        long storedBytes = cluster.objects.values().stream().mapToLong(object -> object.length).sum();
+        RecordingReader reader = fixture.openReader(ReaderOptions.DEFAULT);
+        fixture.world.getNetwork().limitBandwidth(fixture.clientProcess.getAddress(), 32_000);
+
+        fixture.world.runUntil(() -> reader.ended, Duration.ofSeconds(2 * storedBytes / 32_000));
+
+        assertThat(reader.events).isEqualTo(cluster.getStoredEvents());
+    }
+
+    private void storeSlices(int sliceCount, int sliceBytes) {
+        FakeSegment segment = cluster.createStream().get(0);
+        IntStream.range(0, sliceCount).forEach(index -> cluster.storeEvent("a", createValue(sliceBytes)));
+        cluster.tierSegment(segment, 1);
     }
 
     private void limitNodeBandwidth(long bytesPerSecond) {
