@@ -87,6 +87,9 @@ public final class Controller {
     private long nextSuspicionNanos;
     private boolean leaderAlive;
 
+    /** When the leader last did not report that it receives nothing. */
+    private long leaderReceivingNanos;
+
     /** Whether this voter has taken a declaration of loss that no leadership has recorded yet. */
     private boolean lossAccepted;
 
@@ -182,6 +185,7 @@ public final class Controller {
         leaderNodeId = newLeaderNodeId;
         leaderAlive = false;
         leaderChangeNanos = detector.getClockNanos();
+        leaderReceivingNanos = leaderChangeNanos;
         distributeView();
     }
 
@@ -207,7 +211,12 @@ public final class Controller {
         boolean wasAlive = leaderAlive;
         leaderAlive = detector.isAlive(state.getView(), leaderNodeId);
         long nowNanos = detector.getClockNanos();
-        if ((wasAlive && !leaderAlive) || (nowNanos >= nextSuspicionNanos && isImpaired(leaderNodeId))) {
+        if (leaderAlive || !detector.isNotReceiving(leaderNodeId)) {
+            leaderReceivingNanos = nowNanos;
+        }
+        // Such a leader may have been elected in that state. After a partition, it lasts only until the first reply.
+        boolean impaired = isImpaired(leaderNodeId) || nowNanos - leaderReceivingNanos >= SUSPICION_INTERVAL_NANOS;
+        if ((wasAlive && !leaderAlive) || (nowNanos >= nextSuspicionNanos && impaired)) {
             nextSuspicionNanos = nowNanos + SUSPICION_INTERVAL_NANOS;
             List<Integer> soundVoterIds = getVoterIds().stream()
                     .filter(voterId -> detector.isAlive(state.getView(), voterId) && !isImpaired(voterId))

@@ -3,16 +3,24 @@ package io.tierstream.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.tierstream.client.WriterOptions;
+import io.tierstream.client.writer.StreamWriter;
+import io.tierstream.client.writer.WriterFactory;
+import io.tierstream.protocol.event.EventRecord;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.ClusterView.Ownership;
 import io.tierstream.protocol.model.Problem;
 import io.tierstream.protocol.model.ProblemCode;
+import io.tierstream.protocol.model.StreamConfig;
+import io.tierstream.protocol.runtime.Service;
 import io.tierstream.simulation.cluster.SimulatedNode;
 import io.tierstream.testkit.Latency;
+import io.tierstream.testkit.SimulatedConsensus;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -135,6 +143,29 @@ class GreyFailureTest {
         assertRecovery(load, victim, Duration.ofSeconds(2));
     }
 
+    @Test
+    void leaderThatIsElectedWhileItReceivesNothingIsReplaced() {
+        var load = new LoadedCluster(1, 3, BYTES_PER_SECOND / 10);
+        SimulatedNode victim = load.chooseVoter(false);
+        SimulatedConsensus consensus = load.cluster.getConsensus();
+        for (Address source : load.cluster.getAddresses()) {
+            if (!source.equals(victim.getAddress())) {
+                load.world.getNetwork().limitPathBandwidth(source, victim.getAddress(), 1);
+            }
+        }
+        load.runLoad(Duration.ofSeconds(5));
+
+        while (consensus.getLeaderId() != victim.getNodeId()) {
+            consensus.setQuorumBlocked(true);
+            load.runLoad(Duration.ofSeconds(1));
+            consensus.setQuorumBlocked(false);
+            load.world.runUntil(() -> consensus.getLeaderId() > 0, MAX_STALL);
+        }
+        load.runLoad(Duration.ofSeconds(3));
+
+        assertThat(consensus.getLeaderId()).isNotIn(victim.getNodeId(), -1);
+    }
+
     /** Each seed has exceeded the bound, in the first failover or after the return of a container. */
     @ParameterizedTest
     @ValueSource(longs = {82, 157, 265, 334, 339})
@@ -177,6 +208,46 @@ class GreyFailureTest {
                 .containsExactly(victim.getNodeId());
         load.world.getNetwork().removeBandwidthLimit(victim.getAddress());
         assertRecovery(load, victim, Duration.ofSeconds(130));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, false", "2, true"})
+    void writerBypassesItsSlowPathToOneNodeAndReturnsToItLater(long seed, boolean isLeader) {
+        var load = new LoadedCluster(seed, 3, BYTES_PER_SECOND);
+        Address victim = load.chooseVoter(isLeader).getAddress();
+        List<Ownership> owners = load.fetchOwners();
+
+        load.world.getNetwork().limitPathBandwidth(ScriptedCluster.WRITER_ADDRESS, victim, 32_000);
+        load.runLoad(Duration.ofSeconds(70));
+        assertThat(load.getMaxLatency()).isLessThan(MAX_STALL);
+        load.world.getNetwork().heal();
+        load.runLoad(Duration.ofSeconds(65));
+
+        Set<Service> services = new HashSet<>();
+        load.world.getNetwork().addObserver((_, _, service, _) -> services.add(service));
+        load.runLoad(Duration.ofSeconds(1));
+        assertThat(services).isNotEmpty().noneMatch(service -> service.kind().isForwarded());
+        assertThat(load.fetchOwners()).isEqualTo(owners);
+        assertThat(load.countMissingEvents()).isZero();
+    }
+
+    /** A forwarded route is then no faster, and an event takes longer than the writer stays on it. */
+    @Test
+    void writerDeliversALargeEventWhenEachOfItsPathsIsSlow() {
+        var script = new ScriptedCluster(1, 3, StreamConfig.DEFAULT, List.of());
+        for (Address node : script.cluster.getAddresses()) {
+            script.world.getNetwork().limitPathBandwidth(ScriptedCluster.WRITER_ADDRESS, node, 10_000);
+        }
+        StreamWriter writer = script.awaitResult(new WriterFactory(script.writerClient, Duration.ZERO)
+                .openWriter(ScriptedCluster.STREAM_NAME, WriterOptions.DEFAULT));
+        byte[] value = new byte[1_500_000];
+        script.world.getRandom().nextBytes(value);
+
+        writer.append(0, EventRecord.encode(new byte[1], value, EventRecord.NO_EVENT_TIME, List.of()), (_, _) -> {}, 0);
+        CompletableFuture<?> flush = writer.flush();
+
+        script.world.runUntil(flush::isDone, Duration.ofSeconds(170));
+        assertThat(flush).isCompleted();
     }
 
     @ParameterizedTest

@@ -172,6 +172,12 @@ public final class FailureDetector {
         return "the controller receives no heartbeat from address=" + node.address();
     }
 
+    /** Returns whether {@code nodeId} has reported that it receives no replies to its heartbeats. */
+    public boolean isNotReceiving(int nodeId) {
+        return sessions.values().stream()
+                        .anyMatch(session -> session.getNode().nodeId() == nodeId && !session.heartbeat.receiving());
+    }
+
     /** Returns whether the running process of {@code nodeId} has raised a problem with {@code code}. */
     public boolean hasProblem(int nodeId, ProblemCode code) {
         return sessions.values().stream()
