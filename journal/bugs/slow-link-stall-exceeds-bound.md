@@ -8,7 +8,7 @@
    a superseded owner whose link was too slow to deliver the new view. In seed 82 the new owner was ready 2 s before the writer knew of it. The delay has no
    bound: it lasts as long as the transfer.
 2. The simulator's model of Raft was wrong. When a voter stood against an impaired leader, the model elected that leader again in one case of three, so
-   the stall had a geometric tail: seed 334 elected it five times in succession. In Raft, a candidate with a higher term loses only if it lacks an entry.
+   the stall had a geometric tail: seed 334 elected it five times in succession. In Raft, a candidate with a higher term loses only if it lacks an entry. With Ratis it won 30 of 30 such elections.
 3. The voters replaced a leader only at the moment when it stopped counting as alive. One that was elected while it already received nothing stayed for good,
    and with it its containers. This showed in 1 of 1,068 seeds after the first two fixes.
 
@@ -23,6 +23,7 @@ runs five seeds that had failed. `leaderThatIsElectedWhileItReceivesNothingIsRep
 | `a50cc7c9` | 400 | 20 | 4 | 6.6 s |
 | With the first fix | 370 | 16 | 1 | 5.3 s |
 | With the first two | 1,068 | 17 | 0, and the one of the third cause | 4.4 s |
+| With all three | 301 | 9 | 0 | 4.2 s |
 
 The longest remaining stalls come when a container returns to the slow node after its probation: up to 3 s of recovery, and then 1 s of a slow commit.
 

@@ -93,8 +93,7 @@ final class RouteSelector implements Route.Selector {
         Service service = destination.service().kind() == Service.Kind.CONTAINER
                 ? new Service(
                         Service.Kind.FORWARDED_CONTAINER, destination.service().id())
-                : new Service(
-                        Service.Kind.FORWARDED_CONTROLLER, member.node().nodeId());
+                : new Service(Service.Kind.FORWARDED_CONTROLLER, member.node().nodeId());
         return new Route(forwarder, service);
     }
 

@@ -187,7 +187,10 @@ final class HistoryClient implements ViewTracker.Listener {
         }
         long nowNanos = loop.getNanos();
         List<Fetch> fetches = List.copyOf(source.requests.keySet());
-        int maxSliceBytes = fetches.stream().mapToInt(fetch -> fetch.slice.byteLength()).max().orElseThrow();
+        int maxSliceBytes = fetches.stream()
+                .mapToInt(fetch -> fetch.slice.byteLength())
+                .max()
+                .orElseThrow();
         for (Source target : sources.values()) {
             boolean mayBeFaster = target.meter.isMeasured()
                     ? source.meter.isMuchSlowerThan(target.meter, maxSliceBytes, nowNanos)

@@ -161,7 +161,9 @@ class SlowDeliveryTest {
     void movesFetchesFromANodeOnASlowLink(int slowNodeIndex, int sliceCount, int sliceBytes) {
         storeSlices(sliceCount, sliceBytes);
         RecordingReader reader = fixture.openReader(ReaderOptions.DEFAULT);
-        fixture.world.getNetwork().limitBandwidth(fixture.nodes.get(slowNodeIndex).getAddress(), 32_000);
+        fixture.world
+                .getNetwork()
+                .limitBandwidth(fixture.nodes.get(slowNodeIndex).getAddress(), 32_000);
 
         fixture.world.runUntil(() -> reader.ended, Duration.ofSeconds(5));
 
@@ -172,7 +174,9 @@ class SlowDeliveryTest {
     @ValueSource(ints = {2, 12})
     void repeatsLittleWhenTheLinkOfTheReaderIsSlow(int sliceCount) {
         storeSlices(sliceCount, 400_000);
-        long storedBytes = cluster.objects.values().stream().mapToLong(object -> object.length).sum();
+        long storedBytes = cluster.objects.values().stream()
+                .mapToLong(object -> object.length)
+                .sum();
         RecordingReader reader = fixture.openReader(ReaderOptions.DEFAULT);
         fixture.world.getNetwork().limitBandwidth(fixture.clientProcess.getAddress(), 32_000);
 

@@ -175,7 +175,7 @@ public final class FailureDetector {
     /** Returns whether {@code nodeId} has reported that it receives no replies to its heartbeats. */
     public boolean isNotReceiving(int nodeId) {
         return sessions.values().stream()
-                        .anyMatch(session -> session.getNode().nodeId() == nodeId && !session.heartbeat.receiving());
+                .anyMatch(session -> session.getNode().nodeId() == nodeId && !session.heartbeat.receiving());
     }
 
     /** Returns whether the running process of {@code nodeId} has raised a problem with {@code code}. */
