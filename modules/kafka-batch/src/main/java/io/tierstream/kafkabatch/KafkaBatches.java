@@ -19,6 +19,7 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.CompressionType;
+import org.apache.kafka.common.record.internal.DefaultRecord;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.MutableRecordBatch;
@@ -37,6 +38,7 @@ import org.xerial.snappy.SnappyError;
 public final class KafkaBatches {
     private static final long MAX_TIMESTAMP_MILLIS = Long.MAX_VALUE / 1000;
     private static final int TYPICAL_RATIO = 4;
+    private static final int REPLACEMENT_CHARACTER = 0xFFFD;
 
     /** An lz4 frame of any length may ask for a buffer of 4 MiB, which would otherwise be allocated for each batch. */
     private static final ThreadLocal<BufferSupplier> BUFFERS = ThreadLocal.withInitial(BufferSupplier::create);
@@ -48,7 +50,7 @@ public final class KafkaBatches {
      * {@link ApiException} or {@code EVENT_TOO_LARGE}.
      */
     public static DefaultRecordBatch convertBatch(MemoryRecords input, ByteBuf output) {
-        return convertBatch(input, output, Limits.MAX_APPEND_REQUEST_BYTES);
+        return convertBatch(input, output, Limits.MAX_APPEND_REQUEST_BYTES, false);
     }
 
     /** Returns the events of an untrusted batch that claims to be from {@link #copyForJournal}, or throws {@code INVALID_ARGUMENT}. */
@@ -57,7 +59,7 @@ public final class KafkaBatches {
         int maxBytes = (int) Math.min(computeMaxRecordBytes(input), Limits.MAX_APPEND_REQUEST_BYTES);
         ByteBuf output = Unpooled.buffer(Math.min(TYPICAL_RATIO * batch.getLength(), maxBytes));
         try {
-            if (convertBatch(input, output, maxBytes).compressionType() == CompressionType.SNAPPY) {
+            if (convertBatch(input, output, maxBytes, false).compressionType() == CompressionType.SNAPPY) {
                 throw new InvalidRecordException("compressionType=snappy cannot be stored");
             }
         } catch (KafkaException | IllegalArgumentException exception) {
@@ -73,7 +75,7 @@ public final class KafkaBatches {
         return (long) CompressedPayload.MAX_RATIO * input.sizeInBytes();
     }
 
-    private static DefaultRecordBatch convertBatch(MemoryRecords input, ByteBuf output, int maxBytes) {
+    private static DefaultRecordBatch convertBatch(MemoryRecords input, ByteBuf output, int maxBytes, boolean stored) {
         Iterator<MutableRecordBatch> batches = input.batches().iterator();
         if (!batches.hasNext()
                 || !(batches.next() instanceof DefaultRecordBatch batch)
@@ -92,7 +94,11 @@ public final class KafkaBatches {
         int eventCount = 0;
         try (CloseableIterator<Record> records = openRecords(batch, input.buffer(), maxBytes)) {
             for (; records.hasNext(); eventCount++) {
-                writeEvent(records.next(), output);
+                Record record = records.next();
+                if (!stored) {
+                    checkHeaderNames(batch, record);
+                }
+                writeEvent(record, output);
                 if (output.writerIndex() - startIndex > maxBytes) {
                     throw Errors.MESSAGE_TOO_LARGE.exception(
                             "a batch exceeds the limit of %d bytes after decompression".formatted(maxBytes));
@@ -112,7 +118,7 @@ public final class KafkaBatches {
 
     /** Appends the events of a batch from {@link #copyForJournal} to {@code output}. */
     public static void convertStoredBatch(ByteBuffer batch, ByteBuf output) {
-        convertBatch(MemoryRecords.readableRecords(batch), output);
+        convertBatch(MemoryRecords.readableRecords(batch), output, Limits.MAX_APPEND_REQUEST_BYTES, true);
     }
 
     /**
@@ -135,6 +141,22 @@ public final class KafkaBatches {
         }
         // A Kafka record can be slightly longer than its event.
         return batch.streamingIterator(BUFFERS.get(), Math.min(2 * maxBytes, Limits.MAX_APPEND_REQUEST_BYTES));
+    }
+
+    /** Kafka's decoder replaces bytes that are not UTF-8 with U+FFFD, which changes the length of the record. */
+    private static void checkHeaderNames(DefaultRecordBatch batch, Record record) {
+        for (var header : record.headers()) {
+            if (header.key().indexOf(REPLACEMENT_CHARACTER) >= 0
+                    && record.sizeInBytes()
+                            != DefaultRecord.sizeInBytes(
+                                    (int) (record.offset() - batch.baseOffset()),
+                                    record.timestamp() - batch.baseTimestamp(),
+                                    record.key(),
+                                    record.value(),
+                                    record.headers())) {
+                throw new InvalidRecordException("header name='%s' is not valid UTF-8".formatted(header.key()));
+            }
+        }
     }
 
     private static void writeEvent(Record record, ByteBuf output) {

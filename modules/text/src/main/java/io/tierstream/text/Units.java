@@ -1,6 +1,7 @@
 package io.tierstream.text;
 
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Locale;
@@ -69,12 +70,15 @@ public final class Units {
 
     /** Formats {@code byteCount} exactly, in the largest unit that divides it. */
     public static String formatBytes(long byteCount) {
-        return formatQuantity(byteCount, BYTES_PER_UNIT, "B");
+        return formatQuantity(BigInteger.valueOf(byteCount), BYTES_PER_UNIT, "B");
     }
 
     /** Formats {@code duration} exactly, in the largest unit that divides it. */
     public static String formatDuration(Duration duration) {
-        return formatQuantity(duration.toNanos(), NANOS_PER_UNIT, "s");
+        BigInteger nanos = BigInteger.valueOf(duration.getSeconds())
+                .multiply(BigInteger.valueOf(TimeUnit.SECONDS.toNanos(1)))
+                .add(BigInteger.valueOf(duration.getNano()));
+        return formatQuantity(nanos, NANOS_PER_UNIT, "s");
     }
 
     private static long parseQuantity(
@@ -97,11 +101,12 @@ public final class Units {
                 "'%s' is not %s (units: %s)".formatted(text, expectedForm, String.join(", ", units.keySet())));
     }
 
-    private static String formatQuantity(long value, Map<String, Long> units, String unitOfZero) {
+    private static String formatQuantity(BigInteger value, Map<String, Long> units, String unitOfZero) {
         String text = value + unitOfZero;
         for (Map.Entry<String, Long> unit : units.entrySet()) {
-            if (value != 0 && value % unit.getValue() == 0) {
-                text = value / unit.getValue() + unit.getKey();
+            BigInteger divisor = BigInteger.valueOf(unit.getValue());
+            if (value.signum() != 0 && value.remainder(divisor).signum() == 0) {
+                text = value.divide(divisor) + unit.getKey();
             }
         }
         return text;

@@ -48,4 +48,10 @@ class UnitsTest {
         assertThat(Units.formatBytes(4_000_000)).isEqualTo("4MB");
         assertThat(Units.formatDuration(Duration.ofMillis(1_500))).isEqualTo("1500ms");
     }
+
+    @Test
+    void formatsADurationThatExceedsTheRangeOfNanoseconds() {
+        assertThat(Units.formatDuration(Duration.ofMillis(Long.MAX_VALUE))).isEqualTo(Long.MAX_VALUE + "ms");
+        assertThat(Units.formatDuration(Duration.ofDays(200_000))).isEqualTo("200000d");
+    }
 }

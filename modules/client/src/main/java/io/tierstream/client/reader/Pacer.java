@@ -41,7 +41,7 @@ final class Pacer {
     /** The segments that were assigned after the start, until their first event. */
     private final Set<Long> newSegmentIds = new HashSet<>();
 
-    /** For those of them whose first event preceded the origin, the append time by which they trail the others. */
+    /** For those of them whose first event preceded the origin, the time by which they trail the others. */
     private final Map<Long, Double> lagMicrosBySegment = new HashMap<>();
 
     private boolean tickScheduled;
@@ -102,10 +102,10 @@ final class Pacer {
         }
         eventsBySegment.forEach((segmentId, events) -> {
             long timeMicros = getTimeMicros(events.element());
-            boolean precedesOrigin = timeMicros < startTimeMicros && !(started && byEventTime);
+            boolean precedesOrigin = timeMicros < startTimeMicros;
             if (newSegmentIds.remove(segmentId) && precedesOrigin) {
                 lagMicrosBySegment.put(segmentId, computeElapsedMicros(0) + (double) (startTimeMicros - timeMicros));
-            } else if (precedesOrigin && !lagMicrosBySegment.containsKey(segmentId)) {
+            } else if (precedesOrigin && !(started && byEventTime) && !lagMicrosBySegment.containsKey(segmentId)) {
                 startTimeMicros = timeMicros;
                 startNanos = started ? loop.getNanos() : startNanos;
             }

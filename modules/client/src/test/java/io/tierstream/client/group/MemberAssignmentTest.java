@@ -12,14 +12,17 @@ import io.tierstream.client.fake.ClientFixture;
 import io.tierstream.client.fake.FakeCluster;
 import io.tierstream.client.fake.FakeSegment;
 import io.tierstream.client.fake.RecordingReader;
+import io.tierstream.protocol.event.EventRecord;
 import io.tierstream.protocol.message.GroupMessage.Assignment;
 import io.tierstream.protocol.message.GroupMessage.Grant;
 import io.tierstream.protocol.message.GroupMessage.Progress;
+import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.SegmentPosition;
 import io.tierstream.protocol.model.TierstreamException;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -125,14 +128,20 @@ class MemberAssignmentTest implements MemberAssignment.Listener {
         assertThat(assignment.startReport()).extracting(Progress::offset).containsExactly(41L);
     }
 
-    @Test
-    void pacesAnOlderSegmentFromItsAssignmentWithoutDelayingTheOthers() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void pacesAnOlderSegmentFromItsAssignmentWithoutDelayingTheOthers(boolean byEventTime) {
         List<FakeSegment> successors = fixture.cluster.scaleSegments(List.of(segment), "m");
         for (long timeSeconds : new long[] {0, 3, 100, 102}) {
-            fixture.cluster.appendTimeMicros = timeSeconds * 1_000_000;
-            fixture.cluster.storeEvent(timeSeconds < 100 ? "a" : "z", Long.toString(timeSeconds));
+            fixture.cluster.appendTimeMicros = byEventTime ? 0 : timeSeconds * 1_000_000;
+            fixture.cluster.storeRecord(EventRecord.encode(
+                    Bytes.ofUtf8(timeSeconds < 100 ? "a" : "z").getArray(),
+                    Bytes.ofUtf8(Long.toString(timeSeconds)).getArray(),
+                    byEventTime ? timeSeconds * 1_000_000 : EventRecord.NO_EVENT_TIME,
+                    List.of()));
         }
-        assignment = createAssignment(ReaderOptions.DEFAULT.withSpeed(1));
+        ReaderOptions selection = ReaderOptions.DEFAULT.withSpeed(1);
+        assignment = createAssignment(byEventTime ? selection.withEventTimes(Instant.EPOCH, null) : selection);
 
         addGrant(successors.get(1));
         assertThat(takeEventsAfterOneSecond()).containsExactly("z=100");
