@@ -4,8 +4,10 @@ import io.tierstream.protocol.message.ControllerMessage.RaftMethod;
 import io.tierstream.protocol.message.ControllerMessage.RaftReply;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.runtime.ConsensusLog;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -16,14 +18,19 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.ProtoUtils;
 
 /**
@@ -68,6 +75,25 @@ final class RaftCallHandler {
         executeExclusively(() -> server.startLeaderElection(request));
     }
 
+    /** Lets an added voter that has restarted with a joint configuration be a candidate. */
+    void activateServer() throws IOException {
+        executeExclusively(this::sendActivatingHeartbeat);
+    }
+
+    /** Ratis opens a server in this state unless both halves of its configuration list it. It neither votes nor stands. */
+    static boolean isInactive(RaftServer.Division division) {
+        return division.getInfo().getLifeCycleState() == LifeCycle.State.STARTING;
+    }
+
+    static TermIndex getLastEntry(RaftServer.Division division) {
+        TermIndex lastEntry = division.getRaftLog().getLastEntryTermIndex();
+        if (lastEntry != null) {
+            return lastEntry;
+        }
+        SnapshotInfo snapshot = division.getStateMachine().getLatestSnapshot();
+        return snapshot == null ? VoterRecovery.NO_ENTRY : snapshot.getTermIndex();
+    }
+
     private MessageLite executeExclusively(ServerCall call) throws IOException {
         try {
             if (!lock.tryLock(LOCK_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)) {
@@ -84,15 +110,70 @@ final class RaftCallHandler {
         }
     }
 
-    private RequestVoteReplyProto handleVote(RequestVoteRequestProto request) throws IOException {
+    private RequestVoteReplyProto handleVote(RequestVoteRequestProto request) throws IOException, InterruptedException {
         checkRecipient(request.getServerRequest());
         recovery.checkCandidate(request);
+        RaftServer.Division division = server.getDivision(RatisConsensus.GROUP_ID);
+        long currentTerm = division.getInfo().getCurrentTerm();
+        int logComparison = VoterRecovery.getCandidateLastEntry(request).compareTo(getLastEntry(division));
+        boolean newTerm = request.getCandidateTerm() > currentTerm;
+        if (isInactive(division)) {
+            if (request.getPreVote() || !newTerm || logComparison < 0) {
+                return RequestVoteReplyProto.newBuilder()
+                        .setServerReply(RaftRpcReplyProto.newBuilder()
+                                .setReplyId(server.getId().toByteString())
+                                .setSuccess(request.getPreVote() && logComparison >= 0))
+                        .setTerm(currentTerm)
+                        .build();
+            }
+            sendActivatingHeartbeat();
+        }
+        boolean mayBeAdded = logComparison > 0 && (request.getPreVote() || newTerm);
         // Ratis discards the vote of an empty log, unless the reply omits it; the recovery rule replaces that test.
         // It also tells a candidate that is not a voter to shut down, but a standby must stay open.
-        return server.requestVote(request).toBuilder()
+        return server.requestVote(mayBeAdded ? replaceUnknownCandidate(request, division) : request).toBuilder()
                 .clearLastEntry()
                 .clearShouldShutdown()
                 .build();
+    }
+
+    /**
+     * Ratis refuses a candidate that this voter's configuration omits, although the candidate's longer log may have added it.
+     * So the vote is recorded for another voter, which must then not receive one in that term.
+     */
+    private RequestVoteRequestProto replaceUnknownCandidate(RequestVoteRequestProto request, RaftServer.Division division) {
+        List<RaftPeerId> otherIds = division.getRaftConf().getCurrentPeers().stream()
+                .map(RaftPeer::getId)
+                .filter(id -> !id.equals(server.getId()))
+                .toList();
+        if (otherIds.isEmpty() || otherIds.contains(RaftPeerId.valueOf(request.getServerRequest().getRequestorId()))) {
+            return request;
+        }
+        if (!request.getPreVote()) {
+            recovery.closeTerm(request.getCandidateTerm());
+        }
+        // Ratis grants a pre-vote to a leader that is still alive.
+        RaftPeerId leaderId = division.getInfo().getLeaderId();
+        RaftPeerId substituteId = otherIds.getFirst().equals(leaderId) ? otherIds.getLast() : otherIds.getFirst();
+        return request.toBuilder()
+                .setServerRequest(request.getServerRequest().toBuilder().setRequestorId(substituteId.toByteString()))
+                .build();
+    }
+
+    /** Only a leader's append activates a server. This one changes neither the term, the log nor the commit index. */
+    private AppendEntriesReplyProto sendActivatingHeartbeat() throws IOException, InterruptedException {
+        RaftServer.Division division = server.getDivision(RatisConsensus.GROUP_ID);
+        if (!isInactive(division)) {
+            return AppendEntriesReplyProto.getDefaultInstance();
+        }
+        RaftPeerId leaderId = division.getInfo().getLeaderId();
+        return awaitWrite(server.appendEntriesAsync(AppendEntriesRequestProto.newBuilder()
+                .setServerRequest(RaftPeers.createHeader(
+                        leaderId == null ? ConsensusLog.NO_LEADER : Integer.parseInt(leaderId.toString()),
+                        Integer.parseInt(server.getId().toString())))
+                .setLeaderTerm(division.getInfo().getCurrentTerm())
+                .setLeaderCommit(RaftLog.INVALID_LOG_INDEX)
+                .build()));
     }
 
     private InstallSnapshotReplyProto handleSnapshot(InstallSnapshotRequestProto request)

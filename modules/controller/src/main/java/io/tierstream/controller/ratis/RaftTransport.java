@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -22,6 +23,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -30,6 +32,7 @@ import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.server.ServerFactory;
@@ -47,11 +50,15 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
     private static final long RETRY_DELAY_MILLIS = 25;
     private static final long STEP_DOWN_TIMEOUT_MILLIS = 500;
 
+    /** A follower notices the end of a leadership within two election timeouts. This leaves it a second attempt. */
+    private static final long CANDIDACY_SUSPENSION_NANOS = TimeUnit.SECONDS.toNanos(2);
+
     private final VoterNetwork network;
     private final VoterRecovery recovery;
     private final RatisConfig config;
     private final Map<Integer, Address> addresses;
     private final Map<RaftPeerId, LogAppender> appenders = new ConcurrentHashMap<>();
+    private volatile long suspensionEndNanos = System.nanoTime();
 
     RaftTransport(VoterNetwork network, VoterRecovery recovery, RatisConfig config) {
         this.network = network;
@@ -60,8 +67,16 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
         this.addresses = new ConcurrentHashMap<>(config.raftAddresses());
     }
 
+    /** Leaves the next election to the other voters. A leader that steps down would otherwise time out first. */
+    void suspendCandidacy() {
+        suspensionEndNanos = System.nanoTime() + CANDIDACY_SUSPENSION_NANOS;
+    }
+
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+        if (System.nanoTime() - suspensionEndNanos < 0) {
+            throw new IOException("nodeId=%d has stepped down for its removal".formatted(config.nodeId()));
+        }
         recovery.checkCandidate(request);
         return RequestVoteReplyProto.parseFrom(callPeer(request.getServerRequest(), RaftMethod.REQUEST_VOTE, request));
     }
@@ -69,8 +84,10 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
     @Override
     public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
         LogAppender appender = getAppender(request.getServerRequest());
+        List<LogEntryProto> entries = selectSendableEntries(appender, request.getEntriesList());
+        boolean allWithheld = entries.isEmpty() && request.getEntriesCount() > 0;
         AppendEntriesReplyProto reply = AppendEntriesReplyProto.parseFrom(
-                callUntilAnswered(request.getServerRequest(), RaftMethod.APPEND_ENTRIES, request));
+                callUntilAnswered(request.getServerRequest(), RaftMethod.APPEND_ENTRIES, request.toBuilder().clearEntries().addAllEntries(entries).build()));
         FollowerInfo follower = appender.getFollower();
         if (reply.getResult() == AppendResult.NOT_LEADER) {
             throw reportHigherTerm(appender, reply.getTerm());
@@ -78,6 +95,10 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
                 && reply.getNextIndex() <= follower.getMatchIndex()) {
             // The follower has lost entries that it acknowledged. This is the only call that lowers the match index.
             follower.setSnapshotIndex(RaftLog.INVALID_LOG_INDEX);
+        } else if (reply.getResult() == AppendResult.SUCCESS && allWithheld) {
+            waitForRetry(RETRY_DELAY_MILLIS);
+            // The reply to a heartbeat names the end of the follower's log, which the appender would take for a match.
+            return reply.toBuilder().setNextIndex(request.getEntries(0).getIndex()).build();
         }
         return reply;
     }
@@ -138,6 +159,34 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
 
     @Override
     public void close() {}
+
+    /**
+     * A voter that a joint configuration removes gets only the entries that a majority of the new voters has, without which
+     * they cannot commit anyway. Ratis does not let it stand, so with the longest log it would block every election.
+     */
+    private List<LogEntryProto> selectSendableEntries(LogAppender appender, List<LogEntryProto> entries) {
+        RaftServer.Division division = appender.getServer();
+        RaftConfiguration configuration = division.getRaftConf();
+        long maxIndex = RaftPeers.isCurrentVoter(configuration, appender.getFollowerId()) || configuration.getPreviousPeers().isEmpty()
+                ? Long.MAX_VALUE
+                : Math.max(division.getRaftLog().getLastCommittedIndex(), findMajorityIndex(division, configuration.getCurrentPeers()));
+        // The leader appends a joint configuration just before it adopts it.
+        return entries.stream()
+                .takeWhile(entry -> entry.getIndex() <= maxIndex
+                        && (entry.getIndex() <= configuration.getLogEntryIndex() || entry.getConfigurationEntry().getOldPeersCount() == 0))
+                .toList();
+    }
+
+    /** Returns the greatest index that a majority of {@code peers} has synced. */
+    private long findMajorityIndex(RaftServer.Division leader, Collection<RaftPeer> peers) {
+        long[] indexes = peers.stream()
+                .mapToLong(peer -> peer.getId().equals(leader.getId())
+                        ? leader.getRaftLog().getFlushIndex()
+                        : Objects.requireNonNull(appenders.get(peer.getId())).getFollower().getMatchIndex())
+                .sorted()
+                .toArray();
+        return indexes[(indexes.length - 1) / 2];
+    }
 
     private byte[] callPeer(RaftRpcRequestProto header, RaftMethod method, MessageLite request) throws IOException {
         int nodeId = Integer.parseInt(header.getReplyId().toStringUtf8());

@@ -26,8 +26,6 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
-import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
@@ -37,6 +35,7 @@ import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -59,6 +58,7 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
             RaftGroupId.valueOf(UUID.nameUUIDFromBytes("tierstream-controller".getBytes(StandardCharsets.UTF_8)));
     private static final long POLL_INTERVAL_MILLIS = 25;
     private static final long MAX_SILENCE_MILLIS = 3000;
+    private static final long STEP_DOWN_TIMEOUT_MILLIS = 5000;
     private static final long IDLE_THREAD_SECONDS = 10;
     private static final long WORKER_STOP_TIMEOUT_SECONDS = 5;
 
@@ -296,11 +296,7 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
             if (lastEntry != null && leaderId.equals(division.getInfo().getLeaderId())) {
                 Objects.requireNonNull(callHandler)
                         .startElection(StartLeaderElectionRequestProto.newBuilder()
-                                .setServerRequest(RaftRpcRequestProto.newBuilder()
-                                        .setRequestorId(leaderId.toByteString())
-                                        .setReplyId(started.getId().toByteString())
-                                        .setRaftGroupId(
-                                                RaftGroupIdProto.newBuilder().setId(GROUP_ID.toByteString())))
+                                .setServerRequest(RaftPeers.createHeader(Integer.parseInt(leaderId.toString()), config.nodeId()))
                                 .setLeaderLastEntry(lastEntry.toProto())
                                 .build());
             }
@@ -337,11 +333,21 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
                     queryVoter(address, RaftMethod.COMMIT_BARRIER);
                 }
             }
+        } else if (RaftCallHandler.isInactive(division) && RaftPeers.isCurrentVoter(division.getRaftConf(), division.getId())) {
+            activateServer();
         }
         if (!caughtUp
                 && (recovery.isStandby()
                         || recovery.isBoundReached(division.getStateMachine().getLastAppliedTermIndex()))) {
             bridge.runOnLoop(() -> caughtUp = true);
+        }
+    }
+
+    private void activateServer() {
+        try {
+            Objects.requireNonNull(callHandler).activateServer();
+        } catch (IOException exception) {
+            LOG.debug("The Raft server was not activated; the next poll retries", exception);
         }
     }
 
@@ -353,8 +359,7 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
 
     /** Ratis closes a server that its configuration omits. Opened again, it waits for a leader to add it. */
     private void reopenRemovedServer(RaftServer.Division division, LoopBridge bridge) throws IOException {
-        if (division.getRaftConf().getCurrentPeers().stream()
-                .anyMatch(peer -> peer.getId().equals(division.getId()))) {
+        if (RaftPeers.isCurrentVoter(division.getRaftConf(), division.getId())) {
             throw new IOException("the Raft server of nodeId=%d has stopped itself".formatted(config.nodeId()));
         }
         if (division.getInfo().getLifeCycleState() == LifeCycle.State.CLOSED) {
@@ -406,11 +411,7 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
     private VoterState readOwnState(RaftServer.Division division) {
         // Read first: the log of a voter that was already recovered includes everything that it had to catch up on.
         boolean recovered = recovery.isRecovered();
-        TermIndex lastEntry = division.getRaftLog().getLastEntryTermIndex();
-        if (lastEntry == null) {
-            SnapshotInfo snapshot = division.getStateMachine().getLatestSnapshot();
-            lastEntry = snapshot == null ? VoterRecovery.NO_ENTRY : snapshot.getTermIndex();
-        }
+        TermIndex lastEntry = RaftCallHandler.getLastEntry(division);
         long term = Math.max(division.getInfo().getCurrentTerm(), recovered ? recovery.getMinLeaderTerm() : 0);
         // Read last, so that it is not older than the last entry.
         RaftConfiguration configuration = division.getRaftConf();
@@ -544,6 +545,14 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
                 }
                 try {
                     RaftServer started = getDivision().getRaftServer();
+                    if (getDivision().getInfo().isLeader() && newVoters.stream().noneMatch(voter -> voter.nodeId() == config.nodeId())) {
+                        // It could be left with the longest log, as a voter that Ratis does not let stand.
+                        LOG.info("nodeId={} steps down, so that another leader removes it", config.nodeId());
+                        transport.suspendCandidacy();
+                        var _ = started.transferLeadershipAsync(new TransferLeadershipRequest(
+                                clientId, started.getId(), GROUP_ID, callId, null, STEP_DOWN_TIMEOUT_MILLIS));
+                        return;
+                    }
                     lastChange = started.setConfigurationAsync(
                                     new SetConfigurationRequest(clientId, started.getId(), GROUP_ID, callId, arguments))
                             .thenAccept(reply -> LOG.info(

@@ -48,6 +48,7 @@ final class VoterRecovery {
     private @Nullable TermIndex boundingEntry;
     private TermIndex barrierEntry = NO_ENTRY;
     private long boundingTerm;
+    private long closedTerm;
     private boolean recovered;
 
     VoterRecovery(int nodeId, List<RaftVoter> configuredVoters) {
@@ -126,14 +127,22 @@ final class VoterRecovery {
     /** Returns whether this voter may support a candidate, which may be itself. A pre-vote binds nobody to its term. */
     synchronized boolean maySupport(long candidateTerm, TermIndex candidateLastEntry, boolean preVote) {
         return boundingEntry != null
-                && (preVote || candidateTerm > boundingTerm)
+                && (preVote || candidateTerm > Math.max(boundingTerm, closedTerm))
                 && (recovered || candidateLastEntry.compareTo(boundingEntry) >= 0);
+    }
+
+    /** Refuses all further votes up to {@code term}. After a restart, the bounding term does. */
+    synchronized void closeTerm(long term) {
+        closedTerm = Math.max(closedTerm, term);
+    }
+
+    static TermIndex getCandidateLastEntry(RequestVoteRequestProto request) {
+        return request.hasCandidateLastEntry() ? TermIndex.valueOf(request.getCandidateLastEntry()) : NO_ENTRY;
     }
 
     /** Throws unless {@link #maySupport} allows {@code request}. */
     void checkCandidate(RequestVoteRequestProto request) throws IOException {
-        TermIndex lastEntry =
-                request.hasCandidateLastEntry() ? TermIndex.valueOf(request.getCandidateLastEntry()) : NO_ENTRY;
+        TermIndex lastEntry = getCandidateLastEntry(request);
         if (!maySupport(request.getCandidateTerm(), lastEntry, request.getPreVote())) {
             throw new IOException("a restarted voter cannot support candidateTerm=%d with lastEntry=%s"
                     .formatted(request.getCandidateTerm(), lastEntry));

@@ -21,8 +21,6 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.FileChunkProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
-import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -149,7 +147,7 @@ class RatisFollowerTest {
     private static byte[] createSnapshotRequest(int leaderId, long term, long index, String text) {
         ByteString content = ByteString.copyFromUtf8(text);
         return InstallSnapshotRequestProto.newBuilder()
-                .setServerRequest(createHeader(leaderId))
+                .setServerRequest(RaftPeers.createHeader(leaderId, FOLLOWER_ID))
                 .setLeaderTerm(term)
                 .setSnapshotChunk(InstallSnapshotRequestProto.SnapshotChunkProto.newBuilder()
                         .setRequestId("request")
@@ -163,13 +161,6 @@ class RatisFollowerTest {
                         .setDone(true))
                 .build()
                 .toByteArray();
-    }
-
-    private static RaftRpcRequestProto.Builder createHeader(int leaderId) {
-        return RaftRpcRequestProto.newBuilder()
-                .setRequestorId(ByteString.copyFromUtf8(Integer.toString(leaderId)))
-                .setReplyId(ByteString.copyFromUtf8(Integer.toString(FOLLOWER_ID)))
-                .setRaftGroupId(RaftGroupIdProto.newBuilder().setId(RatisConsensus.GROUP_ID.toByteString()));
     }
 
     private static LogEntryProto createEntry(long term, long index, String text) {
@@ -199,7 +190,7 @@ class RatisFollowerTest {
     private CompletableFuture<Message> startAppend(
             int leaderId, long term, long commitIndex, LogEntryProto... entries) {
         AppendEntriesRequestProto.Builder request = AppendEntriesRequestProto.newBuilder()
-                .setServerRequest(createHeader(leaderId))
+                .setServerRequest(RaftPeers.createHeader(leaderId, FOLLOWER_ID))
                 .setLeaderTerm(term)
                 .setLeaderCommit(commitIndex)
                 .addAllEntries(List.of(entries));

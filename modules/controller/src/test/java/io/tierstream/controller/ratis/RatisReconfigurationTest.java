@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.protocol.model.RaftVoter;
 import io.tierstream.protocol.runtime.ConsensusLog;
-import io.tierstream.testkit.ExpectedFailure;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -136,18 +135,12 @@ class RatisReconfigurationTest {
                 () -> cluster.awaitLeader().log.getSilentVoterIds().isEmpty());
     }
 
-    /** Without the two other kept voters, the joint configuration reaches only the removed ones, and cannot commit. */
+    /** Without the two other kept voters, the joint configuration can reach only the removed ones, and cannot commit. */
     @Test
-    @ExpectedFailure(bug = "voter-change-leader-kill", message = "no leader among the four running voters")
     void votersElectALeaderAfterItsLossDuringAChange() throws IOException {
-        cluster.close();
-        cluster = new RatisCluster(directory.resolve("five"), 5);
-        cluster.startVoters(1, 2, 3, 4, 5);
-        cluster.commitEntries("a");
-        cluster.awaitEntries(List.of("a"));
-        cluster.stopVoters(4, 5);
+        startThreeOfFiveVoters();
         var leaderId = new AtomicInteger();
-        cluster.waitUntil("the running voters have the joint configuration", () -> {
+        cluster.waitUntil("the leader has stepped down with the joint configuration", () -> {
             RatisCluster.Voter leader = cluster.findLeader();
             if (leader != null) {
                 leaderId.set(leader.nodeId);
@@ -158,7 +151,9 @@ class RatisReconfigurationTest {
                     }
                 });
             }
-            return IntStream.of(1, 2, 3).allMatch(id -> cluster.getVoter(id).log.getVoters() == null);
+            return leader == null
+                    && leaderId.get() > 0
+                    && cluster.getVoter(leaderId.get()).log.getVoters() == null;
         });
 
         cluster.stopVoters(leaderId.get());
@@ -169,6 +164,22 @@ class RatisReconfigurationTest {
         assertThat(cluster.tryWaitUntil(() -> cluster.findLeader() != null, ELECTION_WINDOW.multipliedBy(3)))
                 .as("no leader among the four running voters")
                 .isTrue();
+    }
+
+    /** It could hold the longest log, and could not be a candidate. */
+    @Test
+    void leaderStepsDownInsteadOfStartingItsOwnRemoval() throws IOException {
+        startThreeOfFiveVoters();
+        cluster.commitEntries("b");
+        RatisCluster.Voter leader = cluster.awaitLeader();
+        int changeCount = leader.leaderChangeCount;
+        List<RaftVoter> voters = IntStream.rangeClosed(1, 5).mapToObj(id -> new RaftVoter(id, cluster.getAddress(id))).toList();
+
+        leader.runOnLoop(log -> log.changeVoters(voters, List.of(voters.get(leader.nodeId % 3), voters.get(3), voters.get(4))));
+        cluster.waitUntil("the leadership ends", () -> leader.leaderChangeCount != changeCount);
+
+        cluster.commitEntries("c");
+        cluster.waitUntil("the voters are unchanged", () -> voters.equals(leader.log.getVoters()));
     }
 
     @Test
@@ -207,6 +218,15 @@ class RatisReconfigurationTest {
         cluster.stopVoters(1);
         cluster.commitEntries("b");
         cluster.awaitEntries(List.of("a", "b"));
+    }
+
+    private void startThreeOfFiveVoters() throws IOException {
+        cluster.close();
+        cluster = new RatisCluster(directory.resolve("five"), 5);
+        cluster.startVoters(1, 2, 3, 4, 5);
+        cluster.commitEntries("a");
+        cluster.awaitEntries(List.of("a"));
+        cluster.stopVoters(4, 5);
     }
 
     private void waitUntilNothingIsAwaited(int nodeId) {

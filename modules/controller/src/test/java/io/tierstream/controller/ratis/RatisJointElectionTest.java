@@ -1,0 +1,157 @@
+package io.tierstream.controller.ratis;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierstream.protocol.message.ControllerMessage.RaftMethod;
+import io.tierstream.protocol.message.ControllerMessage.RaftReply;
+import io.tierstream.protocol.message.ControllerMessage.VoterState;
+import io.tierstream.protocol.model.Address;
+import io.tierstream.protocol.model.RaftVoter;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.apache.ratis.proto.RaftProtos.RaftPeerProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A scripted leader, voter 1, has started to replace voter 3 with node 4. The other three are real. */
+@Execution(ExecutionMode.CONCURRENT)
+class RatisJointElectionTest {
+    private static final long TERM = 1;
+
+    @TempDir
+    Path directory;
+
+    private RatisCluster cluster;
+    private VoterNetwork leader;
+    private Address addedAddress;
+
+    @BeforeEach
+    void startLeader() throws IOException {
+        cluster = new RatisCluster(directory, 3);
+        addedAddress = RatisCluster.createAddress();
+        Map<Integer, Address> addresses =
+                Map.of(1, cluster.getAddress(1), 2, cluster.getAddress(2), 3, cluster.getAddress(3));
+        var config = new RatisConfig(1, addresses, "127.0.0.1", cluster.getDirectory(1), 20, null);
+        var state = new VoterState(1, TERM, TERM, 0, true, config.getVoters(), List.of());
+        leader = new VoterNetwork(config, cluster.fatalErrors::add);
+        leader.serveCalls(Runnable::run, (_, _) -> state);
+    }
+
+    @AfterEach
+    void closeCluster() {
+        cluster.close();
+        leader.close();
+        assertThat(cluster.fatalErrors).isEmpty();
+    }
+
+    /** The three entries of a log are the old configuration, the joint one and the new one. */
+    @ParameterizedTest
+    @CsvSource({"2, 2, 2", "2, 2, 1", "1, 2, 2", "1, 2, 3"})
+    void otherVotersElectALeader(int keptEntryCount, int removedEntryCount, int addedEntryCount) throws IOException {
+        Map<Integer, Integer> entryCounts = Map.of(2, keptEntryCount, 3, removedEntryCount, 4, addedEntryCount);
+        for (int nodeId = 2; nodeId <= 4; nodeId++) {
+            startWithEntries(nodeId, entryCounts.get(nodeId));
+            cluster.stopVoters(nodeId);
+        }
+        leader.close();
+
+        for (int nodeId = 2; nodeId <= 4; nodeId++) {
+            startNode(nodeId, List.of(1));
+        }
+        cluster.commitEntries("a");
+
+        cluster.waitUntil(
+                "the new voters apply the entry",
+                () -> IntStream.of(2, 4).allMatch(id -> cluster.getVoter(id).entries.contains("a")));
+    }
+
+    @Test
+    void voteForAnUnknownCandidateIsTheOnlyOneInItsTerm() throws IOException {
+        startWithEntries(2, 1);
+
+        assertThat(requestVote(4, 5, 0)).as("a log that is not longer").isFalse();
+        assertThat(requestVote(4, 5, 1)).isTrue();
+        assertThat(List.of(1, 3, 5)).noneMatch(candidateId -> requestVote(candidateId, 5, 1));
+        assertThat(requestVote(1, 6, 1)).isTrue();
+        assertThat(requestVote(4, 6, 1)).isFalse();
+    }
+
+    private void startNode(int nodeId, List<Integer> lostIds) throws IOException {
+        if (nodeId == 4) {
+            cluster.startStandby(nodeId, addedAddress);
+        } else {
+            cluster.startVoters(nodeId);
+        }
+        cluster.getVoter(nodeId).runOnLoop(log -> lostIds.forEach(log::declareVoterLost));
+    }
+
+    private void startWithEntries(int nodeId, int entryCount) throws IOException {
+        startNode(nodeId, IntStream.of(2, 3, 4).filter(id -> id != nodeId).boxed().toList());
+        List<LogEntryProto> entries = List.of(
+                createConfiguration(0, List.of(1, 2, 3), List.of()),
+                createConfiguration(1, List.of(1, 2, 4), List.of(1, 2, 3)),
+                createConfiguration(2, List.of(1, 2, 4), List.of()));
+        byte[] request = AppendEntriesRequestProto.newBuilder()
+                .setServerRequest(RaftPeers.createHeader(1, nodeId))
+                .setLeaderTerm(TERM)
+                .setLeaderCommit(-1)
+                .addAllEntries(entries.subList(0, entryCount))
+                .build()
+                .toByteArray();
+        cluster.waitUntil(
+                "node %d stores the entries".formatted(nodeId),
+                () -> leader.sendCall(getAddress(nodeId), RaftMethod.APPEND_ENTRIES, request).join() instanceof RaftReply);
+    }
+
+    /** Returns whether voter 2 grants its vote. */
+    private boolean requestVote(int candidateId, long term, long lastIndex) {
+        byte[] request = RequestVoteRequestProto.newBuilder()
+                .setServerRequest(RaftPeers.createHeader(candidateId, 2))
+                .setCandidateTerm(term)
+                .setCandidateLastEntry(TermIndex.valueOf(TERM, lastIndex).toProto())
+                .build()
+                .toByteArray();
+        try {
+            return leader.sendCall(getAddress(2), RaftMethod.REQUEST_VOTE, request).join() instanceof RaftReply reply
+                    && RequestVoteReplyProto.parseFrom(reply.body().getArray()).getServerReply().getSuccess();
+        } catch (IOException exception) {
+            throw new AssertionError(exception);
+        }
+    }
+
+    private LogEntryProto createConfiguration(long index, List<Integer> voterIds, List<Integer> previousIds) {
+        return LogEntryProto.newBuilder()
+                .setTerm(TERM)
+                .setIndex(index)
+                .setConfigurationEntry(RaftConfigurationProto.newBuilder()
+                        .addAllPeers(createPeers(voterIds))
+                        .addAllOldPeers(createPeers(previousIds)))
+                .build();
+    }
+
+    private List<RaftPeerProto> createPeers(List<Integer> nodeIds) {
+        return RaftPeers.toPeers(nodeIds.stream().map(id -> new RaftVoter(id, getAddress(id))).toList()).stream()
+                .map(RaftPeer::getRaftPeerProto)
+                .toList();
+    }
+
+    private Address getAddress(int nodeId) {
+        return nodeId == 4 ? addedAddress : cluster.getAddress(nodeId);
+    }
+}
