@@ -10,6 +10,8 @@ import io.tierstream.protocol.message.ControllerMessage.StatePosition;
 import io.tierstream.protocol.message.ControllerMessage.View;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Failure;
+import io.tierstream.protocol.message.Message.Request;
+import io.tierstream.protocol.message.Message.Response;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ClusterView.Member;
@@ -53,7 +55,6 @@ public final class NodeAgent {
     private final ControllerConfig config;
     private final Listener listener;
     private final List<VoterLink> links = new ArrayList<>();
-    private final Set<Address> incompatibleAddresses = new HashSet<>();
     private final @Nullable RequestServer server;
     private NodeInfo self;
     private String clusterId;
@@ -65,10 +66,16 @@ public final class NodeAgent {
     private List<Integer> unreachableNodeIds = List.of();
     private @Nullable StatePosition statePosition;
     private List<Address> savedVoterAddresses = List.of();
+
+    /** The latest refusal after which the agent asked the voters for their cluster. */
+    private @Nullable Refusal queriedRefusal;
+
     private boolean draining;
     private boolean warmingUp;
     private @Nullable Runnable drainCallback;
     private boolean closed;
+
+    private record Refusal(Failure failure, Connection connection, long receivedNanos) {}
 
     /** The rest of the node. Called on the agent's loop, and never inside a call to the agent. */
     public interface Listener {
@@ -256,36 +263,80 @@ public final class NodeAgent {
         addresses.forEach(address -> links.add(new VoterLink(address)));
     }
 
-    /** The settings can still name a removed voter, whose address another cluster may use by now. */
-    private void handleRefusal(Address source, Failure refusal) {
+    /** The settings and the saved voters can still name a removed voter, whose address another cluster may use by now. */
+    private void handleRefusal(VoterLink source, Refusal refusal) {
+        Failure failure = refusal.failure();
         List<Address> voters = view != null ? view.voters() : savedVoterAddresses;
-        boolean votersKnown = view != null || !Collections.disjoint(voters, config.getVoterAddresses());
-        if (votersKnown && !voters.contains(source)) {
-            LOG.warn("Ignoring address={}, which is not among the voters {}: {}", source, voters, refusal.message());
-            links.stream().filter(link -> link.address.equals(source)).forEach(VoterLink::disconnect);
-            links.removeIf(link -> link.address.equals(source));
-        } else if (refusal.code() == ErrorCode.UNSUPPORTED_VERSION) {
-            handleVersionRefusal(source, refusal, votersKnown ? voters : config.getVoterAddresses());
-        } else {
-            close();
-            listener.onRefused(refusal.toException());
+        if (areVotersKnown() && !voters.contains(source.address)) {
+            LOG.warn("Ignoring address={}, which is not among the voters {}: {}", source.address, voters, failure.message());
+            source.disconnect();
+            links.remove(source);
+            return;
+        }
+        if (source.getCurrentRefusal() == null) {
+            LOG.warn("The node at the voter's address={} refuses this one: {}", source.address, failure.message());
+        }
+        source.refusal = refusal;
+        if (failure.code() == ErrorCode.UNSUPPORTED_VERSION) {
+            handleVersionRefusal(failure, areVotersKnown() ? voters : config.getVoterAddresses());
+        } else if (clusterId.isEmpty() || isRefusedByAllVoters()) {
+            haltNode(failure.toException());
+        } else if (queriedRefusal == null || loop.getNanos() - queriedRefusal.receivedNanos() > config.failureTimeout().toNanos() / 2) {
+            // Only a leader refuses a heartbeat, and it does not say whether it leads this node's cluster.
+            queriedRefusal = refusal;
+            links.forEach(VoterLink::queryView);
         }
     }
 
-    /** A minority of voters with another release does not stop the cluster. */
-    private void handleVersionRefusal(Address source, Failure refusal, List<Address> voters) {
-        if (incompatibleAddresses.add(source)) {
-            LOG.warn("The voter at address={} runs another release, and answers: {}", source, refusal.message());
+    /** A refusal by this node's own cluster is final. A node of another cluster counts as one that refuses. */
+    private void handleQueriedView(VoterLink link, Connection source, ClusterView queriedView) {
+        Refusal refusal = link.refusal;
+        if (queriedView.clusterId().equals(clusterId)) {
+            if (refusal != null && refusal.connection().equals(source)) {
+                haltNode(refusal.failure().toException());
+            }
+        } else if (queriedRefusal != null) {
+            link.refusal = new Refusal(queriedRefusal.failure(), source, loop.getNanos());
+            if (isRefusedByAllVoters()) {
+                haltNode(queriedRefusal.failure().toException());
+            }
         }
-        List<Address> incompatibleVoters =
-                voters.stream().filter(incompatibleAddresses::contains).toList();
+    }
+
+    /** If the settings share no address with the saved voters, the data directory is the likelier mistake. */
+    private boolean areVotersKnown() {
+        return view != null || !Collections.disjoint(savedVoterAddresses, config.getVoterAddresses());
+    }
+
+    /** Returns whether no other address remains at which this node's cluster can answer. */
+    private boolean isRefusedByAllVoters() {
+        Set<Address> addresses = new HashSet<>(view != null ? view.voters() : config.getVoterAddresses());
+        if (view == null && areVotersKnown()) {
+            addresses.addAll(savedVoterAddresses);
+        }
+        addresses.remove(self.address());
+        config.voters().stream().filter(voter -> voter.nodeId() == self.nodeId()).forEach(voter -> addresses.remove(voter.address()));
+        return links.stream().allMatch(link -> !addresses.contains(link.address) || link.getCurrentRefusal() != null);
+    }
+
+    /** A minority of voters with another release does not stop the cluster. */
+    private void handleVersionRefusal(Failure refusal, List<Address> voters) {
+        List<Address> incompatibleVoters = links.stream()
+                .filter(link -> link.getCurrentRefusal() instanceof Failure failure && failure.code() == ErrorCode.UNSUPPORTED_VERSION)
+                .map(link -> link.address)
+                .filter(voters::contains)
+                .toList();
         if (2 * incompatibleVoters.size() > voters.size()) {
-            close();
-            listener.onRefused(new TierstreamException(
+            haltNode(new TierstreamException(
                     refusal.code(),
                     "the voters %s run another release, and answer: %s"
                             .formatted(incompatibleVoters, refusal.message())));
         }
+    }
+
+    private void haltNode(TierstreamException cause) {
+        close();
+        listener.onRefused(cause);
     }
 
     private void completeDrain() {
@@ -332,6 +383,7 @@ public final class NodeAgent {
         private @Nullable Connection connection;
         private @Nullable Connection silentConnection;
         private @Nullable List<ContainerStatus> sentStatuses;
+        private @Nullable Refusal refusal;
         private int unacknowledgedCount;
 
         /** Unlike {@link #unacknowledgedCount}, it continues on the replacement of a silent connection. */
@@ -374,6 +426,17 @@ public final class NodeAgent {
             sentStatuses = statuses;
         }
 
+        /** A node repeats its refusal for as long as it holds. */
+        @Nullable Failure getCurrentRefusal() {
+            return refusal != null && loop.getNanos() - refusal.receivedNanos() <= config.failureTimeout().toNanos() ? refusal.failure() : null;
+        }
+
+        void queryView() {
+            if (connection != null) {
+                connection.send(new Request(1, new GetView()));
+            }
+        }
+
         void disconnect() {
             closeSilentConnection();
             if (connection != null) {
@@ -390,15 +453,14 @@ public final class NodeAgent {
                 unacknowledgedCount = 0;
                 closeSilentConnection();
             }
-            if (!(message instanceof Failure)) {
-                incompatibleAddresses.remove(address);
-            }
             if (message instanceof View(ClusterView newView)) {
                 acceptView(newView, address);
             } else if (message instanceof StatePosition position && acceptPosition(position)) {
                 listener.onPositionChanged(position);
             } else if (message instanceof Failure failure && !failure.code().isRetryable()) {
-                handleRefusal(address, failure);
+                handleRefusal(this, new Refusal(failure, source, loop.getNanos()));
+            } else if (message instanceof Response response && response.body() instanceof View(ClusterView queriedView)) {
+                handleQueriedView(this, source, queriedView);
             }
         }
 

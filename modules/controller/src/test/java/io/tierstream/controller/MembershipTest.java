@@ -28,7 +28,9 @@ import io.tierstream.protocol.runtime.ConnectionHandler;
 import io.tierstream.protocol.runtime.ConsensusLog;
 import io.tierstream.protocol.runtime.Service;
 import io.tierstream.testkit.RecordingHandler;
+import io.tierstream.testkit.SimulatedProcess;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -319,6 +321,44 @@ class MembershipTest {
     }
 
     @Test
+    void continuesUnlessAnotherClusterHasTheAddressesOfAllSavedVoters() {
+        List<Voter> voters = new ArrayList<>(cluster.config.voters());
+        voters.add(new Voter(8, TestCluster.getAddress(8)));
+        var config = ControllerConfig.createDefault(voters);
+        var node = new TestNode(cluster, config, 4, TestCluster.getAddress(4), "other");
+        node.agent.addSavedVoters(config.getVoterAddresses());
+        cluster.world.runFor(Duration.ofSeconds(5));
+        assertThat(node.refusal).isNull();
+        assertThat(node.views).isEmpty();
+
+        cluster.startNodeWithVoters(8, 1, 2, 3, 8);
+        cluster.runUntil(() -> node.refusal != null);
+        assertThat(node.refusal).hasMessageContaining("nodeId=4 belongs to clusterId=other");
+    }
+
+    @Test
+    void continuesBesideASecuredClusterAtTheAddressOfADeadVoter() {
+        TestNode node = cluster.startNode(4);
+        cluster.waitForState(node, NodeState.UP);
+
+        replaceVoter(3, new Failure(ErrorCode.UNAUTHENTICATED, "this cluster requires TLS"));
+
+        assertThat(List.of(node, cluster.nodes.get(1), cluster.nodes.get(2))).allMatch(other -> other.refusal == null);
+    }
+
+    @Test
+    void versionRefusalOfAStoppedVoterDoesNotCount() {
+        TestNode node = cluster.startNode(4);
+        cluster.waitForState(node, NodeState.UP);
+        replaceVoterWithAnotherRelease(3).kill();
+        cluster.world.runFor(Duration.ofSeconds(5));
+
+        replaceVoterWithAnotherRelease(2);
+
+        assertThat(List.of(node, cluster.nodes.get(1))).allMatch(other -> other.refusal == null);
+    }
+
+    @Test
     void haltsOnlyIfAMajorityOfTheVotersHasAnotherProtocolVersion() {
         TestNode node = cluster.startNode(4);
         cluster.waitForState(node, NodeState.UP);
@@ -331,7 +371,11 @@ class MembershipTest {
                 .hasMessageContainingAll(TestCluster.getAddress(2).toString(), "supports version 2");
     }
 
-    private void replaceVoterWithAnotherRelease(int nodeId) {
+    private SimulatedProcess replaceVoterWithAnotherRelease(int nodeId) {
+        return replaceVoter(nodeId, new Failure(ErrorCode.UNSUPPORTED_VERSION, "this node supports version 2"));
+    }
+
+    private SimulatedProcess replaceVoter(int nodeId, Failure refusal) {
         cluster.nodes.get(nodeId).process.kill();
         var process = cluster.world.startProcess(TestCluster.getAddress(nodeId));
         process.getServiceRegistry()
@@ -339,13 +383,14 @@ class MembershipTest {
                     @Override
                     public void onMessage(Connection connection, Message message) {
                         message.release();
-                        connection.send(new Failure(ErrorCode.UNSUPPORTED_VERSION, "this node supports version 2"));
+                        connection.send(refusal);
                     }
 
                     @Override
                     public void onClosed(Connection connection) {}
                 });
         cluster.world.runFor(Duration.ofSeconds(5));
+        return process;
     }
 
     @Test
