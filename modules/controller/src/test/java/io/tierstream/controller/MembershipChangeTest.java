@@ -15,6 +15,7 @@ import io.tierstream.protocol.message.ControllerMessage.StopCondition;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.Message.Success;
+import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ClusterView.Member;
 import io.tierstream.protocol.model.ClusterView.NodeState;
 import io.tierstream.protocol.model.ClusterView.Ownership;
@@ -88,6 +89,22 @@ class MembershipChangeTest {
         assertThat(getStatus().view().findMember(4)).isNull();
 
         startPlainNode(4);
+    }
+
+    /** Larger steps can have disjoint majorities, and another order can lose the running majority. */
+    @Test
+    void changesOneVoterAtATimeAndRemovesThoseThatAreDownFirst() {
+        startStandby(4);
+        startStandby(5);
+        TestNode observer = startPlainNode(6);
+        assertSuccess(new ChangeVoters(cluster.createToken(), List.of(4, 5), List.of()));
+        killNode(5);
+
+        assertSuccess(new ChangeVoters(cluster.createToken(), List.of(), List.of(4, 5)));
+
+        cluster.runUntil(() -> observer.agent.getView().voterIds().size() == 3);
+        assertThat(observer.views.stream().map(ClusterView::voterIds).dropWhile(ids -> ids.size() < 5).filter(ids -> ids.size() == 4).distinct())
+                .containsExactly(List.of(1, 2, 3, 4));
     }
 
     @RepeatedTest(10)

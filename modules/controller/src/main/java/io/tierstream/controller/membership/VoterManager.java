@@ -100,7 +100,7 @@ public final class VoterManager {
             if (!newVoters.equals(voters)) {
                 sessions.keySet().removeAll(getUnavailableVoterIds());
                 checkChange(voters, newVoters, sessions);
-                log.changeVoters(voters, newVoters);
+                log.changeVoters(voters, planNextStep(voters, newVoters, sessions));
             } else if (getIds(voters).equals(cluster.getView().voterIds())) {
                 return new Success();
             }
@@ -134,6 +134,22 @@ public final class VoterManager {
         }
         newVoters.sort(Comparator.comparingInt(RaftVoter::nodeId));
         return newVoters;
+    }
+
+    /** Adds or removes one voter. Additions come first, then voters that are down, so that each step keeps a running majority. */
+    private static List<RaftVoter> planNextStep(List<RaftVoter> voters, List<RaftVoter> newVoters, Map<Integer, NodeSession> sessions) {
+        List<RaftVoter> nextVoters = new ArrayList<>(voters);
+        List<RaftVoter> addedVoters = newVoters.stream().filter(voter -> !voters.contains(voter)).toList();
+        if (addedVoters.isEmpty()) {
+            List<Integer> runningIds = findRunningIds(voters, sessions);
+            nextVoters.remove(Collections.min(
+                    voters.stream().filter(voter -> !newVoters.contains(voter)).toList(),
+                    Comparator.comparing(voter -> runningIds.contains(voter.nodeId()))));
+        } else {
+            nextVoters.add(addedVoters.getFirst());
+            nextVoters.sort(Comparator.comparingInt(RaftVoter::nodeId));
+        }
+        return nextVoters;
     }
 
     private static void checkChange(

@@ -8,6 +8,7 @@ import io.tierstream.protocol.runtime.ConsensusLog;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -18,6 +19,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
@@ -218,11 +220,51 @@ final class RaftCallHandler {
             throw new IOException(recovery.getAwaitedCondition());
         }
         return request.getLeaderTerm() >= minLeaderTerm
-                ? awaitWrite(server.appendEntriesAsync(limitCommitIndex(request)))
+                ? appendEntries(limitCommitIndex(request))
                 : AppendEntriesReplyProto.newBuilder()
                         .setResult(AppendResult.NOT_LEADER)
                         .setTerm(minLeaderTerm)
                         .build();
+    }
+
+    /**
+     * Ratis forgets the configurations from a request's first index on, adds those of the request, and forgets them again if
+     * it then truncates the log. So it gets no request that conflicts with the log, or that the log already contains.
+     */
+    private AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException, InterruptedException {
+        RaftServer.Division division = server.getDivision(RatisConsensus.GROUP_ID);
+        RaftLog log = division.getRaftLog();
+        List<LogEntryProto> entries = request.getEntriesList();
+        if (entries.isEmpty()
+                || entries.getFirst().getIndex() >= log.getNextIndex()
+                || entries.getFirst().getIndex() <= Math.max(log.getLastCommittedIndex(), log.getSnapshotIndex())) {
+            return awaitWrite(server.appendEntriesAsync(request));
+        }
+        // The heartbeat checks the term and the previous entry, and makes this voter a follower.
+        AppendEntriesReplyProto reply = awaitWrite(server.appendEntriesAsync(
+                request.toBuilder().clearEntries().setLeaderCommit(RaftLog.INVALID_LOG_INDEX).build()));
+        if (reply.getResult() != AppendResult.SUCCESS) {
+            return reply;
+        }
+        CompletableFuture<AppendEntriesReplyProto> result;
+        synchronized (division) { // Ratis's lock: no election starts between the truncation and the new configuration.
+            if (!division.getInfo().isFollower() || division.getInfo().getCurrentTerm() != request.getLeaderTerm()) {
+                throw new IOException("an election has started after leaderTerm=%d".formatted(request.getLeaderTerm()));
+            }
+            Optional<LogEntryProto> missingEntry = entries.stream()
+                    .filter(entry -> !TermIndex.valueOf(entry).equals(log.getTermIndex(entry.getIndex())))
+                    .findFirst();
+            if (missingEntry.isEmpty()) {
+                TermIndex lastEntry = TermIndex.valueOf(entries.getLast());
+                result = server.appendEntriesAsync(request.toBuilder().clearEntries().setPreviousLog(lastEntry.toProto()).build())
+                        .thenApply(heartbeatReply -> heartbeatReply.toBuilder().setNextIndex(lastEntry.getIndex() + 1).build());
+            } else {
+                long missingIndex = missingEntry.get().getIndex();
+                CompletableFuture<Long> truncation = missingIndex < log.getNextIndex() ? log.truncate(missingIndex) : CompletableFuture.completedFuture(missingIndex);
+                result = server.appendEntriesAsync(request).thenCombine(truncation, (appendReply, _) -> appendReply);
+            }
+        }
+        return awaitWrite(result);
     }
 
     /** Ratis never completes a log write that is still queued when the server closes. */

@@ -72,6 +72,15 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
         suspensionEndNanos = System.nanoTime() + CANDIDACY_SUSPENSION_NANOS;
     }
 
+    /** A leader that was elected with a joint configuration keeps the removed voter's appender, and could not add it again. */
+    void stopAppendersOfRemovedVoters() {
+        for (LogAppender appender : appenders.values()) {
+            if (appender.isRunning() && appender.getServer().getRaftConf().getPeer(appender.getFollowerId()) == null) {
+                appender.getLeaderState().restart(appender); // It starts a new one only for a voter.
+            }
+        }
+    }
+
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         if (System.nanoTime() - suspensionEndNanos < 0) {
@@ -161,13 +170,13 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
     public void close() {}
 
     /**
-     * A voter that a joint configuration removes gets only the entries that a majority of the new voters has, without which
+     * A voter that is being removed gets only the entries that a majority of the new voters has, without which
      * they cannot commit anyway. Ratis does not let it stand, so with the longest log it would block every election.
      */
     private List<LogEntryProto> selectSendableEntries(LogAppender appender, List<LogEntryProto> entries) {
         RaftServer.Division division = appender.getServer();
         RaftConfiguration configuration = division.getRaftConf();
-        long maxIndex = RaftPeers.isCurrentVoter(configuration, appender.getFollowerId()) || configuration.getPreviousPeers().isEmpty()
+        long maxIndex = RaftPeers.isCurrentVoter(configuration, appender.getFollowerId())
                 ? Long.MAX_VALUE
                 : Math.max(division.getRaftLog().getLastCommittedIndex(), findMajorityIndex(division, configuration.getCurrentPeers()));
         // The leader appends a joint configuration just before it adopts it.

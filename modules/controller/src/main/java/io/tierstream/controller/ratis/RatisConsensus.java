@@ -553,6 +553,7 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
                                 clientId, started.getId(), GROUP_ID, callId, null, STEP_DOWN_TIMEOUT_MILLIS));
                         return;
                     }
+                    transport.stopAppendersOfRemovedVoters();
                     lastChange = started.setConfigurationAsync(
                                     new SetConfigurationRequest(clientId, started.getId(), GROUP_ID, callId, arguments))
                             .thenAccept(reply -> LOG.info(

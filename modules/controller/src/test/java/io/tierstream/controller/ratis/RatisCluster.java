@@ -27,6 +27,11 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.apache.ratis.proto.RaftProtos.RaftPeerProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.server.protocol.TermIndex;
 
 /** Real Ratis voters on loopback ports, each with a state machine that lists the applied entries. */
 final class RatisCluster implements AutoCloseable {
@@ -136,6 +141,28 @@ final class RatisCluster implements AutoCloseable {
         startStandby(nodeId, standbyAddresses.containsKey(nodeId) ? getAddress(nodeId) : createAddress());
     }
 
+    void reserveStandbyAddress(int nodeId) throws IOException {
+        standbyAddresses.put(nodeId, createAddress());
+    }
+
+    LogEntryProto createConfiguration(TermIndex position, List<Integer> voterIds, List<Integer> previousIds) {
+        return LogEntryProto.newBuilder()
+                .setTerm(position.getTerm())
+                .setIndex(position.getIndex())
+                .setConfigurationEntry(RaftConfigurationProto.newBuilder()
+                        .addAllPeers(createPeers(voterIds))
+                        .addAllOldPeers(createPeers(previousIds)))
+                .build();
+    }
+
+    private List<RaftPeerProto> createPeers(List<Integer> nodeIds) {
+        return RaftPeers.toPeers(createVoters(nodeIds)).stream().map(RaftPeer::getRaftPeerProto).toList();
+    }
+
+    private List<RaftVoter> createVoters(List<Integer> nodeIds) {
+        return nodeIds.stream().sorted().map(id -> new RaftVoter(id, getAddress(id))).toList();
+    }
+
     Address getAddress(int nodeId) {
         return standbyAddresses.getOrDefault(nodeId, addresses.get(nodeId));
     }
@@ -146,15 +173,13 @@ final class RatisCluster implements AutoCloseable {
 
     /** Repeats the change until a leader among {@code nodeIds} reports them as the committed voters. */
     void changeVoters(List<Integer> nodeIds) {
-        List<RaftVoter> expected = nodeIds.stream()
-                .sorted()
-                .map(id -> new RaftVoter(id, getAddress(id)))
-                .toList();
+        List<RaftVoter> expected = createVoters(nodeIds);
         waitUntil("the voters are " + nodeIds, () -> {
             Voter leader = awaitLeader();
             var current = new AtomicReference<List<RaftVoter>>();
             leader.runOnLoop(log -> {
                 if (current.updateAndGet(_ -> log.getVoters()) != null && !expected.equals(current.get())) {
+                    log.propose(new byte[0]); // The leader's barrier. Only an append confirms an added log that is complete.
                     log.changeVoters(current.get(), expected);
                 }
             });

@@ -7,6 +7,7 @@ import io.tierstream.protocol.message.ControllerMessage.RaftReply;
 import io.tierstream.protocol.message.ControllerMessage.VoterState;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.model.Address;
+import io.tierstream.protocol.model.RaftVoter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -142,6 +143,37 @@ class RatisFollowerTest {
                 .isEqualTo(TermIndex.valueOf(3, 1));
         sendAppend(1, 3, 2, createEntry(3, 2, "c"));
         cluster.awaitEntries(List.of("a", "b", "c"));
+    }
+
+    /** As a leader, the voter would return to the earlier voters. */
+    @Test
+    void appendThatTruncatesTheLogSetsItsConfiguration() throws IOException {
+        writesEnabled.complete(true);
+        sendAppend(2, 2, -1, createEntry(2, 0, "stale"));
+
+        sendAppend(1, 3, 1, createEntry(3, 0, "a"), createConfiguration(3, 1, List.of(1, 3)));
+
+        cluster.awaitEntries(List.of("a"));
+        assertThat(getVoterIds()).containsExactly(1, 3);
+    }
+
+    @Test
+    void repeatedAppendKeepsALaterConfiguration() throws IOException {
+        writesEnabled.complete(true);
+        sendAppend(2, 2, -1, createEntry(2, 0, "a"), createConfiguration(2, 1, List.of(2, 3)));
+
+        assertThat(sendAppend(2, 2, -1, createEntry(2, 0, "a")).getNextIndex()).isEqualTo(1);
+
+        assertThat(getVoterIds()).containsExactly(2, 3);
+    }
+
+    private List<Integer> getVoterIds() {
+        var state = (VoterState) sendCall(1, RaftMethod.GET_VOTER_STATE, new byte[0]).join();
+        return state.voters().stream().map(RaftVoter::nodeId).toList();
+    }
+
+    private LogEntryProto createConfiguration(long term, long index, List<Integer> voterIds) {
+        return cluster.createConfiguration(TermIndex.valueOf(term, index), voterIds, List.of());
     }
 
     private static byte[] createSnapshotRequest(int leaderId, long term, long index, String text) {

@@ -6,7 +6,6 @@ import io.tierstream.protocol.message.ControllerMessage.RaftMethod;
 import io.tierstream.protocol.message.ControllerMessage.RaftReply;
 import io.tierstream.protocol.message.ControllerMessage.VoterState;
 import io.tierstream.protocol.model.Address;
-import io.tierstream.protocol.model.RaftVoter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -14,11 +13,8 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
-import org.apache.ratis.proto.RaftProtos.RaftPeerProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
-import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -39,12 +35,11 @@ class RatisJointElectionTest {
 
     private RatisCluster cluster;
     private VoterNetwork leader;
-    private Address addedAddress;
 
     @BeforeEach
     void startLeader() throws IOException {
         cluster = new RatisCluster(directory, 3);
-        addedAddress = RatisCluster.createAddress();
+        cluster.reserveStandbyAddress(4);
         Map<Integer, Address> addresses =
                 Map.of(1, cluster.getAddress(1), 2, cluster.getAddress(2), 3, cluster.getAddress(3));
         var config = new RatisConfig(1, addresses, "127.0.0.1", cluster.getDirectory(1), 20, null);
@@ -79,6 +74,7 @@ class RatisJointElectionTest {
         cluster.waitUntil(
                 "the new voters apply the entry",
                 () -> IntStream.of(2, 4).allMatch(id -> cluster.getVoter(id).entries.contains("a")));
+        cluster.changeVoters(List.of(1, 2, 3, 4)); // The leader can add the removed voter again.
     }
 
     @Test
@@ -94,7 +90,7 @@ class RatisJointElectionTest {
 
     private void startNode(int nodeId, List<Integer> lostIds) throws IOException {
         if (nodeId == 4) {
-            cluster.startStandby(nodeId, addedAddress);
+            cluster.startStandby(nodeId);
         } else {
             cluster.startVoters(nodeId);
         }
@@ -104,9 +100,9 @@ class RatisJointElectionTest {
     private void startWithEntries(int nodeId, int entryCount) throws IOException {
         startNode(nodeId, IntStream.of(2, 3, 4).filter(id -> id != nodeId).boxed().toList());
         List<LogEntryProto> entries = List.of(
-                createConfiguration(0, List.of(1, 2, 3), List.of()),
-                createConfiguration(1, List.of(1, 2, 4), List.of(1, 2, 3)),
-                createConfiguration(2, List.of(1, 2, 4), List.of()));
+                cluster.createConfiguration(TermIndex.valueOf(TERM, 0), List.of(1, 2, 3), List.of()),
+                cluster.createConfiguration(TermIndex.valueOf(TERM, 1), List.of(1, 2, 4), List.of(1, 2, 3)),
+                cluster.createConfiguration(TermIndex.valueOf(TERM, 2), List.of(1, 2, 4), List.of()));
         byte[] request = AppendEntriesRequestProto.newBuilder()
                 .setServerRequest(RaftPeers.createHeader(1, nodeId))
                 .setLeaderTerm(TERM)
@@ -116,7 +112,7 @@ class RatisJointElectionTest {
                 .toByteArray();
         cluster.waitUntil(
                 "node %d stores the entries".formatted(nodeId),
-                () -> leader.sendCall(getAddress(nodeId), RaftMethod.APPEND_ENTRIES, request).join() instanceof RaftReply);
+                () -> leader.sendCall(cluster.getAddress(nodeId), RaftMethod.APPEND_ENTRIES, request).join() instanceof RaftReply);
     }
 
     /** Returns whether voter 2 grants its vote. */
@@ -128,30 +124,10 @@ class RatisJointElectionTest {
                 .build()
                 .toByteArray();
         try {
-            return leader.sendCall(getAddress(2), RaftMethod.REQUEST_VOTE, request).join() instanceof RaftReply reply
+            return leader.sendCall(cluster.getAddress(2), RaftMethod.REQUEST_VOTE, request).join() instanceof RaftReply reply
                     && RequestVoteReplyProto.parseFrom(reply.body().getArray()).getServerReply().getSuccess();
         } catch (IOException exception) {
             throw new AssertionError(exception);
         }
-    }
-
-    private LogEntryProto createConfiguration(long index, List<Integer> voterIds, List<Integer> previousIds) {
-        return LogEntryProto.newBuilder()
-                .setTerm(TERM)
-                .setIndex(index)
-                .setConfigurationEntry(RaftConfigurationProto.newBuilder()
-                        .addAllPeers(createPeers(voterIds))
-                        .addAllOldPeers(createPeers(previousIds)))
-                .build();
-    }
-
-    private List<RaftPeerProto> createPeers(List<Integer> nodeIds) {
-        return RaftPeers.toPeers(nodeIds.stream().map(id -> new RaftVoter(id, getAddress(id))).toList()).stream()
-                .map(RaftPeer::getRaftPeerProto)
-                .toList();
-    }
-
-    private Address getAddress(int nodeId) {
-        return nodeId == 4 ? addedAddress : cluster.getAddress(nodeId);
     }
 }

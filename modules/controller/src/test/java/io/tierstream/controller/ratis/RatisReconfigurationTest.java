@@ -75,6 +75,7 @@ class RatisReconfigurationTest {
         assertThat(cluster.tryWaitUntil(() -> !cluster.getVoter(4).entries.isEmpty(), Duration.ofMillis(300)))
                 .as("entries for voter 3 reach node 4")
                 .isFalse();
+        cluster.changeVoters(List.of(1, 2, 3, 4));
         cluster.changeVoters(List.of(1, 2, 4));
         cluster.stopAllVoters();
         FileUtils.deleteFully(cluster.getDirectory(1));

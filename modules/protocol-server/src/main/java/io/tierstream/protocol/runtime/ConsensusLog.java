@@ -61,6 +61,9 @@ public interface ConsensusLog {
      * Starts to replace the voters, if this voter leads and they are still {@code expectedVoters}. New voters catch up
      * before they count. The change can fail without a report, so the caller repeats it until {@link #getVoters} shows it.
      * A log that is not among the voters stays open, receives nothing, and can be added later.
+     *
+     * <p>The lists must differ by one voter, so that their majorities intersect: a leader that is elected during the change
+     * may count only {@code newVoters}.
      */
     void changeVoters(List<RaftVoter> expectedVoters, List<RaftVoter> newVoters);
 
