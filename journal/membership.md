@@ -27,6 +27,7 @@ forgetting a lost node too early would block the recovery that declaring it lost
 The Raft configuration, with the Raft addresses, is the truth. The leader copies its ids into the view. A request is not
 stored: the client repeats it, and each repeat is validated against the current voters and passed to Ratis as a
 compare-and-set. Ratis copies the log to an added voter, then commits a joint configuration and the new one.
+Each repeat changes [one voter](bugs/joint-election-skips-old-majority.md).
 
 **Recovery was the hard part.** A restarted voter may have forgotten changes too, so neither its disk nor its setting says
 whose answers suffice. Answers therefore carry the configuration, and [the rule](voter-recovery.md) applies to that of
@@ -68,10 +69,8 @@ drains nodes among its other faults, then switches drained nodes that are not vo
 
 ## Limits
 
-- While the joint configuration is uncommitted, a removed voter that holds it no longer votes, because Ratis closes it.
-  If the leader fails in that window of one commit, an election can need that leader back.
 - A single voter cannot be joined by others: with an empty disk, its setting would found a second cluster.
-- Removing the leader pauses the controller for 300 ms and an election. Appends do not depend on it.
+- Removing the leader pauses the controller for an election timeout and an election, since [it steps down first](bugs/voter-change-leader-kill.md). Appends do not depend on it.
 - A drain copies at the speed of repair, which was not measured with a large backlog.
 - The whole-cluster simulator does not change voters. The controller's own simulated tests do, on a model of consensus.
 

@@ -8,4 +8,6 @@ cluster that now had its address refused their heartbeats, and each halted with 
 **Fix.** It halts only on the refusal of a voter that it knows from its view or its data directory, and otherwise drops that link. If the settings
 share no address with the saved voters, it still halts, because the data directory is then the likelier mistake.
 
+The saved voters can be outdated too: see [foreign-cluster-at-saved-voter-address](foreign-cluster-at-saved-voter-address.md).
+
 **Test.** `MembershipTest.ignoresTheRefusalOfAnotherClusterAtTheAddressOfARemovedVoter`. **Cost.** None.

@@ -1,18 +1,26 @@
-# The loss of the leader during `change-voters` can leave the controller without one
-
-**Open.** Nothing is lost, and the controller continues when that leader returns.
+# The loss of the leader during `change-voters` left the controller without one
 
 **Found by** a model tester of the operator's tools, who killed the leader just after the voter that was being removed had written the joint
 configuration. Three of four nodes ran, and after 45 s there was no leader. It took 3 and 5 attempts to hit that window of one commit.
 
-**Cause.** Ratis 3.3 closes a voter that the new half of a joint configuration omits, at its first election timeout, and opens it again in a state
-that refuses votes. The old half needs its vote. If it also has the longest log, it would have to be the candidate, which Ratis refuses.
+**Cause and fix.** Ratis 3.3 departs from Raft in three ways, each of which can leave a running majority without a leader.
 
-**Considered, from Ratis's source.**
+| Ratis | Fix | Why it is safe |
+| --- | --- | --- |
+| A voter that is being removed cannot stand, and blocks the others if its log is the longest. | `RaftTransport` sends it only entries that a majority of the new voters has. A leader steps down before its own removal, and does not stand for 2 s. | Both only delay messages. |
+| A server that is not in both halves of its configuration opens in a state that neither votes nor stands. | `RaftCallHandler` answers its pre-votes, and activates it with a heartbeat: a removed voter for a vote, an added one at once. | The heartbeat changes no term, entry or commit index, and Ratis decides the vote. |
+| A voter refuses a candidate that its own, older configuration omits. This needs no narrow window: it suffices that it was down during the change. | If the candidate's log is longer, Ratis records the vote for another voter. | `VoterRecovery` refuses every further vote in that term. |
 
-- Pausing that voter's elections keeps it voting, but not after a restart, and not when it alone has the entry.
-- Adding and removing in two changes has the same window in the second.
+Real processes exposed two more bugs once the elections succeeded: [truncation-forgets-voter-change](truncation-forgets-voter-change.md) and
+[joint-election-skips-old-majority](joint-election-skips-old-majority.md). With all fixed, 14 kills of the leader during a replacement each gave a new
+leader within 1.2 s, and each command succeeded.
+
+**Failed or rejected.**
+
+- Pausing the removed voter's elections keeps it voting, but not after a restart.
 - Truncating its uncommitted entry is unsafe, since it cannot know that the entry is uncommitted.
-- Not tried yet: the transport withholds the joint entry from a removed voter until the kept ones have it, together with the first option.
+- Stepping down without the 2 s never ended: the former leader always timed out first, and was elected again.
 
-**Test.** `RatisReconfigurationTest.votersElectALeaderAfterItsLossDuringAChange` is expected to fail.
+**Tests.** `RatisJointElectionTest`, and in `RatisReconfigurationTest` `votersElectALeaderAfterItsLossDuringAChange` and `leaderStepsDownInsteadOfStartingItsOwnRemoval`.
+
+**Cost.** A removal takes up to 25 ms longer. The removed voter often never receives the change, and then sends pre-votes, which the others refuse.

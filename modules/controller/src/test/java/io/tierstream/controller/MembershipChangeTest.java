@@ -15,12 +15,13 @@ import io.tierstream.protocol.message.ControllerMessage.StopCondition;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.Message.Success;
-import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ClusterView.Member;
 import io.tierstream.protocol.model.ClusterView.NodeState;
 import io.tierstream.protocol.model.ClusterView.Ownership;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.RepeatedTest;
@@ -96,15 +97,12 @@ class MembershipChangeTest {
     void changesOneVoterAtATimeAndRemovesThoseThatAreDownFirst() {
         startStandby(4);
         startStandby(5);
-        TestNode observer = startPlainNode(6);
-        assertSuccess(new ChangeVoters(cluster.createToken(), List.of(4, 5), List.of()));
+        assertThat(listVoterSteps(List.of(4, 5), List.of(1)))
+                .containsExactly(List.of(1, 2, 3), List.of(1, 2, 3, 4), List.of(1, 2, 3, 4, 5), List.of(2, 3, 4, 5));
         killNode(5);
 
-        assertSuccess(new ChangeVoters(cluster.createToken(), List.of(), List.of(4, 5)));
-
-        cluster.runUntil(() -> observer.agent.getView().voterIds().size() == 3);
-        assertThat(observer.views.stream().map(ClusterView::voterIds).dropWhile(ids -> ids.size() < 5).filter(ids -> ids.size() == 4).distinct())
-                .containsExactly(List.of(1, 2, 3, 4));
+        assertThat(listVoterSteps(List.of(1), List.of(4, 5)))
+                .containsExactly(List.of(2, 3, 4, 5), List.of(1, 2, 3, 4, 5), List.of(1, 2, 3, 4), List.of(1, 2, 3));
     }
 
     @RepeatedTest(10)
@@ -200,6 +198,17 @@ class MembershipChangeTest {
         assertRefusal(new ChangeVoters(cluster.createToken(), List.of(), List.of(5)), "only [3, 4] of them are up");
         assertSuccess(new ChangeVoters(cluster.createToken(), List.of(), List.of(1, 2)));
         assertThat(getStatus().view().voterIds()).containsExactly(3, 4, 5);
+    }
+
+    private Set<List<Integer>> listVoterSteps(List<Integer> addedIds, List<Integer> removedIds) {
+        Set<List<Integer>> steps = new LinkedHashSet<>();
+        CompletableFuture<Message> result = cluster.sendRequest(new ChangeVoters(cluster.createToken(), addedIds, removedIds));
+        cluster.runUntil(() -> {
+            steps.add(cluster.consensus.getVoterIds());
+            return result.isDone();
+        });
+        assertThat(result).isCompletedWithValue(new Success());
+        return steps;
     }
 
     private TestNode startPlainNode(int nodeId) {

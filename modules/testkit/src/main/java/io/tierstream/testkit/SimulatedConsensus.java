@@ -76,6 +76,10 @@ public final class SimulatedConsensus {
         return leader != null && hasQuorum(leader) ? leader.nodeId : ConsensusLog.NO_LEADER;
     }
 
+    public List<Integer> getVoterIds() {
+        return List.copyOf(voterIds);
+    }
+
     /** Prevents elections and commits, as a fault of only the Raft ports would. */
     public void setQuorumBlocked(boolean blocked) {
         quorumBlocked = blocked;
