@@ -268,7 +268,11 @@ public final class NodeAgent {
         Failure failure = refusal.failure();
         List<Address> voters = view != null ? view.voters() : savedVoterAddresses;
         if (areVotersKnown() && !voters.contains(source.address)) {
-            LOG.warn("Ignoring address={}, which is not among the voters {}: {}", source.address, voters, failure.message());
+            LOG.warn(
+                    "Ignoring address={}, which is not among the voters {}: {}",
+                    source.address,
+                    voters,
+                    failure.message());
             source.disconnect();
             links.remove(source);
             return;
@@ -281,7 +285,9 @@ public final class NodeAgent {
             handleVersionRefusal(failure, areVotersKnown() ? voters : config.getVoterAddresses());
         } else if (clusterId.isEmpty() || isRefusedByAllVoters()) {
             haltNode(failure.toException());
-        } else if (queriedRefusal == null || loop.getNanos() - queriedRefusal.receivedNanos() > config.failureTimeout().toNanos() / 2) {
+        } else if (queriedRefusal == null
+                || loop.getNanos() - queriedRefusal.receivedNanos()
+                        > config.failureTimeout().toNanos() / 2) {
             // Only a leader refuses a heartbeat, and it does not say whether it leads this node's cluster.
             queriedRefusal = refusal;
             links.forEach(VoterLink::queryView);
@@ -315,14 +321,17 @@ public final class NodeAgent {
             addresses.addAll(savedVoterAddresses);
         }
         addresses.remove(self.address());
-        config.voters().stream().filter(voter -> voter.nodeId() == self.nodeId()).forEach(voter -> addresses.remove(voter.address()));
+        config.voters().stream()
+                .filter(voter -> voter.nodeId() == self.nodeId())
+                .forEach(voter -> addresses.remove(voter.address()));
         return links.stream().allMatch(link -> !addresses.contains(link.address) || link.getCurrentRefusal() != null);
     }
 
     /** A minority of voters with another release does not stop the cluster. */
     private void handleVersionRefusal(Failure refusal, List<Address> voters) {
         List<Address> incompatibleVoters = links.stream()
-                .filter(link -> link.getCurrentRefusal() instanceof Failure failure && failure.code() == ErrorCode.UNSUPPORTED_VERSION)
+                .filter(link -> link.getCurrentRefusal() instanceof Failure failure
+                        && failure.code() == ErrorCode.UNSUPPORTED_VERSION)
                 .map(link -> link.address)
                 .filter(voters::contains)
                 .toList();
@@ -427,8 +436,13 @@ public final class NodeAgent {
         }
 
         /** A node repeats its refusal for as long as it holds. */
-        @Nullable Failure getCurrentRefusal() {
-            return refusal != null && loop.getNanos() - refusal.receivedNanos() <= config.failureTimeout().toNanos() ? refusal.failure() : null;
+        @Nullable
+        Failure getCurrentRefusal() {
+            return refusal != null
+                            && loop.getNanos() - refusal.receivedNanos()
+                                    <= config.failureTimeout().toNanos()
+                    ? refusal.failure()
+                    : null;
         }
 
         void queryView() {
@@ -459,7 +473,8 @@ public final class NodeAgent {
                 listener.onPositionChanged(position);
             } else if (message instanceof Failure failure && !failure.code().isRetryable()) {
                 handleRefusal(this, new Refusal(failure, source, loop.getNanos()));
-            } else if (message instanceof Response response && response.body() instanceof View(ClusterView queriedView)) {
+            } else if (message instanceof Response response
+                    && response.body() instanceof View(ClusterView queriedView)) {
                 handleQueriedView(this, source, queriedView);
             }
         }

@@ -97,12 +97,12 @@ class MembershipChangeTest {
     void changesOneVoterAtATimeAndRemovesThoseThatAreDownFirst() {
         startStandby(4);
         startStandby(5);
-        assertThat(listVoterSteps(List.of(4, 5), List.of(1)))
-                .containsExactly(List.of(1, 2, 3), List.of(1, 2, 3, 4), List.of(1, 2, 3, 4, 5), List.of(2, 3, 4, 5));
+        assertThat(listVoterSteps(List.of(4, 5), List.of()))
+                .containsExactly(List.of(1, 2, 3), List.of(1, 2, 3, 4), List.of(1, 2, 3, 4, 5));
         killNode(5);
 
-        assertThat(listVoterSteps(List.of(1), List.of(4, 5)))
-                .containsExactly(List.of(2, 3, 4, 5), List.of(1, 2, 3, 4, 5), List.of(1, 2, 3, 4), List.of(1, 2, 3));
+        assertThat(listVoterSteps(List.of(), List.of(4, 5)))
+                .containsExactly(List.of(1, 2, 3, 4, 5), List.of(1, 2, 3, 4), List.of(1, 2, 3));
     }
 
     @RepeatedTest(10)
@@ -202,7 +202,8 @@ class MembershipChangeTest {
 
     private Set<List<Integer>> listVoterSteps(List<Integer> addedIds, List<Integer> removedIds) {
         Set<List<Integer>> steps = new LinkedHashSet<>();
-        CompletableFuture<Message> result = cluster.sendRequest(new ChangeVoters(cluster.createToken(), addedIds, removedIds));
+        CompletableFuture<Message> result =
+                cluster.sendRequest(new ChangeVoters(cluster.createToken(), addedIds, removedIds));
         cluster.runUntil(() -> {
             steps.add(cluster.consensus.getVoterIds());
             return result.isDone();

@@ -137,9 +137,11 @@ public final class VoterManager {
     }
 
     /** Adds or removes one voter. Additions come first, then voters that are down, so that each step keeps a running majority. */
-    private static List<RaftVoter> planNextStep(List<RaftVoter> voters, List<RaftVoter> newVoters, Map<Integer, NodeSession> sessions) {
+    private static List<RaftVoter> planNextStep(
+            List<RaftVoter> voters, List<RaftVoter> newVoters, Map<Integer, NodeSession> sessions) {
         List<RaftVoter> nextVoters = new ArrayList<>(voters);
-        List<RaftVoter> addedVoters = newVoters.stream().filter(voter -> !voters.contains(voter)).toList();
+        List<RaftVoter> addedVoters =
+                newVoters.stream().filter(voter -> !voters.contains(voter)).toList();
         if (addedVoters.isEmpty()) {
             List<Integer> runningIds = findRunningIds(voters, sessions);
             nextVoters.remove(Collections.min(

@@ -143,12 +143,15 @@ final class RaftCallHandler {
      * Ratis refuses a candidate that this voter's configuration omits, although the candidate's longer log may have added it.
      * So the vote is recorded for another voter, which must then not receive one in that term.
      */
-    private RequestVoteRequestProto replaceUnknownCandidate(RequestVoteRequestProto request, RaftServer.Division division) {
+    private RequestVoteRequestProto replaceUnknownCandidate(
+            RequestVoteRequestProto request, RaftServer.Division division) {
         List<RaftPeerId> otherIds = division.getRaftConf().getCurrentPeers().stream()
                 .map(RaftPeer::getId)
                 .filter(id -> !id.equals(server.getId()))
                 .toList();
-        if (otherIds.isEmpty() || otherIds.contains(RaftPeerId.valueOf(request.getServerRequest().getRequestorId()))) {
+        if (otherIds.isEmpty()
+                || otherIds.contains(
+                        RaftPeerId.valueOf(request.getServerRequest().getRequestorId()))) {
             return request;
         }
         if (!request.getPreVote()) {
@@ -231,7 +234,8 @@ final class RaftCallHandler {
      * Ratis forgets the configurations from a request's first index on, adds those of the request, and forgets them again if
      * it then truncates the log. So it gets no request that conflicts with the log, or that the log already contains.
      */
-    private AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException, InterruptedException {
+    private AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
+            throws IOException, InterruptedException {
         RaftServer.Division division = server.getDivision(RatisConsensus.GROUP_ID);
         RaftLog log = division.getRaftLog();
         List<LogEntryProto> entries = request.getEntriesList();
@@ -241,8 +245,10 @@ final class RaftCallHandler {
             return awaitWrite(server.appendEntriesAsync(request));
         }
         // The heartbeat checks the term and the previous entry, and makes this voter a follower.
-        AppendEntriesReplyProto reply = awaitWrite(server.appendEntriesAsync(
-                request.toBuilder().clearEntries().setLeaderCommit(RaftLog.INVALID_LOG_INDEX).build()));
+        AppendEntriesReplyProto reply = awaitWrite(server.appendEntriesAsync(request.toBuilder()
+                .clearEntries()
+                .setLeaderCommit(RaftLog.INVALID_LOG_INDEX)
+                .build()));
         if (reply.getResult() != AppendResult.SUCCESS) {
             return reply;
         }
@@ -256,11 +262,18 @@ final class RaftCallHandler {
                     .findFirst();
             if (missingEntry.isEmpty()) {
                 TermIndex lastEntry = TermIndex.valueOf(entries.getLast());
-                result = server.appendEntriesAsync(request.toBuilder().clearEntries().setPreviousLog(lastEntry.toProto()).build())
-                        .thenApply(heartbeatReply -> heartbeatReply.toBuilder().setNextIndex(lastEntry.getIndex() + 1).build());
+                result = server.appendEntriesAsync(request.toBuilder()
+                                .clearEntries()
+                                .setPreviousLog(lastEntry.toProto())
+                                .build())
+                        .thenApply(heartbeatReply -> heartbeatReply.toBuilder()
+                                .setNextIndex(lastEntry.getIndex() + 1)
+                                .build());
             } else {
                 long missingIndex = missingEntry.get().getIndex();
-                CompletableFuture<Long> truncation = missingIndex < log.getNextIndex() ? log.truncate(missingIndex) : CompletableFuture.completedFuture(missingIndex);
+                CompletableFuture<Long> truncation = missingIndex < log.getNextIndex()
+                        ? log.truncate(missingIndex)
+                        : CompletableFuture.completedFuture(missingIndex);
                 result = server.appendEntriesAsync(request).thenCombine(truncation, (appendReply, _) -> appendReply);
             }
         }

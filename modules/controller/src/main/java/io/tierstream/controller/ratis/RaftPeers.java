@@ -27,7 +27,8 @@ final class RaftPeers {
 
     /** In a joint configuration, the current voters are the new ones. */
     static boolean isCurrentVoter(RaftConfiguration configuration, RaftPeerId peerId) {
-        return configuration.getCurrentPeers().stream().anyMatch(peer -> peer.getId().equals(peerId));
+        return configuration.getCurrentPeers().stream()
+                .anyMatch(peer -> peer.getId().equals(peerId));
     }
 
     static RaftRpcRequestProto createHeader(int senderId, int recipientId) {

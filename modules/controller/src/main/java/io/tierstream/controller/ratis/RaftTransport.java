@@ -95,8 +95,10 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
         LogAppender appender = getAppender(request.getServerRequest());
         List<LogEntryProto> entries = selectSendableEntries(appender, request.getEntriesList());
         boolean allWithheld = entries.isEmpty() && request.getEntriesCount() > 0;
-        AppendEntriesReplyProto reply = AppendEntriesReplyProto.parseFrom(
-                callUntilAnswered(request.getServerRequest(), RaftMethod.APPEND_ENTRIES, request.toBuilder().clearEntries().addAllEntries(entries).build()));
+        AppendEntriesReplyProto reply = AppendEntriesReplyProto.parseFrom(callUntilAnswered(
+                request.getServerRequest(),
+                RaftMethod.APPEND_ENTRIES,
+                request.toBuilder().clearEntries().addAllEntries(entries).build()));
         FollowerInfo follower = appender.getFollower();
         if (reply.getResult() == AppendResult.NOT_LEADER) {
             throw reportHigherTerm(appender, reply.getTerm());
@@ -107,7 +109,9 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
         } else if (reply.getResult() == AppendResult.SUCCESS && allWithheld) {
             waitForRetry(RETRY_DELAY_MILLIS);
             // The reply to a heartbeat names the end of the follower's log, which the appender would take for a match.
-            return reply.toBuilder().setNextIndex(request.getEntries(0).getIndex()).build();
+            return reply.toBuilder()
+                    .setNextIndex(request.getEntries(0).getIndex())
+                    .build();
         }
         return reply;
     }
@@ -178,11 +182,14 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
         RaftConfiguration configuration = division.getRaftConf();
         long maxIndex = RaftPeers.isCurrentVoter(configuration, appender.getFollowerId())
                 ? Long.MAX_VALUE
-                : Math.max(division.getRaftLog().getLastCommittedIndex(), findMajorityIndex(division, configuration.getCurrentPeers()));
+                : Math.max(
+                        division.getRaftLog().getLastCommittedIndex(),
+                        findMajorityIndex(division, configuration.getCurrentPeers()));
         // The leader appends a joint configuration just before it adopts it.
         return entries.stream()
                 .takeWhile(entry -> entry.getIndex() <= maxIndex
-                        && (entry.getIndex() <= configuration.getLogEntryIndex() || entry.getConfigurationEntry().getOldPeersCount() == 0))
+                        && (entry.getIndex() <= configuration.getLogEntryIndex()
+                                || entry.getConfigurationEntry().getOldPeersCount() == 0))
                 .toList();
     }
 
@@ -191,7 +198,9 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
         long[] indexes = peers.stream()
                 .mapToLong(peer -> peer.getId().equals(leader.getId())
                         ? leader.getRaftLog().getFlushIndex()
-                        : Objects.requireNonNull(appenders.get(peer.getId())).getFollower().getMatchIndex())
+                        : Objects.requireNonNull(appenders.get(peer.getId()))
+                                .getFollower()
+                                .getMatchIndex())
                 .sorted()
                 .toArray();
         return indexes[(indexes.length - 1) / 2];

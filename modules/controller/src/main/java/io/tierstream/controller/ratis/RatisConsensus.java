@@ -296,7 +296,8 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
             if (lastEntry != null && leaderId.equals(division.getInfo().getLeaderId())) {
                 Objects.requireNonNull(callHandler)
                         .startElection(StartLeaderElectionRequestProto.newBuilder()
-                                .setServerRequest(RaftPeers.createHeader(Integer.parseInt(leaderId.toString()), config.nodeId()))
+                                .setServerRequest(
+                                        RaftPeers.createHeader(Integer.parseInt(leaderId.toString()), config.nodeId()))
                                 .setLeaderLastEntry(lastEntry.toProto())
                                 .build());
             }
@@ -333,7 +334,8 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
                     queryVoter(address, RaftMethod.COMMIT_BARRIER);
                 }
             }
-        } else if (RaftCallHandler.isInactive(division) && RaftPeers.isCurrentVoter(division.getRaftConf(), division.getId())) {
+        } else if (RaftCallHandler.isInactive(division)
+                && RaftPeers.isCurrentVoter(division.getRaftConf(), division.getId())) {
             activateServer();
         }
         if (!caughtUp
@@ -545,7 +547,8 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
                 }
                 try {
                     RaftServer started = getDivision().getRaftServer();
-                    if (getDivision().getInfo().isLeader() && newVoters.stream().noneMatch(voter -> voter.nodeId() == config.nodeId())) {
+                    if (getDivision().getInfo().isLeader()
+                            && newVoters.stream().noneMatch(voter -> voter.nodeId() == config.nodeId())) {
                         // It could be left with the longest log, as a voter that Ratis does not let stand.
                         LOG.info("nodeId={} steps down, so that another leader removes it", config.nodeId());
                         transport.suspendCandidacy();

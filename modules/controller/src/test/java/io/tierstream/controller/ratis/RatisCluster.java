@@ -156,11 +156,16 @@ final class RatisCluster implements AutoCloseable {
     }
 
     private List<RaftPeerProto> createPeers(List<Integer> nodeIds) {
-        return RaftPeers.toPeers(createVoters(nodeIds)).stream().map(RaftPeer::getRaftPeerProto).toList();
+        return RaftPeers.toPeers(createVoters(nodeIds)).stream()
+                .map(RaftPeer::getRaftPeerProto)
+                .toList();
     }
 
     private List<RaftVoter> createVoters(List<Integer> nodeIds) {
-        return nodeIds.stream().sorted().map(id -> new RaftVoter(id, getAddress(id))).toList();
+        return nodeIds.stream()
+                .sorted()
+                .map(id -> new RaftVoter(id, getAddress(id)))
+                .toList();
     }
 
     Address getAddress(int nodeId) {
@@ -179,7 +184,8 @@ final class RatisCluster implements AutoCloseable {
             var current = new AtomicReference<List<RaftVoter>>();
             leader.runOnLoop(log -> {
                 if (current.updateAndGet(_ -> log.getVoters()) != null && !expected.equals(current.get())) {
-                    log.propose(new byte[0]); // The leader's barrier. Only an append confirms an added log that is complete.
+                    log.propose(new byte[0]); // The leader's barrier. Only an append confirms an added log that is
+                    // complete.
                     log.changeVoters(current.get(), expected);
                 }
             });

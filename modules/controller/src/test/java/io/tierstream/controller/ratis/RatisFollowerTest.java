@@ -168,7 +168,8 @@ class RatisFollowerTest {
     }
 
     private List<Integer> getVoterIds() {
-        var state = (VoterState) sendCall(1, RaftMethod.GET_VOTER_STATE, new byte[0]).join();
+        var state = (VoterState)
+                sendCall(1, RaftMethod.GET_VOTER_STATE, new byte[0]).join();
         return state.voters().stream().map(RaftVoter::nodeId).toList();
     }
 

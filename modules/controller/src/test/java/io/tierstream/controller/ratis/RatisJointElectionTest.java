@@ -73,7 +73,8 @@ class RatisJointElectionTest {
 
         cluster.waitUntil(
                 "the new voters apply the entry",
-                () -> IntStream.of(2, 4).allMatch(id -> cluster.getVoter(id).entries.contains("a")));
+                () -> IntStream.of(2, 4)
+                        .allMatch(id -> cluster.getVoter(id).entries.contains("a")));
         cluster.changeVoters(List.of(1, 2, 3, 4)); // The leader can add the removed voter again.
     }
 
@@ -98,7 +99,8 @@ class RatisJointElectionTest {
     }
 
     private void startWithEntries(int nodeId, int entryCount) throws IOException {
-        startNode(nodeId, IntStream.of(2, 3, 4).filter(id -> id != nodeId).boxed().toList());
+        startNode(
+                nodeId, IntStream.of(2, 3, 4).filter(id -> id != nodeId).boxed().toList());
         List<LogEntryProto> entries = List.of(
                 cluster.createConfiguration(TermIndex.valueOf(TERM, 0), List.of(1, 2, 3), List.of()),
                 cluster.createConfiguration(TermIndex.valueOf(TERM, 1), List.of(1, 2, 4), List.of(1, 2, 3)),
@@ -112,7 +114,9 @@ class RatisJointElectionTest {
                 .toByteArray();
         cluster.waitUntil(
                 "node %d stores the entries".formatted(nodeId),
-                () -> leader.sendCall(cluster.getAddress(nodeId), RaftMethod.APPEND_ENTRIES, request).join() instanceof RaftReply);
+                () -> leader.sendCall(cluster.getAddress(nodeId), RaftMethod.APPEND_ENTRIES, request)
+                                .join()
+                        instanceof RaftReply);
     }
 
     /** Returns whether voter 2 grants its vote. */
@@ -124,8 +128,12 @@ class RatisJointElectionTest {
                 .build()
                 .toByteArray();
         try {
-            return leader.sendCall(cluster.getAddress(2), RaftMethod.REQUEST_VOTE, request).join() instanceof RaftReply reply
-                    && RequestVoteReplyProto.parseFrom(reply.body().getArray()).getServerReply().getSuccess();
+            return leader.sendCall(cluster.getAddress(2), RaftMethod.REQUEST_VOTE, request)
+                                    .join()
+                            instanceof RaftReply reply
+                    && RequestVoteReplyProto.parseFrom(reply.body().getArray())
+                            .getServerReply()
+                            .getSuccess();
         } catch (IOException exception) {
             throw new AssertionError(exception);
         }

@@ -174,9 +174,12 @@ class RatisReconfigurationTest {
         cluster.commitEntries("b");
         RatisCluster.Voter leader = cluster.awaitLeader();
         int changeCount = leader.leaderChangeCount;
-        List<RaftVoter> voters = IntStream.rangeClosed(1, 5).mapToObj(id -> new RaftVoter(id, cluster.getAddress(id))).toList();
+        List<RaftVoter> voters = IntStream.rangeClosed(1, 5)
+                .mapToObj(id -> new RaftVoter(id, cluster.getAddress(id)))
+                .toList();
 
-        leader.runOnLoop(log -> log.changeVoters(voters, List.of(voters.get(leader.nodeId % 3), voters.get(3), voters.get(4))));
+        leader.runOnLoop(
+                log -> log.changeVoters(voters, List.of(voters.get(leader.nodeId % 3), voters.get(3), voters.get(4))));
         cluster.waitUntil("the leadership ends", () -> leader.leaderChangeCount != changeCount);
 
         cluster.commitEntries("c");
