@@ -330,8 +330,7 @@ public final class NodeAgent {
     /** A minority of voters with another release does not stop the cluster. */
     private void handleVersionRefusal(Failure refusal, List<Address> voters) {
         List<Address> incompatibleVoters = links.stream()
-                .filter(link -> link.getCurrentRefusal() instanceof Failure failure
-                        && failure.code() == ErrorCode.UNSUPPORTED_VERSION)
+                .filter(VoterLink::isVersionRefused)
                 .map(link -> link.address)
                 .filter(voters::contains)
                 .toList();
@@ -443,6 +442,11 @@ public final class NodeAgent {
                                     <= config.failureTimeout().toNanos()
                     ? refusal.failure()
                     : null;
+        }
+
+        boolean isVersionRefused() {
+            Failure failure = getCurrentRefusal();
+            return failure != null && failure.code() == ErrorCode.UNSUPPORTED_VERSION;
         }
 
         void queryView() {
