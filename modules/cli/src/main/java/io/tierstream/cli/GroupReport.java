@@ -44,7 +44,7 @@ final class GroupReport {
         System.out.println();
         List<List<Object>> rows = new ArrayList<>();
         rows.add(List.of("PARTITION", "COMMITTED OFFSET", "END OFFSET", "LAG"));
-        group.partitions()
+        group.listAllPartitions()
                 .forEach(partition -> rows.add(List.of(
                         partition.index(),
                         partition.committedOffset() == KafkaGroupDescription.Partition.NO_OFFSET

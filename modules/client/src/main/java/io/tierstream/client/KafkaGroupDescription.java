@@ -1,20 +1,30 @@
 package io.tierstream.client;
 
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * The state of a Kafka consumer group in one partitioned stream.
  *
  * @param name the group id; on a secured cluster, an administrator sees it as {@code PRINCIPAL/ID}
  * @param memberCount the members of its last completed rebalance, for all of its topics
- * @param partitions all of the stream, in order
+ * @param partitions those with a committed offset, in order
+ * @param defaultPartitions the positions that apply where {@code partitions} has none; a stream's groups share this list
+ * @param lagEventCount the sum over {@link #listAllPartitions}
  */
-public record KafkaGroupDescription(String streamName, String name, int memberCount, List<Partition> partitions) {
+public record KafkaGroupDescription(
+        String streamName,
+        String name,
+        int memberCount,
+        List<Partition> partitions,
+        List<Partition> defaultPartitions,
+        long lagEventCount) {
     /**
      * The group's position in one partition.
      *
      * @param committedOffset {@link #NO_OFFSET} if the group has committed none
-     * @param lagEventCount the events of the retained segments from that offset on, without the offsets that a restore has skipped
+     * @param lagEventCount the events from that offset on, or else the retained ones, without the offsets that a restore has skipped
      */
     public record Partition(int index, long committedOffset, long endOffset, long lagEventCount) {
         public static final long NO_OFFSET = -1;
@@ -25,6 +35,14 @@ public record KafkaGroupDescription(String streamName, String name, int memberCo
     }
 
     public long getLagEventCount() {
-        return partitions.stream().mapToLong(Partition::getLagEventCount).sum();
+        return lagEventCount;
+    }
+
+    /** Returns every partition of the stream, in order. */
+    public List<Partition> listAllPartitions() {
+        Map<Integer, Partition> partitionsByIndex = new TreeMap<>();
+        defaultPartitions.forEach(partition -> partitionsByIndex.put(partition.index(), partition));
+        partitions.forEach(partition -> partitionsByIndex.put(partition.index(), partition));
+        return List.copyOf(partitionsByIndex.values());
     }
 }

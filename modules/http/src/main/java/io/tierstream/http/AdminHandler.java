@@ -125,7 +125,8 @@ final class AdminHandler implements RequestHandler {
             }
             case LIST_SEGMENTS ->
                 LineageReport.fetchLineage(cluster, name, parameters.findTime("from"), parameters::getClusterTime);
-            case LIST_GROUPS -> GroupListing.fetchGroups(cluster, groups, name, parameters.getFlag("lag"));
+            case LIST_GROUPS ->
+                GroupListing.fetchGroups(cluster, exchange.getLoop().getWorkers(), name, parameters.getFlag("lag"));
             case DESCRIBE_GROUP ->
                 groups.describeGroup(name, parameters.getPathVariable("group")).thenApply(JsonReports::describeGroup);
             case RESET_GROUP ->

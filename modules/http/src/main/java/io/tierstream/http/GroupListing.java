@@ -14,6 +14,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
@@ -21,6 +22,9 @@ import java.util.stream.IntStream;
 final class GroupListing {
     /** A lag can depend on index pages in object storage. One that is late must not withhold the others. */
     private static final long LAG_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
+
+    /** For the first retained events of the partitions in which a Kafka group has no commit. */
+    static final long SEARCH_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private static final int MAX_PARALLEL_GROUP_COUNT = 32;
 
@@ -37,8 +41,10 @@ final class GroupListing {
     }
 
     static CompletableFuture<Map<String, Object>> fetchGroups(
-            ClusterClient cluster, GroupOperations operations, String streamName, boolean includesLags) {
-        var kafkaGroups = new KafkaGroupQuery(cluster).describeGroups(streamName);
+            ClusterClient cluster, Executor workers, String streamName, boolean includesLags) {
+        var operations = new GroupOperations(cluster, workers);
+        var kafkaGroups =
+                new KafkaGroupQuery(cluster, workers, SEARCH_TIMEOUT_NANOS, _ -> {}).describeGroups(streamName);
         return operations.listGroups(streamName).thenCompose(groups -> {
             CompletableFuture<Map<String, Long>> lags = includesLags
                     ? cluster.fetchCurrentLayout(streamName, true)

@@ -54,6 +54,10 @@ final class NodeMonitor {
     private final Executor workers;
     private final SharedResult<byte[]> metrics = new SharedResult<>(this::fetchMetrics);
     private final SharedResult<List<StreamTotals>> readiness = new SharedResult<>(this::confirmContainers);
+
+    /** A query can outlast its scrape. Later scrapes then wait for it, so that queries do not accumulate. */
+    private @Nullable CompletableFuture<List<KafkaGroupDescription>> kafkaGroupQuery;
+
     private @Nullable ClusterClient cluster;
     private ClusterView view = new ClusterView("", -1, List.of(), List.of(), List.of());
 
@@ -165,9 +169,11 @@ final class NodeMonitor {
     private CompletableFuture<Void> fetchKafkaGroupLags(MetricsReport report) {
         var groups = new CompletableFuture<List<KafkaGroupDescription>>();
         loop.schedule(GROUP_TIMEOUT_NANOS, () -> groups.complete(List.of()));
-        new KafkaGroupQuery(getCluster())
-                .describeAllGroups(MAX_GROUP_COUNT)
-                .whenComplete((result, error) -> groups.complete(error == null ? result : List.of()));
+        if (kafkaGroupQuery == null || kafkaGroupQuery.isDone()) {
+            kafkaGroupQuery = new KafkaGroupQuery(getCluster(), workers, GroupListing.SEARCH_TIMEOUT_NANOS, _ -> {})
+                    .describeAllGroups(MAX_GROUP_COUNT);
+        }
+        kafkaGroupQuery.whenComplete((result, error) -> groups.complete(error == null ? result : List.of()));
         return groups.thenAccept(report::addKafkaGroups);
     }
 

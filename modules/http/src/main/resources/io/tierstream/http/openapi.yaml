@@ -227,9 +227,10 @@ paths:
                         lag_event_count: {type: integer}
                         partitions:
                           type: array
+                          description: Those with a commit. The group's lag also includes the retained events of the others.
                           items:
                             type: object
-                            properties: {partition: {type: integer}, committed_offset: {type: integer, description: "-1 without a commit."}, end_offset: {type: integer}, lag_event_count: {type: integer}}
+                            properties: {partition: {type: integer}, committed_offset: {type: integer}, end_offset: {type: integer}, lag_event_count: {type: integer}}
         default: {$ref: "#/components/responses/Error"}
   /v1/streams/{stream}/groups/{group}:
     parameters:

@@ -15,8 +15,12 @@ import io.tierstream.protocol.message.RestoreMessage.ListSegmentIds;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.rpc.ChangeGuard;
 import io.tierstream.testkit.SimulatedProcess;
+import io.tierstream.text.JsonReports;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
@@ -78,32 +82,92 @@ class RestoredOffsetsTest {
     void lagIncludesPartitionsWithoutACommit() {
         var listeners = new SimulatedListeners(1, true);
         listeners.awaitResult(listeners.admin.createStream("wide", StreamConfig.DEFAULT.withPartitions(3), List.of()));
-        ProduceRequestData request = listeners.createProduceRequest(0, 0, 0, List.of(0, 1, 2, 3));
-        var topic = request.topicData().iterator().next().duplicate();
-        request.topicData().clear();
-        topic.setName("wide").partitionData().getFirst().setIndex(1);
-        request.topicData().add(topic);
-        listeners.awaitResult(listeners.sendRequest(0, request));
+        appendFourEvents(listeners, 1, 0);
         commitOffset(listeners, "wide", 0);
 
-        assertThat(describeGroup(listeners, "wide").partitions())
+        assertThat(describeGroup(listeners, "wide").listAllPartitions())
                 .extracting(Partition::index, Partition::committedOffset, Partition::getLagEventCount)
                 .containsExactly(tuple(0, 0L, 0L), tuple(1, -1L, 4L), tuple(2, -1L, 0L));
     }
 
+    @Test
+    void listingHasAnEntryForEachCommitAndTheLagOfAllPartitions() {
+        var listeners = new SimulatedListeners(1, true);
+        listeners.awaitResult(listeners.admin.createStream("wide", StreamConfig.DEFAULT.withPartitions(3), List.of()));
+        appendFourEvents(listeners, 0, 0);
+        appendFourEvents(listeners, 1, 0);
+        commitOffset(listeners, "wide", 1);
+        commitOffset(listeners, "writers", "wide", 1, 2);
+
+        List<KafkaGroupDescription> groups = describeGroups(listeners, "wide");
+
+        assertThat(groups)
+                .extracting(KafkaGroupDescription::partitions, KafkaGroupDescription::getLagEventCount)
+                .containsExactly(
+                        tuple(List.of(new Partition(0, 1, 4, 3)), 7L), tuple(List.of(new Partition(1, 2, 4, 2)), 6L));
+        assertThat(JsonReports.describeGroups(List.of(), Map.of(), groups).toString())
+                .doesNotContain("partition=2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lagExcludesExpiredEvents(boolean tiered) {
+        SimulatedListeners listeners = createTruncatedTopic(tiered);
+
+        assertThat(describeGroup(listeners, "wide").getLagEventCount()).isEqualTo(4);
+    }
+
+    /** Partition 0 has a commit and 1 has none, and all their events have expired. Partition 2 retains 4 of its 8 events. */
+    private static SimulatedListeners createTruncatedTopic(boolean tiered) {
+        var listeners = new SimulatedListeners(1, true);
+        listeners.awaitResult(listeners.admin.createStream("wide", StreamConfig.DEFAULT.withPartitions(3), List.of()));
+        for (int partition = 0; partition < 3; partition++) {
+            appendFourEvents(listeners, partition, 0);
+        }
+        commitOffset(listeners, "wide", 1);
+        listeners.world.runFor(Duration.ofMillis(100));
+        Instant startTime = Instant.EPOCH.plus(listeners.client.getLoop().getWallTimeMicros(), ChronoUnit.MICROS);
+        listeners.world.runFor(Duration.ofMillis(100));
+        appendFourEvents(listeners, 2, 4);
+        if (tiered) {
+            listeners.awaitResult(listeners.admin.flushStream("wide"));
+        }
+        listeners.awaitResult(listeners.admin.truncateStream("wide", startTime));
+        return listeners;
+    }
+
+    private static void appendFourEvents(SimulatedListeners listeners, int partition, int firstSequence) {
+        ProduceRequestData request = listeners.createProduceRequest(0, 0, firstSequence, List.of(0, 1, 2, 3));
+        var topic = request.topicData().iterator().next().duplicate();
+        request.topicData().clear();
+        topic.setName("wide").partitionData().getFirst().setIndex(partition);
+        request.topicData().add(topic);
+        assertThat(listeners.awaitResult(listeners.sendRequest(0, request)).errorCode())
+                .isZero();
+    }
+
     private static KafkaGroupDescription describeGroup(SimulatedListeners listeners, String topic) {
-        return listeners
-                .awaitResult(listeners.callListener(
-                        0, backend -> new KafkaGroupQuery(backend.getCluster()).describeGroups(topic)))
-                .getFirst();
+        return describeGroups(listeners, topic).getFirst();
+    }
+
+    private static List<KafkaGroupDescription> describeGroups(SimulatedListeners listeners, String topic) {
+        return listeners.awaitResult(
+                listeners.callListener(0, backend -> new KafkaGroupQuery(backend.getCluster()).describeGroups(topic)));
     }
 
     /** Commits {@code offset} in partition 0. */
     private static void commitOffset(SimulatedListeners listeners, String topic, long offset) {
+        commitOffset(listeners, GROUP_ID, topic, 0, offset);
+    }
+
+    private static void commitOffset(
+            SimulatedListeners listeners, String groupId, String topic, int partition, long offset) {
         var offsets = new OffsetCommitRequestTopic()
                 .setName(topic)
-                .setPartitions(List.of(new OffsetCommitRequestPartition().setCommittedOffset(offset)));
-        var request = new OffsetCommitRequestData().setGroupId(GROUP_ID).setTopics(List.of(offsets));
+                .setPartitions(List.of(new OffsetCommitRequestPartition()
+                        .setPartitionIndex(partition)
+                        .setCommittedOffset(offset)));
+        var request = new OffsetCommitRequestData().setGroupId(groupId).setTopics(List.of(offsets));
         listeners.awaitResult(
                 listeners.callListener(0, backend -> createOffsets(backend).commitOffsets(request, ChangeGuard.NONE)));
     }

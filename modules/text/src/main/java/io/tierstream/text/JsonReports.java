@@ -81,7 +81,9 @@ public final class JsonReports {
         if (!kafkaGroups.isEmpty()) {
             fields.put(
                     "kafka_groups",
-                    kafkaGroups.stream().map(JsonReports::describeKafkaGroup).toList());
+                    kafkaGroups.stream()
+                            .map(group -> describeKafkaGroup(group, group.partitions()))
+                            .toList());
         }
         return fields;
     }
@@ -95,13 +97,18 @@ public final class JsonReports {
     }
 
     public static Map<String, Object> describeKafkaGroup(KafkaGroupDescription group) {
+        return describeKafkaGroup(group, group.listAllPartitions());
+    }
+
+    private static Map<String, Object> describeKafkaGroup(
+            KafkaGroupDescription group, List<KafkaGroupDescription.Partition> partitions) {
         Map<String, Object> fields = new LinkedHashMap<>();
         fields.put("name", group.name());
         fields.put("member_count", group.memberCount());
         fields.put("lag_event_count", group.getLagEventCount());
         fields.put(
                 "partitions",
-                group.partitions().stream()
+                partitions.stream()
                         .map(partition -> new TreeMap<>(Map.of(
                                 "partition", partition.index(),
                                 "committed_offset", partition.committedOffset(),

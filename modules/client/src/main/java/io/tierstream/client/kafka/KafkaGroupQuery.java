@@ -1,48 +1,63 @@
 package io.tierstream.client.kafka;
 
 import io.tierstream.client.KafkaGroupDescription;
-import io.tierstream.client.KafkaGroupDescription.Partition;
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.cluster.Futures;
+import io.tierstream.client.kafka.KafkaLagCounter.GroupOffsets;
 import io.tierstream.client.partition.LayoutCache;
 import io.tierstream.client.partition.PartitionClient;
-import io.tierstream.client.partition.PartitionClient.Link;
-import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.message.TableMessage.FindTables;
 import io.tierstream.protocol.message.TableMessage.FoundTables;
 import io.tierstream.protocol.message.TableMessage.NamedTable;
 import io.tierstream.protocol.model.ErrorCode;
-import io.tierstream.protocol.model.Generations;
-import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.runtime.Completions;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
-/** One look at the Kafka consumer groups, whose groups share the reads of each partition. Confined to its cluster client's loop. */
+/**
+ * One look at the Kafka consumer groups. Its memory grows with the committed offsets plus the partitions, not with the product of
+ * groups and partitions. Confined to its cluster client's loop.
+ */
 public final class KafkaGroupQuery {
-    private final ClusterClient cluster;
-    private final LayoutCache layouts;
-    private final PartitionClient partitions;
-    private final Map<String, CompletableFuture<Link>> lastLinksByKey = new HashMap<>();
-    private final Map<String, CompletableFuture<List<Link>>> chainsByKey = new HashMap<>();
-    private final Map<Long, CompletableFuture<Layout>> startsByStreamId = new HashMap<>();
+    private static final int MAX_PARALLEL_STREAM_COUNT = 8;
 
+    /** An estimate for a decoded table entry, its description, and its part of a report. */
+    private static final long HEAP_BYTES_PER_ENTRY = 1 << 10;
+
+    private final ClusterClient cluster;
+    private final PartitionClient partitions;
+    private final StartOffsetSearch.Options searchOptions;
+    private final LongConsumer memoryMeter;
+
+    /** Creates a query without a memory budget, which decodes on the loop and searches for up to the request timeout. */
     public KafkaGroupQuery(ClusterClient cluster) {
+        this(cluster, cluster.getLoop(), cluster.getRequestTimeoutNanos(), ignored -> {});
+    }
+
+    /**
+     * @param workers decode the slices in which the first retained event of a partition is searched
+     * @param searchTimeoutNanos from this call; after it, a lag can include expired events
+     * @param memoryMeter receives the bytes that each step needs besides those for the partitions, and can fail the query by throwing
+     */
+    public KafkaGroupQuery(ClusterClient cluster, Executor workers, long searchTimeoutNanos, LongConsumer memoryMeter) {
         this.cluster = cluster;
-        this.layouts = new LayoutCache(cluster);
-        this.partitions = new PartitionClient(cluster, layouts);
+        this.partitions = new PartitionClient(cluster, new LayoutCache(cluster));
+        this.searchOptions =
+                new StartOffsetSearch.Options(workers, cluster.getLoop().getNanos() + searchTimeoutNanos, memoryMeter);
+        this.memoryMeter = memoryMeter;
     }
 
     /** Describes the groups with an offset in the stream, in name order. */
     public CompletableFuture<List<KafkaGroupDescription>> describeGroups(String streamName) {
-        return layouts.getLayout(streamName)
+        return cluster.fetchLayout(streamName, false)
                 .thenCompose(layout -> layout.stream().config().isPartitioned()
                         ? findGroups(GroupTables.formatKeyPrefix(streamName), Integer.MAX_VALUE)
                         : CompletableFuture.completedFuture(List.of()));
@@ -56,78 +71,45 @@ public final class KafkaGroupQuery {
     private CompletableFuture<List<KafkaGroupDescription>> findGroups(String keyPrefix, int maxGroupCount) {
         var request = new FindTables(GroupTables.TABLE_PREFIX, true, keyPrefix, GroupSnapshot.TABLE_KEY, maxGroupCount);
         return cluster.callContainer(GroupTables.CONTAINER_ID, request, FoundTables.class)
-                .thenCompose(found -> {
-                    List<CompletableFuture<KafkaGroupDescription>> descriptions = new ArrayList<>();
-                    for (NamedTable table : found.tables()) {
-                        int memberCount = GroupTables.countMembers(table.entries());
-                        GroupTables.decodeOffsets(table.entries()).stream()
-                                .collect(Collectors.groupingBy(
-                                        CommittedOffset::topic, TreeMap::new, Collectors.toList()))
-                                .forEach((topic, offsets) -> descriptions.add(describePartitions(topic, offsets)
-                                        .thenApply(described -> new KafkaGroupDescription(
-                                                topic, table.name(), memberCount, described))));
-                    }
-                    return Futures.collectResults(descriptions)
-                            .thenApply(groups -> groups.stream()
-                                    .filter(group -> !group.partitions().isEmpty())
-                                    .toList());
-                });
+                .thenApply(this::decodeGroups)
+                .thenCompose(this::describeStreams);
     }
 
-    /** Omits the offsets of a deleted stream, also if another has its name. */
-    private CompletableFuture<List<Partition>> describePartitions(String topic, List<CommittedOffset> offsets) {
-        return layouts.getLayout(topic)
-                .thenCompose(layout -> {
-                    Map<Integer, CommittedOffset> offsetsByPartition = offsets.stream()
-                            .filter(offset ->
-                                    offset.streamId() == layout.stream().streamId()
-                                            && layout.stream().config().isPartitioned())
-                            .collect(Collectors.toMap(CommittedOffset::partition, offset -> offset));
-                    int partitionCount =
-                            offsetsByPartition.isEmpty() ? 0 : layout.segments().size();
-                    return Futures.collectResults(IntStream.range(0, partitionCount)
-                            .mapToObj(index -> describePartition(layout, index, offsetsByPartition.get(index)))
-                            .toList());
-                })
+    /** Returns the groups of each topic. */
+    private Map<String, List<GroupOffsets>> decodeGroups(FoundTables found) {
+        memoryMeter.accept(HEAP_BYTES_PER_ENTRY
+                * found.tables().stream()
+                        .mapToLong(table -> table.entries().size())
+                        .sum());
+        Map<String, List<GroupOffsets>> groupsByTopic = new TreeMap<>();
+        for (NamedTable table : found.tables()) {
+            int memberCount = GroupTables.countMembers(table.entries());
+            GroupTables.decodeOffsets(table.entries()).stream()
+                    .sorted(Comparator.comparingInt(CommittedOffset::partition))
+                    .collect(Collectors.groupingBy(CommittedOffset::topic))
+                    .forEach((topic, offsets) -> groupsByTopic
+                            .computeIfAbsent(topic, ignored -> new ArrayList<>())
+                            .add(new GroupOffsets(table.name(), memberCount, offsets)));
+        }
+        return groupsByTopic;
+    }
+
+    private CompletableFuture<List<KafkaGroupDescription>> describeStreams(
+            Map<String, List<GroupOffsets>> groupsByTopic) {
+        List<CompletableFuture<List<KafkaGroupDescription>>> results = new ArrayList<>(
+                Collections.nCopies(MAX_PARALLEL_STREAM_COUNT, CompletableFuture.completedFuture(List.of())));
+        groupsByTopic.forEach((topic, groups) -> results.add(results.get(results.size() - MAX_PARALLEL_STREAM_COUNT)
+                .thenCompose(ignored -> describeStream(topic, groups))));
+        return Futures.collectResults(results)
+                .thenApply(streams -> streams.stream().flatMap(List::stream).toList());
+    }
+
+    private CompletableFuture<List<KafkaGroupDescription>> describeStream(String topic, List<GroupOffsets> groups) {
+        return cluster.fetchLayout(topic, false)
+                .thenCompose(
+                        layout -> new KafkaLagCounter(cluster, partitions, layout, groups).countLags(searchOptions))
                 .exceptionallyCompose(error -> Completions.hasCode(error, ErrorCode.STREAM_NOT_FOUND)
                         ? CompletableFuture.completedFuture(List.of())
                         : CompletableFuture.failedFuture(error));
-    }
-
-    /** Reads the earlier segments only if the group has not reached the active one. */
-    private CompletableFuture<Partition> describePartition(Layout layout, int index, @Nullable CommittedOffset commit) {
-        String key = GroupTables.formatKey(layout.stream().name(), index);
-        long offset = commit == null ? Partition.NO_OFFSET : commit.offset();
-        return lastLinksByKey
-                .computeIfAbsent(key, ignored -> partitions.findLastLink(layout, index))
-                .thenCompose(last -> commit != null && offset >= last.getBaseOffset() && !followsRestore(last, commit)
-                        ? CompletableFuture.completedFuture(List.of(last))
-                        : chainsByKey.computeIfAbsent(key, ignored -> fetchChain(layout.stream(), index)))
-                .thenApply(links -> new Partition(
-                        index,
-                        offset,
-                        links.get(links.size() - 1).getEndOffset(),
-                        links.stream()
-                                .mapToLong(link -> countUnreadEvents(link, commit))
-                                .sum()));
-    }
-
-    private CompletableFuture<List<Link>> fetchChain(StreamInfo stream, int partition) {
-        return startsByStreamId
-                .computeIfAbsent(stream.streamId(), ignored -> cluster.fetchLayout(stream, true))
-                .thenCompose(start ->
-                        partitions.listLinks(start.stream(), start.segments().get(partition)));
-    }
-
-    private static long countUnreadEvents(Link link, @Nullable CommittedOffset commit) {
-        long firstOffset = commit == null || followsRestore(link, commit)
-                ? link.getBaseOffset()
-                : Math.max(link.getBaseOffset(), commit.offset());
-        return Math.max(link.getEndOffset() - firstOffset, 0);
-    }
-
-    /** A restore of format version 1 has reused offsets, so a commit from before it says nothing about the later segments. */
-    private static boolean followsRestore(Link link, CommittedOffset commit) {
-        return Generations.getGeneration(link.segment().segmentId()) > commit.generation();
     }
 }

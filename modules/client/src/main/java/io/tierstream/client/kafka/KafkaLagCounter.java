@@ -1,0 +1,164 @@
+package io.tierstream.client.kafka;
+
+import io.tierstream.client.KafkaGroupDescription;
+import io.tierstream.client.KafkaGroupDescription.Partition;
+import io.tierstream.client.cluster.ClusterClient;
+import io.tierstream.client.cluster.Futures;
+import io.tierstream.client.partition.PartitionClient;
+import io.tierstream.client.partition.PartitionClient.Link;
+import io.tierstream.protocol.message.ControllerMessage.Layout;
+import io.tierstream.protocol.model.Generations;
+import io.tierstream.protocol.model.SegmentInfo;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Counts the lags of the Kafka groups of one stream, which share the reads of each partition. Confined to its cluster client's loop. */
+final class KafkaLagCounter {
+    private final ClusterClient cluster;
+    private final PartitionClient partitions;
+    private final Layout layout;
+    private final List<GroupOffsets> groups;
+    private final Map<Integer, List<CommittedOffset>> commitsByPartition;
+    private @Nullable CompletableFuture<Layout> start;
+
+    /** The offsets of one group in one topic, in partition order. */
+    record GroupOffsets(String name, int memberCount, List<CommittedOffset> offsets) {}
+
+    /** Omits the offsets of a deleted stream that had the name of {@code layout}'s. */
+    KafkaLagCounter(ClusterClient cluster, PartitionClient partitions, Layout layout, List<GroupOffsets> candidates) {
+        this.cluster = cluster;
+        this.partitions = partitions;
+        this.layout = layout;
+        this.groups = candidates.stream()
+                .map(group -> new GroupOffsets(
+                        group.name(),
+                        group.memberCount(),
+                        group.offsets().stream().filter(this::belongsToStream).toList()))
+                .filter(group -> !group.offsets().isEmpty())
+                .toList();
+        this.commitsByPartition = groups.stream()
+                .flatMap(group -> group.offsets().stream())
+                .collect(Collectors.groupingBy(CommittedOffset::partition));
+    }
+
+    CompletableFuture<List<KafkaGroupDescription>> countLags(StartOffsetSearch.Options searchOptions) {
+        if (groups.isEmpty()) {
+            return CompletableFuture.completedFuture(List.of());
+        }
+        return Futures.collectResults(IntStream.range(0, layout.segments().size())
+                        .mapToObj(this::fetchChain)
+                        .toList())
+                .thenCompose(chains -> StartOffsetSearch.findOffsets(
+                                cluster, searchOptions, listPartlyExpiredSegments(chains), layout.startTimeMicros())
+                        .thenApply(startOffsets -> describeGroups(chains, startOffsets)));
+    }
+
+    private boolean belongsToStream(CommittedOffset commit) {
+        return commit.streamId() == layout.stream().streamId()
+                && layout.stream().config().isPartitioned()
+                && commit.partition() >= 0
+                && commit.partition() < layout.segments().size();
+    }
+
+    private List<CommittedOffset> getCommits(int partition) {
+        return commitsByPartition.getOrDefault(partition, List.of());
+    }
+
+    private boolean lacksCommit(int partition) {
+        return getCommits(partition).size() < groups.size();
+    }
+
+    /** Reads the earlier segments only if a group has not reached the active one. */
+    private CompletableFuture<List<Link>> fetchChain(int partition) {
+        return partitions.findLastLink(layout, partition).thenCompose(last -> {
+            if (!lacksCommit(partition)
+                    && getCommits(partition).stream()
+                            .allMatch(commit ->
+                                    commit.offset() >= last.getBaseOffset() && !followsRestore(last, commit))) {
+                return CompletableFuture.completedFuture(List.of(last));
+            }
+            if (start == null) {
+                start = cluster.fetchLayout(layout.stream(), true);
+            }
+            return start.thenCompose(first ->
+                    partitions.listLinks(first.stream(), first.segments().get(partition)));
+        });
+    }
+
+    private IntStream listPartitionsLackingCommit() {
+        return IntStream.range(0, layout.segments().size()).filter(this::lacksCommit);
+    }
+
+    private List<SegmentInfo> listPartlyExpiredSegments(List<List<Link>> chains) {
+        return listPartitionsLackingCommit()
+                .mapToObj(chains::get)
+                .flatMap(List::stream)
+                .filter(link -> hasRetainedEvent(link)
+                        && link.tail().usage().firstAppendTimeMicros() < layout.startTimeMicros())
+                .map(Link::segment)
+                .toList();
+    }
+
+    private boolean hasRetainedEvent(Link link) {
+        return link.tail().endOffset() > 0 && link.tail().lastAppendTimeMicros() >= layout.startTimeMicros();
+    }
+
+    /** @param startOffsets the first retained offset within a segment, by segment id */
+    private List<KafkaGroupDescription> describeGroups(List<List<Link>> chains, Map<Long, Long> startOffsets) {
+        List<Partition> defaults = listPartitionsLackingCommit()
+                .mapToObj(index -> describePartition(
+                        index,
+                        Partition.NO_OFFSET,
+                        chains.get(index),
+                        link -> link.getBaseOffset()
+                                + startOffsets.getOrDefault(link.segment().segmentId(), 0L)))
+                .toList();
+        Map<Integer, Long> defaultLags =
+                defaults.stream().collect(Collectors.toMap(Partition::index, Partition::lagEventCount));
+        long totalDefaultLag =
+                defaults.stream().mapToLong(Partition::lagEventCount).sum();
+        return groups.stream()
+                .map(group -> {
+                    List<Partition> committed = group.offsets().stream()
+                            .map(commit -> describePartition(
+                                    commit.partition(),
+                                    commit.offset(),
+                                    chains.get(commit.partition()),
+                                    link -> followsRestore(link, commit) ? 0 : commit.offset()))
+                            .toList();
+                    long lagEventCount = totalDefaultLag
+                            + committed.stream()
+                                    .mapToLong(partition ->
+                                            partition.lagEventCount() - defaultLags.getOrDefault(partition.index(), 0L))
+                                    .sum();
+                    return new KafkaGroupDescription(
+                            layout.stream().name(),
+                            group.name(),
+                            group.memberCount(),
+                            committed,
+                            defaults,
+                            lagEventCount);
+                })
+                .toList();
+    }
+
+    private Partition describePartition(
+            int index, long committedOffset, List<Link> chain, ToLongFunction<Link> firstUnreadOffset) {
+        long lagEventCount = chain.stream()
+                .filter(this::hasRetainedEvent)
+                .mapToLong(link -> Math.max(
+                        link.getEndOffset() - Math.max(link.getBaseOffset(), firstUnreadOffset.applyAsLong(link)), 0))
+                .sum();
+        return new Partition(index, committedOffset, chain.get(chain.size() - 1).getEndOffset(), lagEventCount);
+    }
+
+    /** A restore of format version 1 has reused offsets, so a commit from before it says nothing about the later segments. */
+    private static boolean followsRestore(Link link, CommittedOffset commit) {
+        return Generations.getGeneration(link.segment().segmentId()) > commit.generation();
+    }
+}
