@@ -147,6 +147,26 @@ class ClockFaultTest {
         assertThat(listProblemCodes()).doesNotContain(CLUSTER_TIME_SUSPECT);
     }
 
+    @Test
+    void ignoresAMinorityOfFastClocksThatStartsFirst() {
+        var large = new ScriptedCluster(1, 5, StreamConfig.DEFAULT, KEYS);
+        List<SimulatedNode> largeNodes = large.cluster.getNodes();
+        largeNodes.forEach(node -> node.getProcess().losePower());
+        for (SimulatedNode node : largeNodes) {
+            node.setClockOffset(largeNodes.indexOf(node) < 2 ? CLOCK_ERROR : Duration.ZERO);
+            node.start();
+            large.world.runFor(Duration.ofSeconds(60));
+        }
+        large.appendKeys(KEYS);
+        large.flushWriter();
+
+        long nowMicros = large.world.startProcess("clock").createEventLoop().getWallTimeMicros();
+        assertThat(large.readEvents())
+                .hasSize(KEYS.size())
+                .allSatisfy(event -> assertThat(event.appendTimeMicros() - nowMicros)
+                        .isBetween(-TOLERANCE_MICROS, TOLERANCE_MICROS));
+    }
+
     /** The nodes see the same as after a downtime with one slow clock, so append times follow the two. */
     @Test
     void expiresNothingEarlyWhenMostNodesRestartWithTheSameError() {

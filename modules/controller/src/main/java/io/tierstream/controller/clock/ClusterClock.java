@@ -145,7 +145,7 @@ public final class ClusterClock {
     /**
      * After a stop of all nodes, the downtime is known only from their wall clocks. A long one is taken from the clocks
      * of a majority that agree. Without those, the time is provisional and follows the earliest clock, since a time that is
-     * too late would stay in the segments' append times.
+     * too late would stay in the segments' append times. For the same reason, a long one waits for the reports of a majority.
      */
     private void startWithoutEstimate(@Nullable ClockState logged) {
         List<Integer> firstVoterIds = state.getView().members().isEmpty() ? config.getVoterIds() : List.of();
@@ -171,6 +171,12 @@ public final class ClusterClock {
                     .filter(clockMicros -> isPlausibleDowntime(clockMicros - loggedMicros))
                     .findFirst()
                     .orElse(loggedMicros);
+            if (median == null && startMicros - loggedMicros > MAX_PLAUSIBLE_OFFSET_MICROS) {
+                problem.raiseProblem(
+                        "after a stop of all nodes, only %d have reported their clocks, and appends wait for those of a majority; start the other nodes, or declare them lost"
+                                .formatted(clocks.size()));
+                return;
+            }
             assumeDowntime(loggedMicros, Math.max(loggedMicros, startMicros), agreedMicros == null);
         }
     }
