@@ -19,5 +19,5 @@ refused the requests that remove state, and one blocked creation delayed the del
 **Tests.** `GrowthLimitsTest`, `StateLimitsTest`.
 
 **Cost.** `LoadReport` has one more component. A small journal refuses some streams that it used to hold: that of the symptom admits three
-of its wide streams. A restore is not checked.
+of its wide streams. A restore has [its own check](restore-exceeds-journal.md).
 A journal that an earlier version has filled so far that no record commits needs a higher `journal.capacity`.

@@ -43,6 +43,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -385,11 +386,16 @@ public final class Controller {
 
         @Override
         public void handleRequest(Message request, Consumer<Message> reply) {
+            handleRequest(request, () -> false, reply);
+        }
+
+        @Override
+        public void handleRequest(Message request, BooleanSupplier isExpired, Consumer<Message> reply) {
             Message answer = findLocalAnswer(request);
             if (answer != null) {
                 reply.accept(answer);
             } else if (leader != null) {
-                leader.handleRequest(request, reply);
+                leader.handleRequest(request, isExpired, reply);
             } else {
                 reply.accept(answerWithoutLeadership(request));
             }

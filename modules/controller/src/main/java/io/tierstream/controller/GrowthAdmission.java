@@ -21,6 +21,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -69,11 +70,21 @@ final class GrowthAdmission {
                 callback);
     }
 
-    /** Submits {@code command}, which is or contains {@code epoch}. */
-    void submitEpoch(StartEpoch epoch, Command command, Consumer<Message> callback) {
+    /**
+     * Submits {@code command}, which is or contains {@code epoch}. A request can wait for pending segments and for estimates, and
+     * must not be proposed once {@code isExpired}, after which its client may have sent a later one.
+     */
+    void submitEpoch(StartEpoch epoch, Command command, BooleanSupplier isExpired, Consumer<Message> callback) {
         splits.admitEpoch(
                 epoch,
-                resultCallback -> submitWithinLimits(epoch, command, resultCallback),
+                resultCallback -> {
+                    if (isExpired.getAsBoolean()) {
+                        resultCallback.accept(
+                                new Failure(ErrorCode.UNAVAILABLE, "the scale waited beyond its deadline"));
+                    } else {
+                        submitWithinLimits(epoch, command, resultCallback);
+                    }
+                },
                 result -> callback.accept(
                         result instanceof Failure failure
                                         && failure.code() == ErrorCode.INVALID_ARGUMENT

@@ -69,6 +69,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -144,7 +145,7 @@ final class Leader {
     }
 
     /** Answers {@code request}, or throws a {@link TierstreamException} when it is invalid. */
-    void handleRequest(Message request, Consumer<Message> reply) {
+    void handleRequest(Message request, BooleanSupplier isExpired, Consumer<Message> reply) {
         switch (request) {
             case GetClusterStatus _ -> answerWithStatus(reply);
             case ListStreams list -> answerAfterBarrier(reply, () -> listStreams(list.afterName()));
@@ -163,7 +164,7 @@ final class Leader {
             case CreateStream create -> streamRequests.createStream(create, reply);
             case ScaleStream scale -> {
                 Validation.checkStreamName(scale.name());
-                runAfterBarrier(reply, () -> streamRequests.scaleStream(scale, reply));
+                runAfterBarrier(reply, () -> streamRequests.scaleStream(scale, isExpired, reply));
             }
             case PrepareUpdate prepare -> updates.prepareUpdate(prepare, reply);
             case ConfigureStream update ->
@@ -299,7 +300,7 @@ final class Leader {
     /** A stopping leader could exit between a seal and the activation, and those keys would wait for the election. */
     private void submitAutomaticEpoch(Command.StartEpoch epoch, Consumer<Message> callback) {
         if (!streamRequests.hasBlockedRequest(epoch.streamId()) && !detector.isStopping(state.getView(), nodeId)) {
-            admission.submitEpoch(epoch, epoch, callback);
+            admission.submitEpoch(epoch, epoch, () -> false, callback);
         }
     }
 

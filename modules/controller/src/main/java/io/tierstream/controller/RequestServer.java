@@ -13,6 +13,7 @@ import io.tierstream.protocol.runtime.Service;
 import io.tierstream.protocol.runtime.ServiceRegistry;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,11 @@ public final class RequestServer {
     public interface Handler {
         /** Handles {@code request}, and calls {@code reply} at most once, on the loop, or throws a {@link TierstreamException}. */
         void handleRequest(Message request, Consumer<Message> reply);
+
+        /** Like the other overload. {@code isExpired} tells whether the request's deadline has passed since it arrived. */
+        default void handleRequest(Message request, BooleanSupplier isExpired, Consumer<Message> reply) {
+            handleRequest(request, reply);
+        }
 
         /** Throws a {@link TierstreamException} if a request for the {@code expected} cluster must not be handled. */
         default void checkCluster(ExpectCluster expected) {}
@@ -56,11 +62,15 @@ public final class RequestServer {
     private void handleRequest(Message request, Consumer<Message> reply) {
         if (!(request instanceof ExpiringRequest expiring)) {
             handler.handleRequest(request, reply);
-        } else if (expiring.clockId() == clockId && loop.getNanos() - expiring.deadlineNanos() < 0) {
-            handler.handleRequest(expiring.body(), reply);
+        } else if (!isExpired(expiring)) {
+            handler.handleRequest(expiring.body(), () -> isExpired(expiring), reply);
         } else {
             reply.accept(new ClockReading(clockId, loop.getNanos()));
         }
+    }
+
+    private boolean isExpired(ExpiringRequest request) {
+        return request.clockId() != clockId || loop.getNanos() - request.deadlineNanos() >= 0;
     }
 
     private ConnectionHandler acceptConnection(Connection accepted) {

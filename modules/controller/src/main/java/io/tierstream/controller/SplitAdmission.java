@@ -10,6 +10,7 @@ import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.SegmentMessage.EstimateSplit;
 import io.tierstream.protocol.message.SegmentMessage.SplitEstimate;
 import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.CheckpointSpace;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.rpc.ContainerClient;
 import java.util.ArrayList;
@@ -18,9 +19,12 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Refuses a split whose successors would inherit more writer entries than a node can hold. They cannot refuse them after
+ * Refuses a split whose successors would inherit more writer entries than a node or its journal can hold. They cannot refuse them after
  * the commit, so the leader first asks the containers of the parents. Confined to its event loop.
  */
 final class SplitAdmission {
@@ -32,10 +36,10 @@ final class SplitAdmission {
     /** The admitted splits whose entries the nodes may not count yet. */
     private final List<Reservation> reservations = new ArrayList<>();
 
-    /** The growth of the splits that are proposed but not applied. */
-    private long proposedBytes;
+    /** The splits that are proposed but not applied. */
+    private final List<Reservation> proposals = new ArrayList<>();
 
-    private record Reservation(long streamId, List<Bytes> boundaries, long byteCount) {}
+    private record Reservation(long streamId, List<Bytes> boundaries, long byteCount, long checkpointBytes) {}
 
     private record Query(int containerId, EstimateSplit request) {}
 
@@ -87,42 +91,83 @@ final class SplitAdmission {
             List<Message> results,
             Consumer<Consumer<Message>> submitter,
             Consumer<Message> callback) {
-        long growthBytes = 0;
-        long availableBytes = Long.MAX_VALUE;
+        List<SplitEstimate> estimates = new ArrayList<>();
         for (Message result : results) {
             if (!(result instanceof SplitEstimate estimate)) {
                 callback.accept(new Failure(
                         ErrorCode.UNAVAILABLE, "the container of a segment to split gave no estimate: " + result));
                 return;
             }
-            growthBytes += estimate.growthBytes();
-            availableBytes = Math.min(availableBytes, estimate.availableBytes());
-        }
-        reservations.removeIf(reservation -> !isPending(reservation));
-        long reservedBytes = proposedBytes
-                + reservations.stream().mapToLong(Reservation::byteCount).sum();
-        if (growthBytes > 0 && growthBytes + reservedBytes > availableBytes) {
-            callback.accept(new Failure(
-                    growthBytes > availableBytes ? ErrorCode.INVALID_ARGUMENT : ErrorCode.THROTTLED,
-                    ("the split would copy writerStateBytes=%d to its segments, but a node has availableBytes=%d and other splits"
-                                    + " have reservedBytes=%d; add fewer boundaries, or raise memory.budget and the heap")
-                            .formatted(growthBytes, availableBytes, reservedBytes)));
-            return;
+            estimates.add(estimate);
         }
         var reservation = new Reservation(
                 epoch.streamId(),
                 epoch.replacements().stream()
                         .map(replacement -> replacement.successors().getFirst().start())
                         .toList(),
-                growthBytes);
-        proposedBytes += growthBytes;
+                estimates.stream().mapToLong(SplitEstimate::growthBytes).sum(),
+                estimates.stream()
+                        .mapToLong(SplitEstimate::checkpointGrowthBytes)
+                        .sum());
+        if (reservation.byteCount == 0) {
+            submitter.accept(callback);
+            return;
+        }
+        reservations.removeIf(earlier -> !isPending(earlier));
+        Failure heapRefusal = findHeapRefusal(reservation.byteCount, estimates);
+        Failure refusal =
+                heapRefusal != null ? heapRefusal : findJournalRefusal(reservation.checkpointBytes, estimates);
+        if (refusal != null) {
+            callback.accept(refusal);
+            return;
+        }
+        proposals.add(reservation);
         submitter.accept(result -> {
-            proposedBytes -= reservation.byteCount;
-            if (reservation.byteCount > 0 && !(result instanceof Failure)) {
+            proposals.remove(reservation);
+            if (!(result instanceof Failure)) {
                 reservations.add(reservation);
             }
             callback.accept(result);
         });
+    }
+
+    private @Nullable Failure findHeapRefusal(long growthBytes, List<SplitEstimate> estimates) {
+        long availableBytes = estimates.stream()
+                .mapToLong(SplitEstimate::availableBytes)
+                .min()
+                .orElseThrow();
+        long reservedBytes = sumReservations(Reservation::byteCount);
+        return growthBytes + reservedBytes <= availableBytes
+                ? null
+                : new Failure(
+                        growthBytes > availableBytes ? ErrorCode.INVALID_ARGUMENT : ErrorCode.THROTTLED,
+                        ("the split would copy writerStateBytes=%d to its segments, but a node has availableBytes=%d and other splits"
+                                        + " have reservedBytes=%d; add fewer boundaries, or raise memory.budget and the heap")
+                                .formatted(growthBytes, availableBytes, reservedBytes));
+    }
+
+    /** The refusal is retryable unless the copies alone exceed the limit. */
+    private @Nullable Failure findJournalRefusal(long growthBytes, List<SplitEstimate> estimates) {
+        long reservedBytes = sumReservations(Reservation::checkpointBytes);
+        for (SplitEstimate estimate : estimates) {
+            CheckpointSpace space = estimate.checkpointSpace();
+            String excess = space.describeExcess(growthBytes + reservedBytes, CheckpointSpace.MAX_PERCENT);
+            if (!excess.isEmpty()) {
+                return new Failure(
+                        growthBytes > space.computeLimitBytes(CheckpointSpace.MAX_PERCENT)
+                                ? ErrorCode.INVALID_ARGUMENT
+                                : ErrorCode.THROTTLED,
+                        "the split needs fewer boundaries, since with its copies of writer entries a journal "
+                                + excess);
+            }
+        }
+        return null;
+    }
+
+    private long sumReservations(ToLongFunction<Reservation> sizeFunction) {
+        return Stream.concat(proposals.stream(), reservations.stream())
+                .mapToLong(sizeFunction)
+                .sum();
     }
 
     private boolean isPending(Reservation reservation) {

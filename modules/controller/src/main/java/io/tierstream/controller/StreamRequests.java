@@ -73,9 +73,9 @@ final class StreamRequests {
     }
 
     /** Starts or continues a manual scale. The caller has confirmed that the state is current. */
-    void scaleStream(ScaleStream request, Consumer<Message> reply) {
+    void scaleStream(ScaleStream request, BooleanSupplier isExpired, Consumer<Message> reply) {
         StreamState stream = catalog.getStream(request.name(), request.streamId());
-        Runnable continuation = () -> scaleStream(request, reply);
+        Runnable continuation = () -> scaleStream(request, isExpired, reply);
         ScaleRecord record = stream.findScaleRecord(request.requestToken());
         if (record != null && catalog.isComplete(record)) {
             reply.accept(stream.getLayout(false));
@@ -96,6 +96,7 @@ final class StreamRequests {
             admission.submitEpoch(
                     epoch,
                     new Command.ApplyOnce(request.requestToken(), epoch),
+                    isExpired,
                     Replies.continueOnSuccess(reply, continuation));
         }
     }

@@ -1,5 +1,6 @@
 package io.tierstream.controller;
 
+import static io.tierstream.controller.TestCluster.toKeys;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.protocol.message.ControllerMessage.ClusterStatus;
@@ -8,6 +9,8 @@ import io.tierstream.protocol.message.ControllerMessage.GetClusterStatus;
 import io.tierstream.protocol.message.ControllerMessage.GetCurrentLayout;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.message.ControllerMessage.ScaleStream;
+import io.tierstream.protocol.message.DeadlineMessage.ClockReading;
+import io.tierstream.protocol.message.DeadlineMessage.ExpiringRequest;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Success;
 import io.tierstream.protocol.message.RetentionMessage.DeleteStream;
@@ -26,6 +29,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -214,10 +218,34 @@ class GrowthLimitsTest {
         cluster.runUntil(() -> !delayedEstimates.isEmpty());
         assertThat(cluster.callController(request)).isInstanceOf(Layout.class);
 
-        cluster.containers.splitEstimate = new SplitEstimate(writerLimit ? 1 : 0, 0);
+        cluster.containers.splitEstimate = new SplitEstimate(writerLimit ? 1 : 0, 0, 0, CheckpointSpace.UNKNOWN);
         delayedEstimates.getFirst().run();
 
         assertThat(cluster.awaitResult(delayedAttempt).toString()).contains("UNAVAILABLE", "replaced");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void proposesNoScaleWhoseDeadlinePassesWhileItWaits(boolean segmentPending) {
+        cluster.createStream("fleet", "m");
+        Predicate<Message> isAwaited =
+                segmentPending ? CreateSegments.class::isInstance : EstimateSplit.class::isInstance;
+        cluster.containers.refusedRequests = isAwaited;
+        if (segmentPending) {
+            var _ = cluster.sendRequest(cluster.createScaleRequest("fleet", toKeys("b"), List.of()));
+            cluster.world.runFor(Duration.ofMillis(100));
+        }
+        ScaleStream request = cluster.createScaleRequest("fleet", toKeys("c"), toKeys("m"));
+        var reading = (ClockReading) cluster.callNode(cluster.getLeader(), new ExpiringRequest(0, 0, request));
+        long deadlineNanos = reading.nanos() + Duration.ofMillis(200).toNanos();
+        CompletableFuture<Message> attempt = cluster.sendAttempt(
+                cluster.getLeader(), new ExpiringRequest(reading.clockId(), deadlineNanos, request));
+        cluster.world.runFor(Duration.ofMillis(400));
+
+        cluster.containers.refusedRequests = _ -> false;
+
+        assertThat(cluster.awaitResult(attempt).toString()).contains("UNAVAILABLE", "deadline");
+        assertThat(TestCluster.getStarts(cluster.getLayout("fleet"))).contains("m");
     }
 
     private void overloadStreams() {

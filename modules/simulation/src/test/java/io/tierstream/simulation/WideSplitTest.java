@@ -23,16 +23,26 @@ class WideSplitTest {
 
     @Test
     void refusesASplitThatCopiesTooManyWriterEntries() {
-        appendWithManyWriters("a", "z");
+        appendWithManyWriters("", "a", "z");
 
         assertThatThrownBy(() -> splitStream(BOUNDARIES)).hasMessageContaining("writerStateBytes");
 
         assertThat(splitStream(BOUNDARIES.subList(0, 100))).isEqualTo(101);
     }
 
+    /** Copies share a writer id in the heap, but not in the journal. */
+    @Test
+    void refusesASplitWhoseCopiesExceedTheJournal() {
+        appendWithManyWriters("x".repeat(200), "a", "z");
+
+        assertThatThrownBy(() -> splitStream(BOUNDARIES.subList(0, 300))).hasMessageContaining("checkpointBytes");
+
+        assertThat(splitStream(BOUNDARIES.subList(0, 20))).isEqualTo(21);
+    }
+
     @Test
     void admitsTheSameSplitOutsideTheRangesOfTheWriters() {
-        appendWithManyWriters("a", "b");
+        appendWithManyWriters("", "a", "b");
 
         assertThat(splitStream(BOUNDARIES)).isEqualTo(2001);
     }
@@ -44,11 +54,12 @@ class WideSplitTest {
                 .size();
     }
 
-    private void appendWithManyWriters(String... keys) {
+    private void appendWithManyWriters(String writerIdSuffix, String... keys) {
         var factory = new WriterFactory(cluster.writerClient, Duration.ZERO);
         for (int index = 0; index < 200; index++) {
             StreamWriter writer = cluster.awaitResult(factory.openWriter(
-                    ScriptedCluster.STREAM_NAME, WriterOptions.DEFAULT.withWriterId("gateway-" + index)));
+                    ScriptedCluster.STREAM_NAME,
+                    WriterOptions.DEFAULT.withWriterId("gateway-" + index + writerIdSuffix)));
             for (int sequence = 0; sequence < keys.length; sequence++) {
                 writer.append(
                         sequence,

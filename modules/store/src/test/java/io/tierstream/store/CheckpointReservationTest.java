@@ -2,6 +2,8 @@ package io.tierstream.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierstream.protocol.message.RestoreMessage.ListManifestStreams;
+import io.tierstream.protocol.message.RestoreMessage.ManifestStreams;
 import io.tierstream.protocol.message.RetentionMessage.ExpireStream;
 import io.tierstream.protocol.message.SegmentMessage.ActivateSegment;
 import io.tierstream.protocol.message.SegmentMessage.ReleaseHandoff;
@@ -52,6 +54,19 @@ class CheckpointReservationTest extends StoreFixture {
         world.runFor(Duration.ofSeconds(5));
 
         assertThat(journal.ownReservedBytes).isLessThan(10_000);
+    }
+
+    @Test
+    void refusesTheStepsOfARestoreWhoseCheckpointsFillTheJournal() {
+        var request = new ListManifestStreams(0, 0);
+        journal.capacityBytes = 128 << 20;
+        journal.freeBytes = journal.capacityBytes / 20;
+        assertThat(connect().sendRequest(request)).isInstanceOf(ManifestStreams.class);
+
+        journal.freeBytes = journal.capacityBytes / 4;
+        journal.otherReservedBytes = journal.capacityBytes - journal.freeBytes;
+
+        assertThat(connect().sendRequest(request).toString()).contains("INVALID_ARGUMENT", "journal.capacity");
     }
 
     @Test

@@ -52,9 +52,15 @@ public sealed interface SegmentMessage extends Message {
     @TypeId(640)
     record EstimateSplit(long segmentId, List<Bytes> boundaries) implements SegmentMessage {}
 
-    /** The heap of the writer entries that a split would copy, and how much the answering node may still add. */
+    /**
+     * The heap of the writer entries that a split would copy, and how much the answering node may still add.
+     *
+     * @param checkpointGrowthBytes the size of those copies in the journal
+     */
     @TypeId(641)
-    record SplitEstimate(long growthBytes, long availableBytes) implements SegmentMessage {}
+    record SplitEstimate(
+            long growthBytes, long availableBytes, long checkpointGrowthBytes, CheckpointSpace checkpointSpace)
+            implements SegmentMessage {}
 
     /**
      * Gives a pending segment the writer entries that do not fit in its {@link ActivateSegment}; has no effect on any other.

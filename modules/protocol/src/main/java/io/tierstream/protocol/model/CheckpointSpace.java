@@ -19,10 +19,14 @@ public record CheckpointSpace(long capacityBytes, long reservedBytes, int contai
 
     /** Returns why checkpoints cannot grow by {@code growthBytes} within {@code limitPercent} of the journal, or an empty string. */
     public String describeExcess(long growthBytes, int limitPercent) {
-        long limitBytes = Math.max(MIN_LIMIT_BYTES, capacityBytes / 100 * limitPercent);
+        long limitBytes = computeLimitBytes(limitPercent);
         return growthBytes <= 0 || capacityBytes == 0 || reservedBytes + growthBytes <= limitBytes
                 ? ""
                 : formatExcess(reservedBytes + growthBytes, limitBytes);
+    }
+
+    public long computeLimitBytes(int limitPercent) {
+        return Math.max(MIN_LIMIT_BYTES, capacityBytes / 100 * limitPercent);
     }
 
     public static String formatExcess(long checkpointBytes, long limitBytes) {

@@ -185,10 +185,13 @@ final class SegmentLifecycle {
         if (segment == null) {
             throw createNotReadyException(segmentId);
         }
+        SplitEstimator.Growth growth = SplitEstimator.estimateGrowth(
+                segment, boundaries, context.loop().getNanos());
         return new SegmentMessage.SplitEstimate(
-                SplitEstimator.estimateGrowthBytes(
-                        segment, boundaries, context.loop().getNanos()),
-                appendService.getInheritableBytes());
+                growth.heapBytes(),
+                appendService.getInheritableBytes(),
+                growth.checkpointBytes(),
+                context.budget().getCheckpointSpace());
     }
 
     void releaseHandoff(long segmentId) {

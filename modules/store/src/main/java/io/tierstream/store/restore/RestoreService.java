@@ -1,6 +1,8 @@
 package io.tierstream.store.restore;
 
+import io.tierstream.protocol.log.ContainerLog;
 import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.Message.Success;
 import io.tierstream.protocol.message.RestoreMessage;
 import io.tierstream.protocol.message.RestoreMessage.ClaimBucket;
@@ -18,6 +20,7 @@ import io.tierstream.protocol.message.RestoreMessage.RecreateSegments;
 import io.tierstream.protocol.message.RestoreMessage.RewindGroups;
 import io.tierstream.protocol.message.RestoreMessage.SegmentIds;
 import io.tierstream.protocol.message.SegmentMessage.SegmentTails;
+import io.tierstream.protocol.model.CheckpointSpace;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Generations;
 import io.tierstream.protocol.model.LineageMark;
@@ -55,6 +58,9 @@ public final class RestoreService {
 
     /** A page ends with the stream whose start makes the layouts exceed this size. */
     private static final int LAYOUT_BYTES_PER_PAGE = 256 << 10;
+
+    /** Beyond this part of a journal, the next checkpoints and the final reserve do not fit beside the present ones. */
+    private static final int MAX_CHECKPOINT_PERCENT = (100 - ContainerLog.Space.FINAL_RESERVE_PERCENT) / 2;
 
     private final ContainerContext context;
     private final ContainerState state;
@@ -118,6 +124,21 @@ public final class RestoreService {
                 throw createError(
                         "a container does not serve " + body.getClass().getSimpleName());
         });
+    }
+
+    /** Returns whether the state of the manifests has filled the journal, which no tiering can then free. */
+    public boolean isJournalTooSmall() {
+        CheckpointSpace space = context.budget().getCheckpointSpace();
+        return context.budget().getAdmissibleRequestBytes() <= 0
+                && !space.describeExcess(1, MAX_CHECKPOINT_PERCENT).isEmpty();
+    }
+
+    public Failure createCapacityFailure() {
+        CheckpointSpace space = context.budget().getCheckpointSpace();
+        return Failure.of(createError(
+                ("the restore needs checkpointBytes=%d, which must be under a third of a journal's capacityBytes=%d; restart"
+                                + " the nodes with a higher journal.capacity, and run the restore again")
+                        .formatted(space.reservedBytes(), space.capacityBytes())));
     }
 
     public void close() {

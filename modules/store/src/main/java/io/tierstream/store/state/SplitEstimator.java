@@ -1,12 +1,13 @@
 package io.tierstream.store.state;
 
+import io.tierstream.protocol.codec.RecordCodec;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.WriterEntry;
 import java.util.Collections;
 import java.util.List;
 
-/** Estimates the heap that a split adds: every boundary inside the range of a writer entry causes another copy of it. */
+/** Estimates the state that a split adds: every boundary inside the range of a writer entry causes another copy of it. */
 public final class SplitEstimator {
     /** Pages are in the order of the writer ids' hashes, so the first one is a random sample. */
     private static final int SAMPLE_BYTES = 64 << 10;
@@ -17,25 +18,31 @@ public final class SplitEstimator {
     /** The objects of a frozen entry, a digest or a long range, apart from its bounds. */
     private static final int OVERFLOW_BYTES = 256;
 
+    public record Growth(long heapBytes, long checkpointBytes) {}
+
     private SplitEstimator() {}
 
     /** {@code boundaries} must be ascending. */
-    public static long estimateGrowthBytes(Segment segment, List<Bytes> boundaries, long nowNanos) {
+    public static Growth estimateGrowth(Segment segment, List<Bytes> boundaries, long nowNanos) {
         long boundBytes = (long)
                 (2 * boundaries.stream().mapToInt(Bytes::getLength).average().orElse(0));
         boolean longRanges = hasLongRange(boundaries);
         WriterTable.Page sample = segment.collectWriterEntries(0, SAMPLE_BYTES, nowNanos);
         double sampleGrowthBytes = 0;
+        double sampleCheckpointBytes = 0;
         String previousWriterId = "";
         for (WriterEntry entry : sample.entries()) {
             boolean overflow = longRanges
                     || entry.digest() != null
                     || entry.session().writerId().equals(previousWriterId);
             previousWriterId = entry.session().writerId();
-            sampleGrowthBytes += (double) countBoundaries(entry.range(), boundaries)
-                    * (INLINE_ENTRY_BYTES + (overflow ? OVERFLOW_BYTES + boundBytes : 0));
+            double copyCount = countBoundaries(entry.range(), boundaries);
+            sampleGrowthBytes += copyCount * (INLINE_ENTRY_BYTES + (overflow ? OVERFLOW_BYTES + boundBytes : 0));
+            int encodedBytes = RecordCodec.encodeToArray(WriterEntry.class, entry.withRange(KeyRange.ALL)).length;
+            sampleCheckpointBytes += copyCount * (encodedBytes + boundBytes);
         }
-        return (long) (sampleGrowthBytes * WriterTable.END_HASH / sample.endHash());
+        double scale = (double) WriterTable.END_HASH / sample.endHash();
+        return new Growth((long) (sampleGrowthBytes * scale), (long) (sampleCheckpointBytes * scale));
     }
 
     private static boolean hasLongRange(List<Bytes> boundaries) {
