@@ -149,7 +149,7 @@ class ClockFaultTest {
 
     @Test
     void ignoresAMinorityOfFastClocksThatStartsFirst() {
-        var large = new ScriptedCluster(1, 5, StreamConfig.DEFAULT, KEYS);
+        var large = new ScriptedCluster(1, 5, StreamConfig.DEFAULT.withRetention(RETENTION.toMillis(), 0), KEYS);
         List<SimulatedNode> largeNodes = large.cluster.getNodes();
         largeNodes.forEach(node -> node.getProcess().losePower());
         for (SimulatedNode node : largeNodes) {
