@@ -7,6 +7,7 @@
 **Fix.** The group stores and compares the duration, and each member resolves it as before. A later run selects nothing that an earlier one has discarded.
 That is false for a relative `--event-to`, which `read --group` now refuses before it creates the group. Accepting any later lower bound
 would let a mistyped time discard the group's events. Reusing the first run's time would print events older than the duration.
+Resolving it in each member made members skip each other's events, so `relative-event-time-join-skips` reuses that time after all.
 
 **Test.** `EventTimeIT.resumesAGroupWithTheSameRelativeEventTime`.
 

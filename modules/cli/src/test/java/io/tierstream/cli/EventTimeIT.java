@@ -140,7 +140,7 @@ class EventTimeIT {
 
         for (String filter : List.of("", " --event-from 2h", " --event-from 1h --event-to 2200-01-01")) {
             assertThat(commands.runFailingCommand(2, "read recent --group g" + filter))
-                    .contains("with event times from 3600000 ms ago, but this member");
+                    .contains("(a duration of 3600000 ms), but this member");
         }
     }
 

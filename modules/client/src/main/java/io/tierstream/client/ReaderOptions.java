@@ -110,7 +110,7 @@ public record ReaderOptions(
 
     /**
      * Declares that the lower bound of the preceding {@link #withEventTimes} was computed as {@code age} before the present.
-     * A reader group then compares {@code age} between its members, instead of that bound.
+     * In a reader group whose first member declared the same {@code age}, a member then uses that member's bound instead of its own.
      */
     public ReaderOptions withEventFromAge(Duration age) {
         return replaceEventTimes(new EventTimes(eventTimes.from(), eventTimes.to(), age));

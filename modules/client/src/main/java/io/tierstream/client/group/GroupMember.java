@@ -3,11 +3,13 @@ package io.tierstream.client.group;
 import io.tierstream.client.Event;
 import io.tierstream.client.GroupOptions;
 import io.tierstream.client.GroupReader;
+import io.tierstream.client.ReaderOptions;
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.cluster.Failures;
 import io.tierstream.client.cluster.Futures;
 import io.tierstream.client.cluster.StreamStarts;
 import io.tierstream.client.cluster.TimeBounds;
+import io.tierstream.protocol.message.GroupMessage.GroupFilter;
 import io.tierstream.protocol.message.GroupMessage.GroupKey;
 import io.tierstream.protocol.message.GroupMessage.LeaveGroup;
 import io.tierstream.protocol.message.GroupMessage.SkipExpiredSegments;
@@ -17,6 +19,9 @@ import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.Timer;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -85,13 +90,38 @@ public final class GroupMember {
         return new GroupOperations(cluster, workers)
                 .ensureGroup(streamName, groupName, options.start())
                 .thenCompose(stream -> options.follow()
-                        ? new GroupMember(stream, workers, groupName, options, null).start()
+                        ? startMember(stream, workers, groupName, options, null)
                         : stream.resolveTail()
                                 .thenApply(tail -> new GroupEnd(
                                         tail,
                                         TimeBounds.of(null, options.selection().toTime())
                                                 .toMicros()))
-                                .thenCompose(end -> new GroupMember(stream, workers, groupName, options, end).start()));
+                                .thenCompose(end -> startMember(stream, workers, groupName, options, end)));
+    }
+
+    /** The coordinator refuses any other filter than the group's, so a member with a relative bound joins again with the group's. */
+    private static CompletableFuture<GroupMember> startMember(
+            StreamGroups stream, Executor workers, String groupName, GroupOptions options, @Nullable GroupEnd end) {
+        var member = new GroupMember(stream, workers, groupName, options, end);
+        ReaderOptions selection = options.selection();
+        Duration age = selection.eventTimes().fromAge();
+        return member.start().exceptionallyCompose(error -> {
+            if (age == null || Failures.unwrapError(error).getCode() != ErrorCode.INVALID_ARGUMENT) {
+                return CompletableFuture.failedFuture(error);
+            }
+            return stream.fetchSnapshot(groupName).thenCompose(group -> {
+                GroupFilter filter = group.filter();
+                if (filter == null || !filter.differsOnlyInResolvedBound(member.assignment.getFilter())) {
+                    return CompletableFuture.failedFuture(error);
+                }
+                Instant from = Instant.EPOCH.plus(
+                        Objects.requireNonNull(filter.eventTimes()).minMicros(), ChronoUnit.MICROS);
+                ReaderOptions groupSelection = selection
+                        .withEventTimes(from, selection.eventTimes().to())
+                        .withEventFromAge(age);
+                return startMember(stream, workers, groupName, options.withSelection(groupSelection), end);
+            });
+        });
     }
 
     public CompletableFuture<List<Event>> poll(long timeoutNanos) {

@@ -64,10 +64,7 @@ public final class EventFilter {
 
     /** Returns the conditions by which a group member counts an event as processed without delivering it. */
     public GroupFilter createGroupFilter() {
-        EventTimeRanges.Range sharedTimes = eventTimes == null || eventFromAgeMillis == null
-                ? eventTimes
-                : new EventTimeRanges.Range(EventRecord.NO_EVENT_TIME + 1, eventTimes.maxMicros());
-        return new GroupFilter(Bytes.copyOf(keyPrefix, keyPrefix.length), exactKey, sharedTimes, eventFromAgeMillis);
+        return new GroupFilter(Bytes.copyOf(keyPrefix, keyPrefix.length), exactKey, eventTimes, eventFromAgeMillis);
     }
 
     /** Returns a range that holds the routing bytes of every selected key. */

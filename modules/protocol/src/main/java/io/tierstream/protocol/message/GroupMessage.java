@@ -44,8 +44,8 @@ public sealed interface GroupMessage extends Message {
      * The events that a group's members select. The others count as processed, so all members must have the same filter.
      *
      * @param eventTimes null if the members do not select by event time
-     * @param eventFromAgeMillis if not null, each member's lower bound on event time is this long before its start, and
-     *     {@code eventTimes} has no lower bound
+     * @param eventFromAgeMillis if not null, the lower bound of {@code eventTimes} is this long before the start of the group's
+     *     first member. A later member with the same value adopts that bound.
      */
     record GroupFilter(
             Bytes keyPrefix,
@@ -53,6 +53,18 @@ public sealed interface GroupMessage extends Message {
             EventTimeRanges.@Nullable Range eventTimes,
             @Nullable Long eventFromAgeMillis) {
         public static final GroupFilter ALL = new GroupFilter(Bytes.EMPTY, false, null, null);
+
+        /** Returns whether the filters differ only in the lower bound that they have computed from the same age. */
+        public boolean differsOnlyInResolvedBound(GroupFilter other) {
+            return eventFromAgeMillis != null
+                    && eventFromAgeMillis.equals(other.eventFromAgeMillis)
+                    && keyPrefix.equals(other.keyPrefix)
+                    && exactKey == other.exactKey
+                    && eventTimes != null
+                    && other.eventTimes != null
+                    && eventTimes.maxMicros() == other.eventTimes.maxMicros()
+                    && eventTimes.minMicros() != other.eventTimes.minMicros();
+        }
     }
 
     /** Creates a group unless it exists. The result is {@code Success}. */

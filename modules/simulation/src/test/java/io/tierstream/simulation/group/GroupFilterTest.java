@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 class GroupFilterTest extends GroupFixture {
     private static final ReaderOptions PREFIX = ReaderOptions.DEFAULT.withKeyPrefix("a");
     private static final GroupOptions FILTERED = GroupOptions.DEFAULT.withSelection(PREFIX);
+    private static final Duration EVENT_AGE = Duration.ofSeconds(10);
 
     @Test
     void refusesAnotherFilterAlsoAfterAPowerCut() {
@@ -46,6 +47,39 @@ class GroupFilterTest extends GroupFixture {
         awaitResult(groups.resetGroup(STREAM, GROUP, GroupStart.Boundary.START));
 
         assertThat(readToEnd()).containsExactly("a=1", "b=1");
+    }
+
+    @Test
+    void joiningMemberWithTheSameEventAgeSkipsNoBacklog() {
+        createStream(List.of("m"));
+        var first = new Member(createRelativeOptions());
+        appendKeys(List.of("a", "z"), client.getLoop().getWallTimeMicros());
+        world.runFor(EVENT_AGE.multipliedBy(2));
+
+        Member second = new Member(createRelativeOptions()).pollContinuously();
+        world.runFor(Duration.ofSeconds(5));
+        first.pollContinuously();
+
+        assertDeliveredOnceInOrder();
+        assertThat(second.eventCount).isEqualTo(1);
+    }
+
+    @Test
+    void laterRunWithTheSameEventAgeKeepsTheFirstBound() {
+        createStream(List.of());
+        awaitResult(new Member(createRelativeOptions()).member.close());
+        long nowMicros = client.getLoop().getWallTimeMicros();
+        appendKeys(List.of("excluded"), nowMicros - EVENT_AGE.multipliedBy(2).toNanos() / 1000);
+        appendKeys(List.of("selected"), nowMicros);
+        world.runFor(EVENT_AGE.multipliedBy(2));
+
+        ReaderOptions selection = createRelativeOptions().selection();
+        assertRefused(selection.withKeyPrefix("a"), "but this member selects keyPrefix='a'");
+        assertRefused(selection.withEventFromAge(Duration.ofSeconds(1)), "1000 ms");
+        new Member(createRelativeOptions()).pollContinuously();
+        awaitNoLag();
+
+        assertThat(delivered).containsExactly("selected=1");
     }
 
     @Test
@@ -112,6 +146,12 @@ class GroupFilterTest extends GroupFixture {
         world.runFor(Duration.ofSeconds(1));
         awaitResult(admin.truncateStream(STREAM, getTime()));
         world.runFor(Duration.ofSeconds(90));
+    }
+
+    private GroupOptions createRelativeOptions() {
+        return GroupOptions.DEFAULT.withSelection(ReaderOptions.DEFAULT
+                .withEventTimes(getTime().minus(EVENT_AGE), null)
+                .withEventFromAge(EVENT_AGE));
     }
 
     private Instant getTime() {

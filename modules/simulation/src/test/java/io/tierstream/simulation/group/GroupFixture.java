@@ -115,10 +115,14 @@ abstract class GroupFixture {
 
     /** Appends one event to each key, without waiting. */
     void appendKeys(List<String> keys) {
+        appendKeys(keys, EventRecord.NO_EVENT_TIME);
+    }
+
+    void appendKeys(List<String> keys, long eventTimeMicros) {
         for (String key : keys) {
             String text = key + "=" + eventCounts.merge(key, 1, Integer::sum);
             byte[] record = EventRecord.encode(
-                    Bytes.ofUtf8(key).getArray(), Bytes.ofUtf8(text).getArray(), EventRecord.NO_EVENT_TIME, List.of());
+                    Bytes.ofUtf8(key).getArray(), Bytes.ofUtf8(text).getArray(), eventTimeMicros, List.of());
             writer.append(appended.size(), record, (_, _) -> {}, 0);
             appended.add(text);
             appendNanos.put(text, world.getNanos());

@@ -73,7 +73,7 @@ final class GroupValidation {
         boolean hasStart = times.minMicros() > EventRecord.NO_EVENT_TIME + 1;
         Long ageMillis = filter.eventFromAgeMillis();
         return keys + " with event times" + (hasStart ? " from " + convertTime(times.minMicros()) : "")
-                + (ageMillis == null ? "" : " from %d ms ago".formatted(ageMillis))
+                + (ageMillis == null ? "" : " (a duration of %d ms)".formatted(ageMillis))
                 + (times.maxMicros() < Long.MAX_VALUE ? " before " + convertTime(times.maxMicros() + 1) : "");
     }
 
