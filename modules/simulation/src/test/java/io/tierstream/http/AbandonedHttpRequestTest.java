@@ -26,9 +26,11 @@ import io.tierstream.testkit.SimulatedWorld;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -128,6 +130,22 @@ class AbandonedHttpRequestTest {
         world.getNetwork().heal();
 
         assertRefusedAndRepeatable(request);
+    }
+
+    @Test
+    void repeatsNoScaleAfterItsClientHasLeft() {
+        var sent = new AtomicBoolean();
+        world.getNetwork().addObserver((_, _, _, message) -> {
+            if (message.toString().contains("ScaleStream") && !sent.getAndSet(true)) {
+                channel.close();
+            }
+        });
+        channel.writeInbound(
+                Unpooled.copiedBuffer(formatRequest("POST /v1/streams/fleet/scale", "{\"split_at\": [\"m\"]}"), UTF_8));
+        world.runFor(Duration.ofSeconds(10));
+
+        assertThat(sent).as("the first attempt, which only fetches a deadline").isTrue();
+        assertThat(describeState()).isEqualTo(initialState);
     }
 
     private void pauseListener() {

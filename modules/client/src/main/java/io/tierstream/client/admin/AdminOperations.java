@@ -199,7 +199,8 @@ public final class AdminOperations {
                     layout.stream().streamId(),
                     convertKeys(routing, splitKeys),
                     convertKeys(routing, mergeKeys));
-            return cluster.callController(request, Layout.class);
+            // A scale names no version, so a repeat for a caller that has left could undo a later one.
+            return cluster.createCallScope(this::mayCallerHaveLeft).callController(request, Layout.class);
         });
     }
 
@@ -334,6 +335,15 @@ public final class AdminOperations {
     /** Also succeeds for a stream from before the limit on layouts, whose segments exceed a frame. */
     private CompletableFuture<Layout> fetchLayoutWithoutSegments(String name) {
         return cluster.callController(new GetCurrentLayout(name, false, true), Layout.class);
+    }
+
+    private boolean mayCallerHaveLeft() {
+        try {
+            guard.checkCaller();
+            return false;
+        } catch (TierstreamException refusal) {
+            return true;
+        }
     }
 
     private CompletableFuture<Void> sendCommand(Message request) {

@@ -75,7 +75,7 @@ public final class ClusterClient {
 
     /** Returns a client with the connections of this one, which sends and repeats no request once {@code callerLeft} is true. */
     public ClusterClient createCallScope(BooleanSupplier callerLeft) {
-        return new ClusterClient(this, callerLeft);
+        return new ClusterClient(this, () -> this.callerLeft.getAsBoolean() || callerLeft.getAsBoolean());
     }
 
     public EventLoop getLoop() {
