@@ -135,6 +135,20 @@ class ProbationTest {
     }
 
     @Test
+    void slowUploadDoesNotCountIfALaterOneOfTheSameStoreWasFast() {
+        cluster.getLeader().work = createSpeedReport(new Uploads(0, 0, List.of(new Upload(1000, 50, 50_000_000))));
+
+        victim.work = createSpeedReport(new Uploads(12_000, 1_000_000, List.of(new Upload(11_000, 50, 50_000_000))));
+        assertViewIsStable();
+
+        var earlier = new Upload(13_000, 50, 50_000_000);
+        var slow = new Upload(11_000, 3000, 1_000_000);
+        var small = new Upload(5000, 1, 50_000_000);
+        victim.work = createSpeedReport(new Uploads(12_000, 1_000_000, List.of(earlier, slow, small)));
+        assertThat(cluster.runUntil(() -> cluster.countContainers(victim) == 0)).isLessThan(Duration.ofSeconds(2));
+    }
+
+    @Test
     void staleReportDuringTrialStartsNoProbation() {
         TestNode store = cluster.startNode(4);
         cluster.awaitBalancedOwnership();

@@ -44,6 +44,9 @@ final class WorkComparison {
     /** Replaces {@link #SLOW_UPLOAD_MILLIS} once the journal is half full, since all appends are about to be paced. */
     private static final long URGENT_UPLOAD_MILLIS = 2000;
 
+    /** A smaller upload can pass a link that limits the rate, or that drops large packets, at full speed. */
+    private static final long MIN_LINK_SAMPLE_BYTES = 256 << 10;
+
     /** For each node, the number of prompt stores that report its replica as lagging. */
     private final Map<Integer, Integer> lagReportCounts = new HashMap<>();
 
@@ -135,6 +138,12 @@ final class WorkComparison {
         Uploads uploads = report.uploads();
         if (uploads.oldestMillis() < (report.commits().journalHalfFull() ? URGENT_UPLOAD_MILLIS : SLOW_UPLOAD_MILLIS)) {
             return false;
+        }
+        if (uploads.recentSuccesses().stream()
+                .anyMatch(upload -> upload.ageMillis() < uploads.oldestMillis()
+                        && upload.bytesPerSecond() * upload.durationMillis() / 1000 >= MIN_LINK_SAMPLE_BYTES
+                        && upload.bytesPerSecond() > OUTLIER_FACTOR * uploads.oldestBytesPerSecond())) {
+            return false; // A later upload shows that the request is slow, and not the link.
         }
         long maxPromptMillis = uploads.oldestMillis() / OUTLIER_FACTOR;
         int fasterCount = 0;
