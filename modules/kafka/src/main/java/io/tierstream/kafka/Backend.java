@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.Errors;
 
 /** The client state machines of one token on one event loop. The services that they call enforce its rights. */
@@ -40,6 +41,7 @@ final class Backend {
     private final SequenceGaps sequenceGaps;
     private final SearchPositions searchPositions = new SearchPositions();
     private final PeerProbe peerProbe;
+    private final SharedQuery<MetadataResponseData> topicListing = new SharedQuery<>();
     private final Map<PartitionKey, PartitionWriter> partitionWriters = new HashMap<>();
     private final Map<ProducerKey, KeyedProducer> keyedProducers = new LinkedHashMap<>(16, 0.75f, true);
     private Set<Long> recentStreamIds = new HashSet<>();
@@ -99,6 +101,10 @@ final class Backend {
 
     PeerProbe getPeerProbe() {
         return peerProbe;
+    }
+
+    SharedQuery<MetadataResponseData> getTopicListing() {
+        return topicListing;
     }
 
     SequenceGaps getSequenceGaps() {

@@ -8,8 +8,11 @@ import io.tierstream.protocol.model.NodeInfo;
 import io.tierstream.protocol.model.Partitions;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.StreamInfo;
+import java.util.AbstractList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
@@ -32,9 +35,10 @@ record MetadataRequests(Backend backend) {
         }
         boolean allTopics =
                 request.topics() == null || (version == 0 && request.topics().isEmpty());
-        return backend.getPeerProbe()
+        Supplier<CompletableFuture<MetadataResponseData>> query = () -> backend.getPeerProbe()
                 .selectBrokers()
                 .thenCompose(brokers -> describeTopics(request, allTopics, brokers));
+        return allTopics ? backend.getTopicListing().fetchResult(query) : query.get();
     }
 
     private CompletableFuture<MetadataResponseData> describeTopics(
@@ -119,19 +123,27 @@ record MetadataRequests(Backend backend) {
         });
     }
 
+    /** The entries are created while the response is encoded, so that a waiting response holds only the shared layout. */
     private MetadataResponseTopic describePartitions(StreamInfo stream, List<SegmentInfo> segments, Brokers brokers) {
-        var topic = new MetadataResponseTopic().setName(stream.name());
-        for (int partition = 0; partition < backend.getConfig().countPartitions(stream); partition++) {
-            int leaderId = stream.config().isPartitioned()
-                    ? brokers.chooseLeader(segments.get(partition))
-                    : brokers.chooseBroker(stream.streamId() * Partitions.MAX_COUNT + partition);
-            topic.partitions()
-                    .add(new MetadataResponsePartition()
-                            .setPartitionIndex(partition)
-                            .setLeaderId(leaderId)
-                            .setReplicaNodes(List.of(leaderId))
-                            .setIsrNodes(List.of(leaderId)));
-        }
-        return topic;
+        int partitionCount = backend.getConfig().countPartitions(stream);
+        return new MetadataResponseTopic().setName(stream.name()).setPartitions(new AbstractList<>() {
+            @Override
+            public int size() {
+                return partitionCount;
+            }
+
+            @Override
+            public MetadataResponsePartition get(int partition) {
+                Objects.checkIndex(partition, partitionCount);
+                int leaderId = stream.config().isPartitioned()
+                        ? brokers.chooseLeader(segments.get(partition))
+                        : brokers.chooseBroker(stream.streamId() * Partitions.MAX_COUNT + partition);
+                return new MetadataResponsePartition()
+                        .setPartitionIndex(partition)
+                        .setLeaderId(leaderId)
+                        .setReplicaNodes(List.of(leaderId))
+                        .setIsrNodes(List.of(leaderId));
+            }
+        });
     }
 }

@@ -3,13 +3,17 @@ package io.tierstream.kafka;
 import static io.tierstream.kafka.SimulatedListeners.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierstream.client.cluster.Futures;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ClusterView.Member;
 import io.tierstream.protocol.model.NodeInfo;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
+import org.apache.kafka.common.message.MetadataResponseData;
 import org.junit.jupiter.api.Test;
 
 class MetadataRequestsTest {
@@ -35,6 +39,49 @@ class MetadataRequestsTest {
         assertThat(fetchLeaderId(listenerIndex)).isEqualTo(ownerId);
     }
 
+    @Test
+    void responseHoldsNoObjectForAPartition() {
+        var request = new MetadataRequestData().setTopics(List.of(new MetadataRequestTopic().setName(TOPIC)));
+        var partitions = listeners.awaitResult(sendRequest(0, request)).topics().find(TOPIC).partitions();
+
+        assertThat(partitions.getFirst()).isEqualTo(partitions.getFirst()).isNotSameAs(partitions.getFirst());
+    }
+
+    @Test
+    void requestsForAllTopicsShareAListingThatStartsAfterThem() {
+        List<CompletableFuture<MetadataResponseData>> requests = Stream.generate(
+                        () -> sendRequest(0, new MetadataRequestData().setTopics(null)))
+                .limit(10)
+                .toList();
+
+        List<MetadataResponseData> responses = listeners.awaitResult(Futures.collectResults(requests));
+
+        assertThat(responses).allMatch(response -> response.topics().find(TOPIC) != null);
+        assertThat(responses.subList(1, 10))
+                .allSatisfy(response ->
+                        assertThat(response).isSameAs(responses.getLast()).isNotSameAs(responses.getFirst()));
+    }
+
+    @Test
+    void listsAllTopicsAgainAfterASharedFailure() {
+        var request = new MetadataRequestData().setTopics(null);
+        listeners
+                .world
+                .getNetwork()
+                .partition(List.of(listeners.processes.getFirst().getAddress()), listeners.cluster.getAddresses());
+        var requests = List.of(sendRequest(0, request), sendRequest(0, request));
+        listeners.world.runFor(Backend.REQUEST_TIMEOUT.plusSeconds(5));
+        assertThat(requests).allMatch(CompletableFuture::isCompletedExceptionally);
+
+        listeners.world.getNetwork().heal();
+        assertThat(listeners.awaitResult(sendRequest(0, request)).topics()).hasSize(1);
+    }
+
+    private CompletableFuture<MetadataResponseData> sendRequest(int listenerIndex, MetadataRequestData request) {
+        return listeners.callListener(
+                listenerIndex, backend -> new MetadataRequests(backend).describeCluster(request, (short) 8));
+    }
+
     private static void addAllBrokers(KafkaLoop loop) {
         ClusterView view = loop.getBrokers().view();
         List<Member> members = view.members().stream()
@@ -48,8 +95,7 @@ class MetadataRequestsTest {
     private int fetchLeaderId(int listenerIndex) {
         var request = new MetadataRequestData().setTopics(List.of(new MetadataRequestTopic().setName(TOPIC)));
         return listeners
-                .awaitResult(listeners.callListener(
-                        listenerIndex, backend -> new MetadataRequests(backend).describeCluster(request, (short) 8)))
+                .awaitResult(sendRequest(listenerIndex, request))
                 .topics()
                 .find(TOPIC)
                 .partitions()
