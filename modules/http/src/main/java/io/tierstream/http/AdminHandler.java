@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Serves the routes whose request and response are one JSON object each. */
@@ -60,9 +61,18 @@ final class AdminHandler implements RequestHandler {
     @Override
     public void onContent(ByteBuf content, boolean last) {
         if (body.addContent(content, last)) {
-            HttpResponseStatus status =
-                    route == Route.CREATE_STREAM ? HttpResponseStatus.CREATED : HttpResponseStatus.OK;
-            exchange.awaitResult(executeRequest(), fields -> exchange.sendJson(status, fields));
+            switch (route) {
+                case DESCRIBE_STREAM, LIST_FILES, LIST_SEGMENTS, LIST_GROUPS, DESCRIBE_GROUP -> {
+                    String name = parameters.getStreamName();
+                    boolean followsLineage = route != Route.DESCRIBE_STREAM && route != Route.LIST_FILES;
+                    StreamReports.sendReport(exchange, name, followsLineage, prepareReport(name));
+                }
+                default -> {
+                    HttpResponseStatus status =
+                            route == Route.CREATE_STREAM ? HttpResponseStatus.CREATED : HttpResponseStatus.OK;
+                    exchange.awaitResult(executeRequest(), fields -> exchange.sendJson(status, fields));
+                }
+            }
         }
     }
 
@@ -98,12 +108,6 @@ final class AdminHandler implements RequestHandler {
                 JsonBody json = parseBody(CREATE_FIELDS);
                 yield describeLayout(admin.createStream(name, parseConfig(json), json.getKeys("split_at")));
             }
-            case DESCRIBE_STREAM ->
-                admin.describeStream(name).thenApply(description -> {
-                    Map<String, Object> fields = JsonReports.describeStream(description);
-                    fields.put("id", Long.toString(description.stream().streamId()));
-                    return fields;
-                });
             case UPDATE_STREAM -> describeLayout(admin.updateStream(name, parseUpdate(parseBody(UPDATE_FIELDS))));
             case DELETE_STREAM -> describeSuccess(admin.deleteStream(name));
             case SCALE_STREAM -> {
@@ -116,19 +120,6 @@ final class AdminHandler implements RequestHandler {
                     case TimeArgument.Absolute(Instant time) -> describeSuccess(admin.truncateStream(name, time));
                     case TimeArgument.Relative(Duration age) -> describeSuccess(admin.truncateStream(name, age));
                 };
-            case LIST_FILES -> {
-                Bytes keyPrefix = requireNonNullElse(parameters.findKey("key_prefix"), Bytes.EMPTY);
-                TimeBounds times = TimeBounds.of(parameters.findTime("from"), parameters.findTime("to"));
-                yield admin.getLayout(name)
-                        .thenCompose(layout -> admin.listChunkUrls(layout, keyPrefix, times, fileListMeter::chargeUrls))
-                        .thenApply(urls -> Map.of("files", urls));
-            }
-            case LIST_SEGMENTS ->
-                LineageReport.fetchLineage(cluster, name, parameters.findTime("from"), parameters::getClusterTime);
-            case LIST_GROUPS ->
-                GroupListing.fetchGroups(cluster, exchange.getLoop().getWorkers(), name, parameters.getFlag("lag"));
-            case DESCRIBE_GROUP ->
-                groups.describeGroup(name, parameters.getPathVariable("group")).thenApply(JsonReports::describeGroup);
             case RESET_GROUP ->
                 describeSuccess(groups.resetGroup(
                         name,
@@ -136,6 +127,44 @@ final class AdminHandler implements RequestHandler {
                         parseBody(List.of("from")).getValue("from", parameters::parseStart)));
             case DELETE_GROUP -> describeSuccess(groups.deleteGroup(name, parameters.getPathVariable("group")));
             default -> throw new IllegalStateException("route=%s has no handler".formatted(route));
+        };
+    }
+
+    /** Validates the parameters, and returns the operation without starting it. */
+    private Supplier<CompletableFuture<Map<String, Object>>> prepareReport(String name) {
+        var admin = new AdminOperations(cluster);
+        HttpLoop loop = exchange.getLoop();
+        return switch (route) {
+            case DESCRIBE_STREAM ->
+                () -> admin.describeStream(name).thenApply(description -> {
+                    Map<String, Object> fields = JsonReports.describeStream(description);
+                    fields.put("id", Long.toString(description.stream().streamId()));
+                    return fields;
+                });
+            case LIST_FILES -> {
+                Bytes keyPrefix = requireNonNullElse(parameters.findKey("key_prefix"), Bytes.EMPTY);
+                TimeBounds times = TimeBounds.of(parameters.findTime("from"), parameters.findTime("to"));
+                yield () -> admin.getLayout(name)
+                        .thenCompose(layout -> admin.listChunkUrls(layout, keyPrefix, times, fileListMeter::chargeUrls))
+                        .thenApply(urls -> Map.of("files", urls));
+            }
+            case LIST_SEGMENTS -> {
+                Instant fromTime = parameters.findTime("from");
+                yield () -> LineageReport.fetchLineage(cluster, name, fromTime, parameters::getClusterTime);
+            }
+            case LIST_GROUPS -> {
+                boolean includesLags = parameters.getFlag("lag");
+                yield () -> {
+                    ResponseMemory.Share memory = loop.getResponseMemory().openShare();
+                    return GroupListing.fetchGroups(cluster, loop.getWorkers(), name, includesLags, memory::addBytes)
+                            .whenComplete((_, _) -> loop.getEventLoop().execute(memory::close));
+                };
+            }
+            case DESCRIBE_GROUP ->
+                () -> new GroupOperations(cluster, loop.getWorkers())
+                        .describeGroup(name, parameters.getPathVariable("group"))
+                        .thenApply(JsonReports::describeGroup);
+            default -> throw new IllegalStateException("route=%s has no report".formatted(route));
         };
     }
 

@@ -209,11 +209,16 @@ final class Exchange {
         sendBytes(status, "application/json", encodeLine(fields));
     }
 
+    /** Throws {@code THROTTLED} for a large successful response while the node's {@link ResponseMemory} is full. */
     void sendBytes(HttpResponseStatus status, String contentType, byte[] body) {
         if (!finished) {
+            ResponseMemory.Share memory = loop.getResponseMemory().openShare();
+            if (status.equals(HttpResponseStatus.OK)) {
+                memory.addBytes(body.length);
+            }
             HttpUtil.setContentLength(response, body.length);
             writeHead(status, contentType);
-            channel.write(new DefaultHttpContent(Unpooled.wrappedBuffer(body)));
+            channel.write(new DefaultHttpContent(Unpooled.wrappedBuffer(body))).addListener(_ -> memory.close());
             endResponse();
         }
     }

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
 /** The reader groups and Kafka groups of a stream, and their lags. Confined to its cluster client's loop. */
@@ -41,14 +42,22 @@ final class GroupListing {
     }
 
     static CompletableFuture<Map<String, Object>> fetchGroups(
-            ClusterClient cluster, Executor workers, String streamName, boolean includesLags) {
+            ClusterClient cluster,
+            Executor workers,
+            String streamName,
+            boolean includesLags,
+            LongConsumer memoryMeter) {
         var operations = new GroupOperations(cluster, workers);
         var kafkaGroups =
-                new KafkaGroupQuery(cluster, workers, SEARCH_TIMEOUT_NANOS, _ -> {}).describeGroups(streamName);
+                new KafkaGroupQuery(cluster, workers, SEARCH_TIMEOUT_NANOS, memoryMeter).describeGroups(streamName);
         return operations.listGroups(streamName).thenCompose(groups -> {
             CompletableFuture<Map<String, Long>> lags = includesLags
-                    ? cluster.fetchCurrentLayout(streamName, true)
-                            .thenCompose(layout -> new GroupListing(operations, layout, groups).fetchLags(cluster))
+                    ? cluster.fetchCurrentLayout(streamName, true).thenCompose(layout -> {
+                        memoryMeter.accept(StreamReports.HEAP_BYTES_PER_TAIL
+                                * layout.segments().size()
+                                * Math.min(groups.size(), MAX_PARALLEL_GROUP_COUNT));
+                        return new GroupListing(operations, layout, groups).fetchLags(cluster);
+                    })
                     : CompletableFuture.completedFuture(Map.of());
             return lags.thenCombine(
                     kafkaGroups, (lagsByName, described) -> JsonReports.describeGroups(groups, lagsByName, described));

@@ -33,8 +33,9 @@ public final class HttpListener {
             Executor workers,
             ReadMemory readMemory)
             throws IOException {
+        var responseMemory = new ResponseMemory(Runtime.getRuntime().maxMemory() / 8);
         for (int index = 0; index < config.loopCount(); index++) {
-            loops.add(new HttpLoop(config, loopFactory.apply("http-" + index), workers, readMemory));
+            loops.add(new HttpLoop(config, loopFactory.apply("http-" + index), workers, readMemory, responseMemory));
         }
         monitor = new NodeMonitor(config.self(), loops.getFirst().getEventLoop(), workers);
         router = new Router(config, security, monitor);

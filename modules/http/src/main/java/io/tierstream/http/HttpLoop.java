@@ -23,12 +23,19 @@ final class HttpLoop {
     private final MemoryBudget headBudget;
     private final MemoryBudget fileListBudget;
     private final ReadAdmission readAdmission;
+    private final ResponseMemory responseMemory;
+
+    /** Separate queues, so that the reports of a wide stream do not delay those of the others. */
+    private final ReportQueue smallReports;
+
+    private final ReportQueue largeReports;
     private final PauseDetector pauses;
     private final IdleConnectionLimiter idleConnections;
     private final Map<Long, TokenClients> clientsByToken = new HashMap<>();
     private @Nullable ClusterView view;
 
-    HttpLoop(HttpConfig config, EventLoop loop, Executor workers, ReadMemory readMemory) {
+    HttpLoop(
+            HttpConfig config, EventLoop loop, Executor workers, ReadMemory readMemory, ResponseMemory responseMemory) {
         this.config = config;
         this.loop = loop;
         this.workers = workers;
@@ -37,6 +44,9 @@ final class HttpLoop {
         this.headBudget = new MemoryBudget("request lines and headers", 0);
         this.fileListBudget = new MemoryBudget("file lists", budgetBytes);
         this.readAdmission = new ReadAdmission(loop, workers, readMemory, budgetBytes);
+        this.responseMemory = responseMemory;
+        this.smallReports = new ReportQueue(loop, budgetBytes);
+        this.largeReports = new ReportQueue(loop, budgetBytes);
         this.pauses = new PauseDetector(loop);
         this.idleConnections = IdleConnectionLimiter.createForListener(loop, config.loopCount());
         loop.execute(this::sweepClients);
@@ -68,6 +78,18 @@ final class HttpLoop {
 
     ReadAdmission getReadAdmission() {
         return readAdmission;
+    }
+
+    ResponseMemory getResponseMemory() {
+        return responseMemory;
+    }
+
+    ReportQueue getSmallReports() {
+        return smallReports;
+    }
+
+    ReportQueue getLargeReports() {
+        return largeReports;
     }
 
     void setView(ClusterView newView) {

@@ -17,6 +17,10 @@ final class IcebergCatalog {
 
     private static final String NAMESPACE = "streams";
     private static final String NO_SUCH_TABLE = "NoSuchTableException";
+
+    /** An estimate for the settings of 10,000 streams. */
+    private static final long TABLE_LIST_BYTES = 4 << 20;
+
     private static final List<String> ENDPOINTS = List.of(
             "GET /v1/{prefix}/namespaces",
             "GET /v1/{prefix}/namespaces/{namespace}",
@@ -61,13 +65,18 @@ final class IcebergCatalog {
             case GET_ICEBERG_NAMESPACE -> sendFields(Map.of("namespace", List.of(NAMESPACE), "properties", Map.of()));
             case CHECK_ICEBERG_NAMESPACE -> sendNoContent();
             case LIST_ICEBERG_TABLES ->
-                exchange.awaitResult(
-                        admin.listStreams(),
-                        streams -> sendFields(Map.of(
-                                "identifiers",
-                                streams.stream()
-                                        .map(stream -> Map.of("namespace", List.of(NAMESPACE), "name", stream.name()))
-                                        .toList())));
+                exchange.getLoop()
+                        .getLargeReports()
+                        .submitReport(
+                                exchange,
+                                TABLE_LIST_BYTES,
+                                admin::listStreams,
+                                streams -> sendFields(Map.of(
+                                        "identifiers",
+                                        streams.stream()
+                                                .map(stream ->
+                                                        Map.of("namespace", List.of(NAMESPACE), "name", stream.name()))
+                                                .toList())));
             case GET_ICEBERG_TABLE ->
                 exchange.awaitResult(admin.getTableVersion(parameters.getStreamName()), this::sendTable);
             case CHECK_ICEBERG_TABLE ->

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The segments of a stream from a time to its tail, with their successors, load and tier. */
 final class LineageReport {
-    private static final int MAX_SEGMENT_COUNT = 5000;
+    static final int MAX_SEGMENT_COUNT = 5000;
 
     private LineageReport() {}
 

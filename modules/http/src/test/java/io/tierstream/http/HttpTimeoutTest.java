@@ -34,7 +34,7 @@ class HttpTimeoutTest {
         var self = new NodeInfo(1, 1, process.getAddress(), "zone", List.of(NodeInfo.Role.STORE), 1);
         var config = new HttpConfig(self, "127.0.0.1", 1, 1);
         router = new Router(config, EdgeSecurity.DISABLED, new NodeMonitor(self, loop, loop));
-        httpLoop = new HttpLoop(config, loop, loop, new ReadMemory(1 << 20));
+        httpLoop = new HttpLoop(config, loop, loop, new ReadMemory(1 << 20), new ResponseMemory(1 << 20));
         new HttpConnection(httpLoop, channel, router).install(null);
     }
 

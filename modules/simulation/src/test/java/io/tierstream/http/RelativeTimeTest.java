@@ -46,7 +46,7 @@ class RelativeTimeTest {
         var self = new NodeInfo(1, 1, cluster.getAddresses().getFirst(), "zone", List.of(NodeInfo.Role.STORE), 1);
         var config = new HttpConfig(self, "127.0.0.1", 1, 1);
         router = new Router(config, EdgeSecurity.DISABLED, new NodeMonitor(self, loop, loop));
-        httpLoop = new HttpLoop(config, loop, loop, new ReadMemory(1 << 30));
+        httpLoop = new HttpLoop(config, loop, loop, new ReadMemory(1 << 30), new ResponseMemory(1 << 20));
         Duration timeout = Duration.ofMinutes(1);
         CompletableFuture<ClusterView> view =
                 new ClusterClient(loop, cluster.getAddresses(), timeout).fetchView(timeout);

@@ -42,7 +42,11 @@ class MetadataRequestsTest {
     @Test
     void responseHoldsNoObjectForAPartition() {
         var request = new MetadataRequestData().setTopics(List.of(new MetadataRequestTopic().setName(TOPIC)));
-        var partitions = listeners.awaitResult(sendRequest(0, request)).topics().find(TOPIC).partitions();
+        var partitions = listeners
+                .awaitResult(sendRequest(0, request))
+                .topics()
+                .find(TOPIC)
+                .partitions();
 
         assertThat(partitions.getFirst()).isEqualTo(partitions.getFirst()).isNotSameAs(partitions.getFirst());
     }
