@@ -3,7 +3,7 @@
 **Found by** a model tester of the operator's tools.
 
 **Symptom.** After the bucket was lost for good, the manual had the operator write `owner/0` into an empty one. With an index root in its log, a container then never wrote a manifest
-again, but still moved events from the journal into chunks that no restore could find.
+again, but still moved events from the journal into chunks that no restore could find. A cluster that had once been restored did write manifests, but a restore refused them for the missing `owner/1` (`lost-bucket-after-restore-not-restorable`).
 
 **Cause.** The procedure was wrong: a log refers to its index, and cannot continue without it. No release could.
 

@@ -147,6 +147,21 @@ class ClockFaultTest {
         assertThat(listProblemCodes()).doesNotContain(CLUSTER_TIME_SUSPECT);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {31, 400})
+    void continuesFromAgreeingClocksAfterALongDowntime(int dayCount) {
+        appendForSeconds(2);
+        Duration downtime = Duration.ofDays(dayCount);
+        restartNodes(nodes, downtime);
+        appendForSeconds(2);
+
+        long restartMicros = sendTimesMicros.get(2) + downtime.toNanos() / 1000 - TOLERANCE_MICROS;
+        assertThat(script.readEvents())
+                .hasSize(4 * KEYS.size())
+                .filteredOn(event -> event.appendTimeMicros() >= restartMicros)
+                .hasSize(2 * KEYS.size());
+    }
+
     @Test
     void ignoresAMinorityOfFastClocksThatStartsFirst() {
         var large = new ScriptedCluster(1, 5, StreamConfig.DEFAULT.withRetention(RETENTION.toMillis(), 0), KEYS);

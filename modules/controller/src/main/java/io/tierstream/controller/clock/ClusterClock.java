@@ -26,7 +26,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,7 +43,10 @@ public final class ClusterClock {
     private static final long LOG_INTERVAL_MICROS = TimeUnit.SECONDS.toMicros(30);
     private static final long MAX_IGNORED_OFFSET_MICROS = TimeUnit.MILLISECONDS.toMicros(250);
     private static final long MAX_PLAUSIBLE_OFFSET_MICROS = TimeUnit.MINUTES.toMicros(5);
+
+    /** A longer downtime needs the clocks of a majority that agree. */
     private static final long MAX_PLAUSIBLE_DOWNTIME_MICROS = TimeUnit.DAYS.toMicros(30);
+
     private static final long MAX_AGE_MICROS = Long.MAX_VALUE / 2;
 
     /** While it is ahead, the cluster time loses this much in each tick. */
@@ -167,10 +169,12 @@ public final class ClusterClock {
         if (median != null && isPlausible(median, loggedMicros)) {
             commitStep(loggedMicros, Math.max(loggedMicros, median.lowMicros()), false, _ -> {});
         } else if (complete) {
-            long startMicros = Stream.concat(Stream.ofNullable(agreedMicros), clocks.stream())
-                    .filter(clockMicros -> isPlausibleDowntime(clockMicros - loggedMicros))
-                    .findFirst()
-                    .orElse(loggedMicros);
+            long startMicros = agreedMicros != null && agreedMicros > loggedMicros
+                    ? agreedMicros
+                    : clocks.stream()
+                            .filter(clockMicros -> isPlausibleDowntime(clockMicros - loggedMicros))
+                            .findFirst()
+                            .orElse(loggedMicros);
             if (median == null && startMicros - loggedMicros > MAX_PLAUSIBLE_OFFSET_MICROS) {
                 problem.raiseProblem(
                         "after a stop of all nodes, only %d have reported their clocks, and appends wait for those of a majority; start the other nodes, or declare them lost"
@@ -207,7 +211,7 @@ public final class ClusterClock {
         Long agreedMicros = logged.provisional() ? reports.findAgreedTime(MAX_PLAUSIBLE_OFFSET_MICROS) : null;
         if (agreedMicros != null) {
             long gapMicros = agreedMicros - nowMicros;
-            if (gapMicros > MAX_PLAUSIBLE_OFFSET_MICROS && isPlausibleDowntime(gapMicros)) {
+            if (gapMicros > MAX_PLAUSIBLE_OFFSET_MICROS) {
                 assumeDowntime(nowMicros, agreedMicros, false);
             } else {
                 commitTime(logged.withTime(nowMicros).withProvisional(false), _ -> {});
