@@ -114,7 +114,8 @@ would waste most of the space in a cluster with one principal. With security, a 
 After a restore, a running consumer's position can be beyond the restored end. Kafka's remedy is the leader epoch, and the cluster's
 generation looked like one. It was not built: librdkafka 2.6.1 ignores a new leader unless the epoch has grown, and the nodes here choose
 leaders without agreeing. A jump in the offsets would show as a huge lag. Instead a member id ends with the cluster's id, and a restored
-cluster removes other members, which then fetch the corrected offset.
+cluster removes other members, which then fetch the corrected offset. Java clients later got an epoch for another purpose: see
+[kafka-consumer-skips-recreated-topic](bugs/kafka-consumer-skips-recreated-topic.md).
 
 ## Memory
 

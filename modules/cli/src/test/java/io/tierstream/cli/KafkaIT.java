@@ -4,6 +4,7 @@ import static io.tierstream.cli.KafkaClients.pollRecords;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.tierstream.client.EventWriter;
@@ -21,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.GroupListing;
@@ -345,6 +347,57 @@ class KafkaIT {
             assertThat(kafka.readTopic("expiring", 1))
                     .extracting(ConsumerRecord::value)
                     .containsExactly("new");
+        }
+    }
+
+    /** The position comes from a record, or from the group's offset. The reset policy is the default, {@code latest}. */
+    @ParameterizedTest
+    @CsvSource({"0", "2"})
+    void readsARecreatedTopicFromItsStart(long startOffset) throws Exception {
+        String topic = "recreated-" + startOffset;
+        var partition = new TopicPartition(topic, 0);
+        createTopic(topic, 1);
+        produceValues(topic, List.of("old-0", "old-1"));
+        try (var consumer = kafka.createConsumer(Map.of("group.id", topic, "enable.auto.commit", false))) {
+            consumer.assign(List.of(partition));
+            consumer.commitSync(Map.of(partition, new OffsetAndMetadata(startOffset)));
+            pollRecords(consumer, 2 - startOffset);
+            assertThat(consumer.position(partition)).isEqualTo(2);
+
+            CLUSTER.getClient().getAdmin().deleteStream(topic);
+            createTopic(topic, 1);
+            produceValues(topic, List.of("new-0", "new-1", "new-2"));
+
+            // A node whose controller is slow stores the commit for the deleted topic.
+            KafkaClients.waitUntil(
+                    "the refusal of the old position",
+                    () -> String.valueOf(catchThrowable(consumer::commitSync))
+                            .contains(Errors.FENCED_LEADER_EPOCH.message()));
+            assertThat(pollRecords(consumer, 1).getFirst().value()).isEqualTo("new-0");
+            consumer.commitSync();
+        }
+    }
+
+    @Test
+    void acceptsAnOffsetWithTheLeaderEpochOfAnotherBroker() throws Exception {
+        var partition = new TopicPartition("migrated", 0);
+        createTopic("migrated", 1);
+        produceValues("migrated", List.of("first", "second"));
+        try (var consumer = kafka.createConsumer(Map.of("group.id", "migrated", "auto.offset.reset", "none"))) {
+            var offset = new OffsetAndMetadata(1, Optional.of(7), "");
+            consumer.assign(List.of(partition));
+            consumer.commitSync(Map.of(partition, offset));
+            consumer.seek(partition, offset);
+
+            assertThat(pollRecords(consumer, 1).getFirst().value()).isEqualTo("second");
+        }
+    }
+
+    private void produceValues(String topic, List<String> values) throws Exception {
+        try (var producer = kafka.createProducer(Map.of())) {
+            for (String value : values) {
+                producer.send(new ProducerRecord<>(topic, value)).get();
+            }
         }
     }
 

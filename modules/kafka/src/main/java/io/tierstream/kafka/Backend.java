@@ -42,6 +42,7 @@ final class Backend {
     private final SearchPositions searchPositions = new SearchPositions();
     private final PeerProbe peerProbe;
     private final SharedQuery<MetadataResponseData> topicListing = new SharedQuery<>();
+    private final SharedQuery<MetadataResponseData> topicListingWithEpochs = new SharedQuery<>();
     private final Map<PartitionKey, PartitionWriter> partitionWriters = new HashMap<>();
     private final Map<ProducerKey, KeyedProducer> keyedProducers = new LinkedHashMap<>(16, 0.75f, true);
     private Set<Long> recentStreamIds = new HashSet<>();
@@ -103,8 +104,8 @@ final class Backend {
         return peerProbe;
     }
 
-    SharedQuery<MetadataResponseData> getTopicListing() {
-        return topicListing;
+    SharedQuery<MetadataResponseData> getTopicListing(boolean withEpochs) {
+        return withEpochs ? topicListingWithEpochs : topicListing;
     }
 
     SequenceGaps getSequenceGaps() {

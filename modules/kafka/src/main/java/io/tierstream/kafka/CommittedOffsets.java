@@ -78,8 +78,11 @@ record CommittedOffsets(Backend backend, GroupCoordinator coordinator) {
                 }));
     }
 
-    /** Any failure is that of the whole request, since "no offset" would reset the consumer's position. */
-    CompletableFuture<OffsetFetchResponseData> fetchOffsets(OffsetFetchRequestData request) {
+    /**
+     * Any failure is that of the whole request, since "no offset" would reset the consumer's position. A consumer names its
+     * partitions. A list of all offsets is for a tool, which may copy them to another topic, so it has no {@link LeaderEpochs}.
+     */
+    CompletableFuture<OffsetFetchResponseData> fetchOffsets(OffsetFetchRequestData request, ClientKind clientKind) {
         return coordinator.fetchTable(request.groupId()).thenCompose(table -> {
             List<CommittedOffset> offsets = GroupTables.decodeOffsets(table.entries());
             Map<String, CompletableFuture<Layout>> layouts =
@@ -97,14 +100,15 @@ record CommittedOffsets(Backend backend, GroupCoordinator coordinator) {
                         var response = new OffsetFetchResponseData();
                         if (request.topics() == null) {
                             offsetsByTopic.forEach((topic, committed) ->
-                                    response.topics().add(describeTopic(topic, committed.keySet(), committed)));
+                                    response.topics().add(describeTopic(topic, committed.keySet(), committed, false)));
                         } else {
                             request.topics()
                                     .forEach(topic -> response.topics()
                                             .add(describeTopic(
                                                     topic.name(),
                                                     topic.partitionIndexes(),
-                                                    offsetsByTopic.getOrDefault(topic.name(), Map.of()))));
+                                                    offsetsByTopic.getOrDefault(topic.name(), Map.of()),
+                                                    clientKind == ClientKind.JAVA)));
                         }
                         return response;
                     });
@@ -161,7 +165,7 @@ record CommittedOffsets(Backend backend, GroupCoordinator coordinator) {
     }
 
     private OffsetFetchResponseTopic describeTopic(
-            String name, Collection<Integer> partitions, Map<Integer, CommittedOffset> committed) {
+            String name, Collection<Integer> partitions, Map<Integer, CommittedOffset> committed, boolean withEpochs) {
         var topic = new OffsetFetchResponseTopic().setName(name);
         for (int partition : partitions) {
             CommittedOffset offset = committed.get(partition);
@@ -171,6 +175,10 @@ record CommittedOffsets(Backend backend, GroupCoordinator coordinator) {
                             .setErrorCode(
                                     (backend.mayRead(name) ? Errors.NONE : Errors.TOPIC_AUTHORIZATION_FAILED).code())
                             .setCommittedOffset(offset == null ? OffsetFetchResponse.INVALID_OFFSET : offset.offset())
+                            .setCommittedLeaderEpoch(
+                                    offset == null || !withEpochs
+                                            ? LeaderEpochs.NONE
+                                            : LeaderEpochs.computeEpoch(offset.streamId()))
                             .setMetadata(offset == null ? "" : offset.metadata()));
         }
         return topic;
@@ -182,6 +190,10 @@ record CommittedOffsets(Backend backend, GroupCoordinator coordinator) {
             throw Errors.TOPIC_AUTHORIZATION_FAILED.exception();
         }
         backend.getConfig().checkPartition(stream, partition.partitionIndex());
+        if (partition.committedOffset()
+                != 0) { // A consumer that has returned to 0 keeps the old epoch until its next record.
+            LeaderEpochs.checkEpoch(partition.committedLeaderEpoch(), stream);
+        }
         String metadata = Objects.requireNonNullElse(partition.committedMetadata(), "");
         if (metadata.length() > MAX_METADATA_LENGTH) {
             throw Errors.OFFSET_METADATA_TOO_LARGE.exception();

@@ -78,8 +78,11 @@ final class FetchSession {
                     .formatted(newCursorCount, loop.getHeap().cursors().describeUsage()));
         }
         List<Item> items = new ArrayList<>();
-        partitions.forEach((key, partition) ->
-                items.add(new Item(key, partition, reader.getCursor(key, partition.fetchOffset()))));
+        partitions.forEach((key, partition) -> items.add(new Item(
+                key,
+                partition,
+                reader.getCursor(
+                        key, partition.fetchOffset(), LeaderEpochs.normalizeEpoch(partition.currentLeaderEpoch())))));
         if (isReady(request, items)) {
             return completedFuture(createResponse(request, items));
         }

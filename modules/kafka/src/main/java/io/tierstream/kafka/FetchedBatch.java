@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class FetchedBatch implements BaseRecords {
     private final long baseOffset;
     private final long baseTimestamp;
+    private final int leaderEpoch;
     private final List<Event> events;
     private final int byteCount;
 
@@ -43,7 +44,8 @@ final class FetchedBatch implements BaseRecords {
     }
 
     /** {@code events} are not empty, and have consecutive offsets from {@code baseOffset}. */
-    FetchedBatch(long baseOffset, List<Event> events) {
+    FetchedBatch(long baseOffset, int leaderEpoch, List<Event> events) {
+        this.leaderEpoch = leaderEpoch;
         this.baseOffset = baseOffset;
         this.baseTimestamp = Math.max(getTimestamp(events.getFirst()), 0);
         this.events = events;
@@ -99,7 +101,7 @@ final class FetchedBatch implements BaseRecords {
                 false,
                 false,
                 false,
-                RecordBatch.NO_PARTITION_LEADER_EPOCH,
+                leaderEpoch,
                 events.size());
     }
 

@@ -113,7 +113,8 @@ final class GroupRequests {
                         data.groupId(),
                         group -> completedFuture(leaveGroup(group.membership, data, header.apiVersion())));
             case OffsetCommitRequestData data -> new CommittedOffsets(backend, coordinator).commitOffsets(data, guard);
-            case OffsetFetchRequestData data -> new CommittedOffsets(backend, coordinator).fetchOffsets(data);
+            case OffsetFetchRequestData data ->
+                new CommittedOffsets(backend, coordinator).fetchOffsets(data, clientKind);
             case ListGroupsRequestData data ->
                 coordinator
                         .listGroups()

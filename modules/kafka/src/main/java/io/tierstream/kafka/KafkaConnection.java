@@ -39,6 +39,7 @@ import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.message.SaslHandshakeRequestData;
@@ -281,7 +282,7 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
             response = dispatchRequest(header, request, frame);
         } else if (header.apiKey() == ApiKeys.API_VERSIONS) {
             header = new RequestHeader(ApiKeys.API_VERSIONS, (short) 0, header.clientId(), header.correlationId());
-            response = completedFuture(SupportedApis.listVersions(Errors.UNSUPPORTED_VERSION));
+            response = completedFuture(SupportedApis.listVersions(Errors.UNSUPPORTED_VERSION, clientKind));
         } else {
             throw Errors.UNSUPPORTED_VERSION.exception(
                     "api=%s, version=%d is not supported".formatted(header.apiKey(), header.apiVersion()));
@@ -296,13 +297,14 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
         return switch (request.data()) {
             case ApiVersionsRequestData data -> {
                 clientKind = ClientKind.of(data);
-                yield completedFuture(SupportedApis.listVersions(Errors.NONE));
+                yield completedFuture(SupportedApis.listVersions(Errors.NONE, clientKind));
             }
             case SaslHandshakeRequestData data -> completedFuture(sasl.selectMechanism(data, header.apiVersion()));
             case SaslAuthenticateRequestData data -> completedFuture(sasl.authenticate(data));
             case ProduceRequestData data -> startProduce(data, frame);
             case FetchRequestData data -> getFetchSession().fetchRecords(data);
             case ListOffsetsRequestData data -> new OffsetQueries(getBackend()).listOffsets(data, clientKind);
+            case OffsetForLeaderEpochRequestData data -> LeaderEpochs.findEndOffsets(getBackend(), data);
             case InitProducerIdRequestData data -> createProduceRequests().initProducerId(data);
             case MetadataRequestData data ->
                 new MetadataRequests(getBackend()).describeCluster(data, header.apiVersion());

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
@@ -33,26 +34,30 @@ record MetadataRequests(Backend backend) {
             throw Errors.INVALID_REQUEST.exception("topic count=%d exceeds the limit of %d"
                     .formatted(request.topics().size(), MAX_TOPIC_COUNT));
         }
+        if (request.topics() != null && request.topics().stream().anyMatch(topic -> topic.name() == null)) {
+            throw Errors.INVALID_REQUEST.exception("a topic must be requested by its name");
+        }
+        boolean withEpochs = version > SupportedApis.LAST_METADATA_VERSION_WITHOUT_EPOCHS;
         boolean allTopics =
                 request.topics() == null || (version == 0 && request.topics().isEmpty());
         Supplier<CompletableFuture<MetadataResponseData>> query = () -> backend.getPeerProbe()
                 .selectBrokers()
-                .thenCompose(brokers -> describeTopics(request, allTopics, brokers));
-        return allTopics ? backend.getTopicListing().fetchResult(query) : query.get();
+                .thenCompose(brokers -> describeTopics(request, allTopics, brokers, withEpochs));
+        return allTopics ? backend.getTopicListing(withEpochs).fetchResult(query) : query.get();
     }
 
     private CompletableFuture<MetadataResponseData> describeTopics(
-            MetadataRequestData request, boolean allTopics, Brokers brokers) {
+            MetadataRequestData request, boolean allTopics, Brokers brokers, boolean withEpochs) {
         CompletableFuture<List<MetadataResponseTopic>> topics = allTopics
                 ? new AdminOperations(backend.getCluster())
                         .listStreams()
                         .thenCompose(streams -> Futures.collectResults(streams.stream()
-                                .map(stream -> describeStream(stream, brokers))
+                                .map(stream -> describeStream(stream, brokers, withEpochs))
                                 .toList()))
                 : Futures.collectResults(request.topics().stream()
                         .map(MetadataRequestTopic::name)
                         .distinct()
-                        .map(name -> describeTopic(name, brokers))
+                        .map(name -> describeTopic(name, brokers, withEpochs))
                         .toList());
         return topics.thenApply(results -> {
             if (brokers.nodes().isEmpty()) {
@@ -101,17 +106,18 @@ record MetadataRequests(Backend backend) {
                         .setPort(node.kafkaPort());
     }
 
-    private CompletableFuture<MetadataResponseTopic> describeStream(StreamInfo stream, Brokers brokers) {
+    private CompletableFuture<MetadataResponseTopic> describeStream(
+            StreamInfo stream, Brokers brokers, boolean withEpochs) {
         return stream.config().isPartitioned()
-                ? describeTopic(stream.name(), brokers)
-                : completedFuture(describePartitions(stream, List.of(), brokers));
+                ? describeTopic(stream.name(), brokers, withEpochs)
+                : completedFuture(describePartitions(stream, List.of(), brokers, withEpochs));
     }
 
     /** Prefers the controller's answer, but does not leave a client without leaders while the controller has none. */
-    private CompletableFuture<MetadataResponseTopic> describeTopic(String name, Brokers brokers) {
+    private CompletableFuture<MetadataResponseTopic> describeTopic(String name, Brokers brokers, boolean withEpochs) {
         return backend.getLayouts().getRecentLayout(name).handle((layout, error) -> {
             if (error == null) {
-                return describePartitions(layout.stream(), layout.segments(), brokers);
+                return describePartitions(layout.stream(), layout.segments(), brokers, withEpochs);
             }
             Errors code = KafkaErrors.convertTopicError(error).error();
             Errors topicCode = switch (code) {
@@ -124,9 +130,17 @@ record MetadataRequests(Backend backend) {
     }
 
     /** The entries are created while the response is encoded, so that a waiting response holds only the shared layout. */
-    private MetadataResponseTopic describePartitions(StreamInfo stream, List<SegmentInfo> segments, Brokers brokers) {
+    private MetadataResponseTopic describePartitions(
+            StreamInfo stream, List<SegmentInfo> segments, Brokers brokers, boolean withEpochs) {
         int partitionCount = backend.getConfig().countPartitions(stream);
-        return new MetadataResponseTopic().setName(stream.name()).setPartitions(new AbstractList<>() {
+        int leaderEpoch = withEpochs && stream.config().isPartitioned()
+                ? LeaderEpochs.computeEpoch(stream.streamId())
+                : LeaderEpochs.NONE;
+        // The topic id lets a client accept a lower epoch, as that of a cluster which has replaced its own.
+        var topic = new MetadataResponseTopic()
+                .setName(stream.name())
+                .setTopicId(new Uuid(stream.streamId(), stream.nonce()));
+        return topic.setPartitions(new AbstractList<>() {
             @Override
             public int size() {
                 return partitionCount;
@@ -141,6 +155,7 @@ record MetadataRequests(Backend backend) {
                 return new MetadataResponsePartition()
                         .setPartitionIndex(partition)
                         .setLeaderId(leaderId)
+                        .setLeaderEpoch(leaderEpoch)
                         .setReplicaNodes(List.of(leaderId))
                         .setIsrNodes(List.of(leaderId));
             }

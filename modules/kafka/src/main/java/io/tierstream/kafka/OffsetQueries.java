@@ -47,15 +47,17 @@ final class OffsetQueries {
     }
 
     /**
-     * Finds {@code offset}, or fails with {@code OFFSET_OUT_OF_RANGE}.
+     * Finds {@code offset}, or fails with {@code OFFSET_OUT_OF_RANGE}, or with {@code FENCED_LEADER_EPOCH} for another stream's {@code leaderEpoch}.
      *
      * @param checkStart whether to find the exact first retained offset too, which can need the object store
      */
-    CompletableFuture<Location> locateOffset(TopicPartition partition, long offset, boolean checkStart) {
+    CompletableFuture<Location> locateOffset(
+            TopicPartition partition, long offset, int leaderEpoch, boolean checkStart) {
         return backend.getLayouts()
                 .getRecentLayout(partition.topic())
                 .thenCompose(layout -> findEnd(layout, partition.partition()))
                 .thenCompose(end -> {
+                    LeaderEpochs.checkEpoch(leaderEpoch, end.layout.stream());
                     checkRange(offset >= 0 && offset <= end.endOffset, partition, offset);
                     CompletableFuture<Long> startOffset = checkStart && offset < end.endOffset
                             ? findStartOffset(end, partition.partition())

@@ -28,6 +28,9 @@ final class PartitionCursor {
     private long receivedOffset;
     private long bufferedBytes;
 
+    /** The consumer's {@link LeaderEpochs epoch}, which is checked when the position is located, and which its batches carry. */
+    int leaderEpoch = LeaderEpochs.NONE;
+
     /** The segment that is being read, or null while the position is being located. */
     @Nullable
     SegmentInfo segment;
@@ -143,7 +146,7 @@ final class PartitionCursor {
             return MemoryRecords.EMPTY;
         }
         nextOffset = firstOffset + events.size();
-        return new FetchedBatch(firstOffset, events);
+        return new FetchedBatch(firstOffset, leaderEpoch, events);
     }
 
     /** Returns a batch without records, as compaction leaves in Kafka, which moves the consumer to the partition's end. */
@@ -158,7 +161,7 @@ final class PartitionCursor {
                 RecordBatch.NO_SEQUENCE,
                 nextOffset - 1,
                 nextOffset - 1,
-                RecordBatch.NO_PARTITION_LEADER_EPOCH,
+                leaderEpoch,
                 TimestampType.CREATE_TIME,
                 RecordBatch.NO_TIMESTAMP,
                 false,

@@ -65,12 +65,13 @@ final class PartitionReader implements SegmentReader.Listener {
         this.changeListener = changeListener;
     }
 
-    /** Returns the partition's cursor, which is new unless the previous one has reached exactly {@code offset}. */
-    PartitionCursor getCursor(TopicPartition partition, long offset) {
+    /** Returns the partition's cursor, which is new unless the previous one has reached exactly {@code offset} in {@code leaderEpoch}. */
+    PartitionCursor getCursor(TopicPartition partition, long offset, int leaderEpoch) {
         PartitionCursor cursor = cursors.get(partition);
-        if (cursor == null || cursor.getNextOffset() != offset) {
+        if (cursor == null || cursor.getNextOffset() != offset || cursor.leaderEpoch != leaderEpoch) {
             dropCursor(partition);
             cursor = new PartitionCursor(offset);
+            cursor.leaderEpoch = leaderEpoch;
             backend.getLoop().getHeap().cursors().addBytes(CURSOR_BYTES);
             cursors.put(partition, cursor);
             locateCursor(partition, cursor);
@@ -215,7 +216,7 @@ final class PartitionReader implements SegmentReader.Listener {
 
     private void locateCursor(TopicPartition partition, PartitionCursor cursor) {
         new OffsetQueries(backend)
-                .locateOffset(partition, cursor.getNextOffset(), possiblyExpired.remove(partition))
+                .locateOffset(partition, cursor.getNextOffset(), cursor.leaderEpoch, possiblyExpired.remove(partition))
                 .whenComplete((location, error) -> {
                     if (!cursor.equals(cursors.get(partition))) {
                         return;

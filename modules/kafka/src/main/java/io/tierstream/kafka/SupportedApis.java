@@ -7,9 +7,12 @@ import org.apache.kafka.common.message.ApiVersionsResponseData.ApiVersion;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 
-/** The requests and versions that the listener advertises. They need no topic ids, leader epochs or fetch sessions. */
+/** The requests and versions that the listener advertises. They need no fetch sessions, and address topics by name. */
 final class SupportedApis {
     private static final Map<ApiKeys, ApiVersion> VERSIONS = new EnumMap<>(ApiKeys.class);
+
+    /** The last version of Metadata without {@link LeaderEpochs}, and the last that other clients than Java's are offered. */
+    static final short LAST_METADATA_VERSION_WITHOUT_EPOCHS = 8;
 
     static {
         addApi(
@@ -18,7 +21,8 @@ final class SupportedApis {
                 8); // librdkafka enables compression only if version 0 is listed. 3 and up are served.
         addApi(ApiKeys.FETCH, 4, 11);
         addApi(ApiKeys.LIST_OFFSETS, 1, 5);
-        addApi(ApiKeys.METADATA, 0, 8);
+        addApi(ApiKeys.METADATA, 0, 10);
+        addApi(ApiKeys.OFFSET_FOR_LEADER_EPOCH, 3, 4);
         addApi(ApiKeys.OFFSET_COMMIT, 2, 7);
         addApi(ApiKeys.OFFSET_FETCH, 1, 5);
         addApi(ApiKeys.FIND_COORDINATOR, 0, 2);
@@ -47,9 +51,13 @@ final class SupportedApis {
                 && version <= range.maxVersion();
     }
 
-    static ApiVersionsResponseData listVersions(Errors error) {
+    static ApiVersionsResponseData listVersions(Errors error, ClientKind clientKind) {
         var response = new ApiVersionsResponseData().setErrorCode(error.code());
         VERSIONS.values().forEach(version -> response.apiKeys().add(version.duplicate()));
+        if (clientKind != ClientKind.JAVA) {
+            response.apiKeys().find(ApiKeys.METADATA.id).setMaxVersion(LAST_METADATA_VERSION_WITHOUT_EPOCHS);
+            response.apiKeys().remove(response.apiKeys().find(ApiKeys.OFFSET_FOR_LEADER_EPOCH.id));
+        }
         return response;
     }
 

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -200,7 +201,10 @@ class KafkaProtocolTest {
 
             exchangeRequest(new DeleteGroupsRequestData().setGroupsNames(fillerIds));
             refused.commitSync(offsets);
-            assertThat(refused.committed(offsets.keySet())).isEqualTo(offsets);
+            int firstStreamEpoch = (1 << 30) + 1;
+            assertThat(refused.committed(offsets.keySet()))
+                    .isEqualTo(Map.of(
+                            new TopicPartition(TOPIC, 0), new OffsetAndMetadata(1, Optional.of(firstStreamEpoch), "")));
         }
     }
 

@@ -4,7 +4,9 @@ import static io.tierstream.kafka.SimulatedListeners.TOPIC;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.simulation.cluster.SimulatedNode;
+import io.tierstream.testkit.ExpectedFailure;
 import io.tierstream.testkit.SimulatedObjectStore;
 import java.time.Duration;
 import java.util.Arrays;
@@ -66,6 +68,22 @@ class FetchTest {
 
         assertThat(fetchUntilAnswer(0).records().sizeInBytes()).isPositive();
         assertThat(fetchUntilAnswer(1).errorCode()).isEqualTo(Errors.CORRUPT_MESSAGE.code());
+    }
+
+    @Test
+    @ExpectedFailure(bug = "position-without-epoch-skips", message = "the bytes fetched at the old position")
+    void doesNotApplyAPositionWithoutAnEpochToARecreatedTopic() {
+        listeners.awaitResult(listeners.sendBatch(0, 0, 0, List.of(0)));
+        assertThat(fetchUntilAnswer(0).records().sizeInBytes()).isPositive();
+        listeners.awaitResult(listeners.admin.deleteStream(TOPIC));
+        assertThat(fetchUntilAnswer(1).errorCode()).isNotZero();
+        listeners.awaitResult(listeners.admin.createStream(TOPIC, StreamConfig.DEFAULT.withPartitions(1), List.of()));
+        assertThat(listeners.awaitResult(listeners.sendBatch(1, 1, 0, 0, List.of(1, 2))))
+                .isEqualTo(Errors.NONE);
+
+        assertThat(fetchUntilAnswer(1).records().sizeInBytes())
+                .as("the bytes fetched at the old position")
+                .isZero();
     }
 
     private PartitionData fetchUntilAnswer(long offset) {

@@ -14,6 +14,8 @@ import java.util.stream.Stream;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 
 class MetadataRequestsTest {
@@ -64,6 +66,25 @@ class MetadataRequestsTest {
         assertThat(responses.subList(1, 10))
                 .allSatisfy(response ->
                         assertThat(response).isSameAs(responses.getLast()).isNotSameAs(responses.getFirst()));
+    }
+
+    @Test
+    void listsLeaderEpochsOnlyInTheVersionsOfTheJavaClient() {
+        var request = new MetadataRequestData().setTopics(null);
+        List<CompletableFuture<MetadataResponseData>> requests = Stream.of(8, 8, 10, 10)
+                .map(version -> listeners.callListener(
+                        0, backend -> new MetadataRequests(backend).describeCluster(request, version.shortValue())))
+                .toList();
+
+        assertThat(listeners.awaitResult(Futures.collectResults(requests)))
+                .extracting(response ->
+                        response.topics().find(TOPIC).partitions().getFirst().leaderEpoch() > 0)
+                .containsExactly(false, false, true, true);
+        assertThat(SupportedApis.listVersions(Errors.NONE, ClientKind.OTHER)
+                        .apiKeys()
+                        .find(ApiKeys.METADATA.id)
+                        .maxVersion())
+                .isEqualTo((short) 8);
     }
 
     @Test

@@ -50,7 +50,7 @@ class RestoredOffsetsTest {
                 .setTopics(List.of(new OffsetFetchRequestTopic().setName(TOPIC).setPartitionIndexes(List.of(0))));
 
         CompletableFuture<OffsetFetchResponseData> response =
-                listeners.callListener(0, backend -> createOffsets(backend).fetchOffsets(request));
+                listeners.callListener(0, backend -> createOffsets(backend).fetchOffsets(request, ClientKind.JAVA));
         listeners.world.runFor(Duration.ofSeconds(2));
         listeners.awaitResult(listeners.admin.restoreCluster());
 

@@ -1,0 +1,16 @@
+# A Kafka position without a leader epoch is applied to a topic that was created again
+
+**Open.** The remainder of `kafka-consumer-skips-recreated-topic`, shown by a model developer with librdkafka 2.0.2. The consumer reports that its topic does not
+exist. If the application continues, it resumes at its old offset, and receives 200 of the new topic's 300 records. A Java consumer that has received no record
+since a seek or reset has no epoch either, and neither has a commit of a bare offset.
+
+**Cause.** Such a request holds only a name and an offset, and may reach a node that has never seen the consumer.
+
+**Failed attempts.**
+
+- `OFFSET_OUT_OF_RANGE` for the fetch that meets the deletion. librdkafka reset its position at once, failed to list the offsets of the missing topic, and `kcat -E` received none of the new
+  records in 2 of 2 runs. It also misses a consumer that is not fetching at that time.
+- Not built: epochs for librdkafka, since 2.0.2 has none, and 2.6.1 would ignore new leaders.
+- Not built: a jump in the offsets, as after a restore. Applications expect a new topic to start at 0.
+
+**Test.** `FetchTest.doesNotApplyAPositionWithoutAnEpochToARecreatedTopic`, which is expected to fail.
