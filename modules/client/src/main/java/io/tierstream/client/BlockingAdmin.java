@@ -131,7 +131,9 @@ final class BlockingAdmin implements Admin {
 
     @Override
     public List<KafkaGroupDescription> describeKafkaGroups(String streamName) {
-        return runInCallScope(cluster -> new KafkaGroupQuery(cluster).describeGroups(streamName));
+        return runInCallScope(
+                cluster -> new KafkaGroupQuery(cluster, decoders, cluster.getRequestTimeoutNanos(), ignored -> {})
+                        .describeGroups(streamName));
     }
 
     @Override

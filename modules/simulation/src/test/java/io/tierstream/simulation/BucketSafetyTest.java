@@ -323,6 +323,33 @@ class BucketSafetyTest {
     }
 
     @Test
+    void uploadToACopyThatLacksOnlyTheLastChunkDoesNotCount() {
+        var scenario = new RestoreScenario(1, Duration.ofMinutes(10), 3);
+        scenario.createStream(STREAM_NAME, 2);
+        SimulatedObjectStore bucket = scenario.getCluster().getObjectStore();
+        var oldCopy = new SimulatedObjectStore(scenario.world);
+        oldCopy.copyObjects(bucket);
+        scenario.appendEvents(STREAM_NAME);
+        scenario.world.runFor(OBSERVATION_TIME);
+        assertThat(bucket.getKeys())
+                .filteredOn(key -> !oldCopy.getKeys().contains(key))
+                .isNotEmpty()
+                .allMatch(key -> key.startsWith("data/"));
+        scenario.appendEvents(STREAM_NAME);
+        Map<String, List<Long>> expected = readHistory(scenario);
+
+        Runnable putBack = bucket.removeObjects(_ -> true);
+        bucket.copyObjects(oldCopy);
+        scenario.world.runFor(OBSERVATION_TIME);
+        bucket.removeObjects(_ -> true);
+        putBack.run();
+        scenario.world.runFor(OBSERVATION_TIME);
+        scenario.awaitResult(scenario.getAdmin().flushStream(STREAM_NAME));
+
+        restoreHistory(scenario, scenario.fetchClusterId(), expected);
+    }
+
+    @Test
     void clusterKeepsTheManifestsOfAnOldCopyOfItsBucket() {
         RestoreScenario scenario = createHistory(1);
         scenario.world.runFor(Duration.ofSeconds(10));

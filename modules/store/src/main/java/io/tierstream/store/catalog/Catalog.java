@@ -221,12 +221,9 @@ public final class Catalog {
         return opened.isDone() ? opened : garbageCollector.awaitCurrentManifest();
     }
 
-    /** Runs {@code upload}, whose future may complete on any thread, and fails if it may have reached an old copy of the bucket. */
-    public CompletableFuture<Void> runCheckedUpload(Supplier<CompletableFuture<Void>> upload) {
-        return oldCopyDetector
-                .checkBeforeUpload()
-                .thenCompose(_ -> upload.get())
-                .thenComposeAsync(_ -> oldCopyDetector.checkAfterUpload(), context.getLoop());
+    /** See {@link OldCopyDetector#runCheckedUpload}. */
+    public CompletableFuture<Void> runCheckedUpload(String key, Supplier<CompletableFuture<Void>> upload) {
+        return oldCopyDetector.runCheckedUpload(key, upload);
     }
 
     /** Returns whether the first comparison of the log with the bucket may yet stop the node's containers. */

@@ -9,9 +9,11 @@ import io.tierstream.store.index.IndexEntry.SliceEntry;
 import io.tierstream.store.index.PageReference;
 import io.tierstream.store.state.CatalogState;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,10 @@ final class OldCopyDetector {
     private final Predicate<String> isInFirstBucket;
     private final ProblemRegistry.Reporter reporter;
     private @Nullable String lastManifestKey;
+
+    /** The last chunk that this owner has stored since that manifest. Only a later manifest allows its deletion. */
+    private @Nullable String lastChunkKey;
+
     private boolean objectMissing;
 
     OldCopyDetector(CatalogContext context, Predicate<String> isInFirstBucket) {
@@ -34,26 +40,29 @@ final class OldCopyDetector {
 
     void onManifestStored(String key) {
         lastManifestKey = key;
+        lastChunkKey = null;
     }
 
-    /** Fails unless the bucket has the index root, and this owner's last manifest or, before its first, the last chunk. */
+    /** Fails unless the bucket has the index root, and the container's last manifest or chunk. */
     CompletableFuture<Void> checkBucket() {
-        return checkIndexRoot()
-                .thenCompose(_ -> lastManifestKey == null ? checkLastChunk() : checkManifest(lastManifestKey))
-                .thenRun(() -> {
-                    objectMissing = false;
-                    reporter.clearProblem();
-                });
+        return checkIndexRoot().thenCompose(_ -> checkLastObject()).thenRun(() -> {
+            objectMissing = false;
+            reporter.clearProblem();
+        });
     }
 
-    /** Repeats a check that has failed, so that retries of an upload add nothing to a known copy. */
-    CompletableFuture<Void> checkBeforeUpload() {
-        return objectMissing ? checkBucket() : CompletableFuture.completedFuture(null);
-    }
-
-    /** Fails if an upload that has just ended may have reached an old copy. It usually needs one request. */
-    CompletableFuture<Void> checkAfterUpload() {
-        return objectMissing || lastManifestKey == null ? checkBucket() : checkManifest(lastManifestKey);
+    /**
+     * Runs {@code upload} of a chunk, whose future may complete on any thread, and fails if it may have reached an old copy. That
+     * usually needs one request. A failed check is repeated first, so that retries add nothing to a known copy.
+     */
+    CompletableFuture<Void> runCheckedUpload(String key, Supplier<CompletableFuture<Void>> upload) {
+        if (!isInFirstBucket.test(key)) {
+            return upload.get(); // It must not wait for the first bucket.
+        }
+        return (objectMissing ? checkBucket() : CompletableFuture.<Void>completedFuture(null))
+                .thenCompose(_ -> upload.get())
+                .thenComposeAsync(_ -> objectMissing ? checkBucket() : checkLastObject(), context.getLoop())
+                .thenRun(() -> lastChunkKey = key);
     }
 
     void close() {
@@ -75,6 +84,22 @@ final class OldCopyDetector {
         });
     }
 
+    private CompletableFuture<Void> checkLastObject() {
+        String key = lastChunkKey;
+        if (key == null) {
+            return lastManifestKey == null ? checkLoggedChunk() : checkManifest(lastManifestKey);
+        }
+        String manifestKey = lastManifestKey;
+        return isStored(key).thenCompose(stored -> {
+            if (stored) {
+                return CompletableFuture.completedFuture(null);
+            }
+            return Objects.equals(manifestKey, lastManifestKey)
+                    ? reportMissingObject(key, "the last chunk")
+                    : checkLastObject();
+        });
+    }
+
     /** A later manifest, also one whose upload timed out, may have replaced that of {@code key}. */
     private CompletableFuture<Void> checkManifest(String key) {
         return isStored(key)
@@ -89,7 +114,7 @@ final class OldCopyDetector {
     }
 
     /** A bucket that lacks the chunk is no old copy if its manifest has the chunk's window. Only reads of that chunk fail. */
-    private CompletableFuture<Void> checkLastChunk() {
+    private CompletableFuture<Void> checkLoggedChunk() {
         CatalogState state = context.getCatalogState();
         long windowCount = state.getWindowCount();
         return state.copyRecentEntries().reversed().stream()

@@ -200,9 +200,12 @@ final class WindowUpload {
         if (!isUnsent(chunk) || !key.equals(getUploadKey(chunk.objectKey()))) {
             return;
         }
-        var _ = catalog.runCheckedUpload(() -> isUnsent(chunk)
-                        ? target.objectStore().putObject(key, chunk.content().retain())
-                        : CompletableFuture.completedFuture(null))
+        var _ = catalog.runCheckedUpload(
+                        key,
+                        () -> isUnsent(chunk)
+                                ? target.objectStore()
+                                        .putObject(key, chunk.content().retain())
+                                : CompletableFuture.completedFuture(null))
                 .whenComplete(
                         (_, failure) -> context.loop().execute(() -> handlePutResult(chunk, key, backoff, failure)));
     }
