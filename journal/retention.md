@@ -151,7 +151,7 @@ with its own clock only while the two agree within 1 s.
 | --- | --- | --- | --- |
 | A minority of the clocks is wrong | Correct | Continues | `clock_wrong` |
 | Most clocks jump, or their nodes restart with wrong ones, by over 5 minutes | Continue without them | Suspended | `cluster_time_suspect` |
-| All nodes were stopped for over 5 minutes | Follow the earliest clock that is at most 30 days after the last logged time, and otherwise continue from that time | Does not count the downtime | `retention_delayed`, while that keeps events |
+| All nodes were stopped for over 5 minutes | Follow the clocks of a majority that agree. Without those, follow the earliest clock that is at most 30 days after the last logged time, or else continue from that time | Does not count the downtime | `retention_delayed`, while that keeps events |
 
 Correct the clocks, and the problem ends by itself. If they are right, as after a suspension of all machines, run
 `tierstream cluster confirm-clocks`; it is refused if the caller's clock disagrees with them. A forward step of the cluster time never counts

@@ -12,7 +12,7 @@ When the real bucket returned, 1,000 acknowledged events were gone.
 has failed, nothing is uploaded until it passes.
 
 A model tester of the first version found two faults. It checked only the manifest, so a copy of 3 s passed (`recent-copy-takes-uploads`). And it made uploads to extra buckets wait for the first
-(`first-bucket-stops-tiering`).
+(`first-bucket-stops-tiering`, shown by `SlowBucketTest.tiersToTheOtherBucketWhileTheFirstFails`).
 
 A container that has stored nothing since the copy, neither a chunk nor a manifest of its present owner, has no evidence, and uploads there. The real bucket then lacks its last object, so status reports that, and the
 manual has the operator add the copy's new objects. Old copies of extra buckets are not detected.

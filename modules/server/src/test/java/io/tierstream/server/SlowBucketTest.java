@@ -55,4 +55,30 @@ class SlowBucketTest {
             assertThat(readValues).isEqualTo(values);
         }
     }
+
+    @Test
+    void tiersToTheOtherBucketWhileTheFirstFails(@TempDir Path directory) throws Exception {
+        try (S3Emulator firstEmulator = S3Emulator.start("127.0.0.1", 0, directory.resolve("first"));
+                var cluster = new InProcessCluster(directory, 1)) {
+            URI firstUrl = URI.create("http://127.0.0.1:" + firstEmulator.getPort());
+            var firstClient = new S3EmulatorClient(firstUrl);
+            firstClient.createBucket("bucket");
+            cluster.startNode(1, "object-store.endpoint=" + firstUrl, "object-store.extra-buckets=" + cluster.createBucket("second"), "tiering.window-age=1s");
+            TierstreamClient client = cluster.connectClient(1);
+            client.getAdmin().createStream("fleet");
+            try (EventWriter writer = client.createWriter("fleet")) {
+                writer.append("key", new byte[1]).join();
+                client.getAdmin().flushStream("fleet");
+                firstClient.setErrorRate(1);
+                for (int index = 0; index < 3; index++) {
+                    writer.append("key", new byte[1]).join();
+                    while (client.getAdmin().describeStream("fleet").untieredBytes() > 0) { // Until the timeout of the test.
+                        Thread.sleep(100);
+                    }
+                }
+            }
+
+            assertThat(client.getAdmin().describeStream("fleet").eventCount()).isEqualTo(4);
+        }
+    }
 }
