@@ -63,7 +63,11 @@ class SlowBucketTest {
             URI firstUrl = URI.create("http://127.0.0.1:" + firstEmulator.getPort());
             var firstClient = new S3EmulatorClient(firstUrl);
             firstClient.createBucket("bucket");
-            cluster.startNode(1, "object-store.endpoint=" + firstUrl, "object-store.extra-buckets=" + cluster.createBucket("second"), "tiering.window-age=1s");
+            cluster.startNode(
+                    1,
+                    "object-store.endpoint=" + firstUrl,
+                    "object-store.extra-buckets=" + cluster.createBucket("second"),
+                    "tiering.window-age=1s");
             TierstreamClient client = cluster.connectClient(1);
             client.getAdmin().createStream("fleet");
             try (EventWriter writer = client.createWriter("fleet")) {
@@ -72,7 +76,8 @@ class SlowBucketTest {
                 firstClient.setErrorRate(1);
                 for (int index = 0; index < 3; index++) {
                     writer.append("key", new byte[1]).join();
-                    while (client.getAdmin().describeStream("fleet").untieredBytes() > 0) { // Until the timeout of the test.
+                    while (client.getAdmin().describeStream("fleet").untieredBytes()
+                            > 0) { // Until the timeout of the test.
                         Thread.sleep(100);
                     }
                 }

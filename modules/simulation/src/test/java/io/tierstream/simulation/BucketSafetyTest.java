@@ -10,6 +10,7 @@ import io.tierstream.protocol.model.Problem;
 import io.tierstream.protocol.model.ProblemCode;
 import io.tierstream.protocol.runtime.ObjectStore;
 import io.tierstream.simulation.cluster.SimulatedCluster;
+import io.tierstream.testkit.ExpectedFailure;
 import io.tierstream.testkit.SimulatedObjectStore;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -320,6 +321,32 @@ class BucketSafetyTest {
 
         restoreHistory(scenario, scenario.fetchClusterId(), expected);
         assertThat(problems).contains("BUCKET_INCOMPLETE");
+    }
+
+    @Test
+    @ExpectedFailure(bug = "idle-container-uses-old-bucket-copy", message = "no object has key=(data|index)/")
+    void uploadOfAnIdleContainerToAnOldCopyDoesNotCount() {
+        RestoreScenario scenario = createHistory(1);
+        SimulatedObjectStore bucket = scenario.getCluster().getObjectStore();
+        scenario.world.runFor(OBSERVATION_TIME);
+        scenario.stopCluster();
+        var oldCopy = new SimulatedObjectStore(scenario.world);
+        oldCopy.copyObjects(bucket);
+        Runnable putBack = bucket.removeObjects(_ -> true);
+        bucket.copyObjects(oldCopy);
+        scenario.startCluster(scenario.getCluster());
+        scenario.waitUntilReady();
+        scenario.appendEvents(STREAM_NAME);
+        Map<String, List<Long>> expected = readHistory(scenario);
+        scenario.world.runFor(OBSERVATION_TIME);
+
+        scenario.stopCluster();
+        bucket.removeObjects(_ -> true);
+        putBack.run();
+        scenario.startCluster(scenario.getCluster());
+        scenario.waitUntilReady();
+
+        assertThat(readHistory(scenario)).isEqualTo(expected);
     }
 
     @Test
