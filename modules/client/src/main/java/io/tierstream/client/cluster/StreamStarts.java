@@ -11,6 +11,7 @@ import io.tierstream.protocol.model.TierstreamException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -45,14 +46,33 @@ public final class StreamStarts {
 
     private static CompletableFuture<List<SegmentInfo>> findMarkedSegments(
             ClusterClient cluster, Layout start, long fromMicros) {
+        return findStoredMark(cluster, start, fromMicros)
+                .thenApply(found ->
+                        createStartMark(start).selectLater(found.orElse(null)).segments());
+    }
+
+    /** Returns a layout whose ancestors have no event at or after {@code fromMicros}, if one is still known. */
+    public static CompletableFuture<Optional<LineageMark>> findMarkBefore(
+            ClusterClient cluster, StreamInfo stream, long fromMicros) {
+        return cluster.fetchCurrentLayout(stream.name(), true)
+                .thenApply(start -> checkSameStream(stream, start))
+                .thenCompose(start -> start.startTimeMicros() <= fromMicros
+                        ? CompletableFuture.completedFuture(Optional.of(createStartMark(start)))
+                        : findStoredMark(cluster, start, fromMicros));
+    }
+
+    private static LineageMark createStartMark(Layout start) {
+        return new LineageMark(start.startTimeMicros(), start.segments());
+    }
+
+    private static CompletableFuture<Optional<LineageMark>> findStoredMark(
+            ClusterClient cluster, Layout start, long fromMicros) {
         if (start.epoch() < LineageMark.INTERVAL_EPOCHS) {
-            return CompletableFuture.completedFuture(start.segments());
+            return CompletableFuture.completedFuture(Optional.empty());
         }
         var request = new FindLineageMark(start.stream().streamId(), fromMicros);
         return cluster.callContainer(start.homeContainerId(), request, FoundLineageMark.class)
-                .thenApply(found -> new LineageMark(start.startTimeMicros(), start.segments())
-                        .selectLater(found.mark())
-                        .segments());
+                .thenApply(found -> Optional.ofNullable(found.mark()));
     }
 
     /**

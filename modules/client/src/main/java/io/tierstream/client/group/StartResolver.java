@@ -29,8 +29,7 @@ final class StartResolver {
         if (start instanceof GroupStart.Cut cut) {
             // The coordinator checks the structure of the positions, but does not know the segments of other
             // containers.
-            return CutVerifier.verifyCut(stream.cluster(), stream.getStream(), cut, KeyRange.ALL)
-                    .thenApply(ignored -> cut);
+            return CutVerifier.verifyCut(stream.cluster(), stream.getStream(), cut, KeyRange.ALL);
         }
         if (start == GroupStart.Boundary.TAIL) {
             return stream.resolveTail()

@@ -35,7 +35,7 @@ final class CutTracker {
     /** By segment id, the step with a position that no event of the segment follows. It takes the later positions. */
     private final Map<Long, Step> trailingSkipSteps = new HashMap<>();
 
-    /** The end offsets of segments whose events, as of some moment, were all before {@code fromMicros}. */
+    /** By segment id, an offset before which all unread events precede {@code fromMicros}. */
     private final Map<Long, Long> startOffsets = new HashMap<>();
 
     /** The last positions of the segments that have ended since {@link #startPoll}, in that order. Null before its first call. */
@@ -91,12 +91,18 @@ final class CutTracker {
     void skipEarlierEvents(StreamCut tail) {
         tail.tails().values().stream()
                 .filter(segment -> segment.lastAppendTimeMicros() < fromMicros)
-                .forEach(segment -> startOffsets.put(segment.segmentId(), segment.endOffset()));
+                .forEach(segment -> skipEarlierEvents(segment.segmentId(), segment.endOffset()));
+    }
+
+    /** Advances the cut to {@code offset}, which no selected event precedes, without waiting for any batch. */
+    void skipEarlierEvents(long segmentId, long offset) {
+        startOffsets.merge(segmentId, offset, Math::max);
     }
 
     void finishSegment(SegmentInfo segment, List<SegmentInfo> successors) {
         var step = new Step(() -> {
             frontier.finishSegment(segment, successors);
+            startOffsets.remove(segment.segmentId());
             long endOffset = Objects.requireNonNullElse(offsets.remove(segment.segmentId()), 0L);
             if (endedPositions != null) {
                 endedPositions.add(new SegmentPosition(segment, endOffset));

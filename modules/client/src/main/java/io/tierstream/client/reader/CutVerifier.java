@@ -2,22 +2,34 @@ package io.tierstream.client.reader;
 
 import io.tierstream.client.GroupStart;
 import io.tierstream.client.cluster.ClusterClient;
+import io.tierstream.client.cluster.Failures;
+import io.tierstream.client.cluster.SegmentMap;
+import io.tierstream.client.cluster.StreamStarts;
 import io.tierstream.protocol.message.SegmentMessage.SegmentTail;
 import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.Generations;
 import io.tierstream.protocol.model.KeyRange;
+import io.tierstream.protocol.model.LineageMark;
 import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.model.SegmentPosition;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.TierstreamException;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Checks a cut that an application has supplied against the stream. */
 public final class CutVerifier {
     private CutVerifier() {}
 
-    /** Fails with {@code INVALID_ARGUMENT} if {@code cut} is of another stream or cluster, or beyond the end of a segment in {@code range}. */
-    public static CompletableFuture<Void> verifyCut(
+    /**
+     * Returns {@code cut} or, if segments with only events before its {@code fromMicros} have been removed, an equivalent
+     * cut without them. Fails with {@code INVALID_ARGUMENT} if it is of another stream or cluster, or beyond the end of a
+     * segment in {@code range}.
+     */
+    public static CompletableFuture<GroupStart.Cut> verifyCut(
             ClusterClient cluster, StreamInfo stream, GroupStart.Cut cut, KeyRange range) {
         if (cut.streamId() != stream.streamId()) {
             throw new TierstreamException(
@@ -31,14 +43,53 @@ public final class CutVerifier {
                     "the cut belongs to a stream of another cluster, with nonce=%d, but stream='%s' has nonce=%d"
                             .formatted(cut.streamNonce(), stream.name(), stream.nonce()));
         }
-        Map<Long, Long> offsets = cut.getOffsets();
         return checkContainers(cluster, stream, cut)
-                .thenCompose(ignored -> StreamCut.fetchTails(
+                .thenCompose(ignored -> checkOffsets(cluster, cut, range))
+                .exceptionallyCompose(failure -> {
+                    TierstreamException error = Failures.unwrapError(failure);
+                    if (error.getCode() != ErrorCode.DATA_EXPIRED || cut.fromMicros() == Long.MIN_VALUE) {
+                        throw error;
+                    }
+                    return StreamStarts.findMarkBefore(cluster, stream, cut.fromMicros())
+                            .thenApply(mark -> skipAncestors(cut, mark.orElseThrow(() -> error), range))
+                            .thenCompose(advanced -> checkOffsets(cluster, advanced, range));
+                });
+    }
+
+    /**
+     * Replaces the ancestors of {@code mark} in {@code range} by the segments of the mark that overlap them, which the cut
+     * cannot have started. A segment of an earlier generation stays, since a restore may have lost it and its events.
+     */
+    private static GroupStart.Cut skipAncestors(GroupStart.Cut cut, LineageMark mark, KeyRange range) {
+        long idLimit = mark.getSegmentIdLimit();
+        long firstId = Generations.getFirstId(Generations.getGeneration(idLimit - 1));
+        SegmentMap marked = SegmentMap.of(mark.segments());
+        Set<SegmentPosition> positions = new LinkedHashSet<>();
+        for (SegmentPosition position : cut.positions()) {
+            SegmentInfo segment = position.segment();
+            KeyRange keys = segment.range().intersect(range);
+            if (keys != null
+                    && segment.segmentId() >= firstId
+                    && segment.segmentId() < idLimit
+                    && !marked.isCurrent(segment)) {
+                marked.findSegments(keys).forEach(descendant -> positions.add(new SegmentPosition(descendant, 0)));
+            } else {
+                positions.add(position);
+            }
+        }
+        return new GroupStart.Cut(cut.streamId(), List.copyOf(positions), cut.fromMicros(), cut.streamNonce());
+    }
+
+    /** Returns {@code cut} if its positions in {@code range} exist. */
+    private static CompletableFuture<GroupStart.Cut> checkOffsets(
+            ClusterClient cluster, GroupStart.Cut cut, KeyRange range) {
+        Map<Long, Long> offsets = cut.getOffsets();
+        return StreamCut.fetchTails(
                         cluster,
                         cut.getSegments().stream()
                                 .filter(segment -> segment.range().overlaps(range))
-                                .toList()))
-                .thenAccept(tails -> {
+                                .toList())
+                .thenApply(tails -> {
                     for (SegmentTail tail : tails) {
                         long offset = offsets.getOrDefault(tail.segmentId(), 0L);
                         if (offset > tail.endOffset()) {
@@ -48,6 +99,7 @@ public final class CutVerifier {
                                             .formatted(offset, tail.segmentId(), tail.endOffset()));
                         }
                     }
+                    return cut;
                 });
     }
 

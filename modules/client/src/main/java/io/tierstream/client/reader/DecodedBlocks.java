@@ -89,6 +89,7 @@ final class DecodedBlocks {
      */
     void selectEvents(Block block, SegmentCursor cursor, List<Event> output) {
         long startOffset = cursor.getOffset();
+        cursor.skipEarlierEvents(block.firstOffset, block.appendTimeMicros);
         cursor.advance(block.firstOffset, block.endOffset, block.appendTimeMicros);
         long endOffset = cursor.getEndOffset();
         boolean whole = startOffset <= block.firstOffset && block.endOffset <= endOffset;

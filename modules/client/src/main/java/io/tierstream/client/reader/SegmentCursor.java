@@ -21,6 +21,7 @@ final class SegmentCursor {
     private final EventTimeRanges.@Nullable Range eventTimes;
     private long offset;
     private long resumeOffset;
+    private long startOffset;
     private long lastAppendTimeMicros = Long.MIN_VALUE;
     private long endOffset = Long.MAX_VALUE;
     private long startMicros = Long.MIN_VALUE;
@@ -57,6 +58,11 @@ final class SegmentCursor {
      */
     SegmentPosition getResumePosition() {
         return new SegmentPosition(segment, resumeOffset);
+    }
+
+    /** Returns the position of the start time once {@link #skipEarlierEvents} has found it, and offset 0 until then. */
+    SegmentPosition getStartPosition() {
+        return new SegmentPosition(segment, startOffset);
     }
 
     /** Returns a lower bound on the append time of the next event. */
@@ -129,6 +135,18 @@ final class SegmentCursor {
         this.lastAppendTimeMicros = lastAppendTimeMicros;
     }
 
+    /**
+     * Moves to the first block or slice that the container has selected by the start time, unless it begins before that
+     * time. The container has verified that all earlier events precede the time, which it cannot do once they have expired.
+     */
+    void skipEarlierEvents(long firstOffset, long firstAppendTimeMicros) {
+        if (seeking && firstAppendTimeMicros >= times.fromMicros()) {
+            offset = Math.max(offset, firstOffset);
+            raiseResumeOffset(firstOffset);
+            startOffset = resumeOffset;
+        }
+    }
+
     /** Moves past the slices that a container has omitted before {@code nextOffset}, if the reader selects event times. */
     void skipOmittedSlices(long nextOffset) {
         if (eventTimes != null) {
@@ -139,9 +157,7 @@ final class SegmentCursor {
     /** Stops the cursor at {@code firstLateOffset}, or throws if that would skip events. */
     void stopAtEndTime(long firstLateOffset) {
         checkNoGap(firstLateOffset);
-        if (times.toMicros() >= times.fromMicros()) {
-            resumeOffset = Math.max(resumeOffset, Math.min(firstLateOffset, endOffset));
-        }
+        raiseResumeOffset(firstLateOffset);
         stop();
     }
 
@@ -174,6 +190,13 @@ final class SegmentCursor {
     /** Counts a slice that was not found, and returns how many there were in succession at this position. */
     int countMissingSlice() {
         return ++missingSliceCount;
+    }
+
+    /** If the end time precedes the start time, the events that a container skips can be beyond the reader's end. */
+    private void raiseResumeOffset(long nextOffset) {
+        if (times.toMicros() >= times.fromMicros()) {
+            resumeOffset = Math.max(resumeOffset, Math.min(nextOffset, endOffset));
+        }
     }
 
     private void checkNoGap(long nextOffset) {

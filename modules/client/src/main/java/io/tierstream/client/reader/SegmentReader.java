@@ -56,6 +56,9 @@ public final class SegmentReader {
         /** Every selected event before {@code position} has been passed to {@link #onEvents}. */
         default void onPosition(SegmentPosition position) {}
 
+        /** This reader selects no event before {@code position}. It can follow the events after that position. */
+        default void onStartPosition(SegmentPosition position) {}
+
         /** Returns true if only {@code segment}, of which a slice cannot be read, is to be stopped. Otherwise the reader fails. */
         default boolean onSegmentFailure(SegmentInfo segment, TierstreamException error) {
             return false;
@@ -223,6 +226,10 @@ public final class SegmentReader {
     }
 
     void readSlices(SegmentCursor cursor, List<Slice> tieredSlices) {
+        if (!tieredSlices.isEmpty()) {
+            Slice first = tieredSlices.get(0);
+            cursor.skipEarlierEvents(first.firstOffset(), first.firstAppendTimeMicros());
+        }
         slices.readSlices(cursor, tieredSlices);
     }
 
@@ -281,6 +288,8 @@ public final class SegmentReader {
             endingSegmentIds.add(cursor.getSegmentId());
             if (successors.isEmpty()) {
                 reportPosition(cursor);
+            } else {
+                listener.onStartPosition(cursor.getStartPosition());
             }
             runAfterEvents(cursor, () -> {
                 endingSegmentIds.remove(cursor.getSegmentId());
@@ -292,6 +301,7 @@ public final class SegmentReader {
     }
 
     private void reportPosition(SegmentCursor cursor) {
+        listener.onStartPosition(cursor.getStartPosition());
         SegmentPosition position = cursor.getResumePosition();
         if (pacer == null) {
             listener.onPosition(position);

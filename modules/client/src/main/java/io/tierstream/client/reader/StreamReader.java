@@ -126,8 +126,7 @@ public final class StreamReader {
         GroupStart.Cut cut = options.fromCut();
         CompletableFuture<GroupStart.Cut> verifiedStart = cut == null
                 ? CompletableFuture.completedFuture(GroupStart.Cut.ofLayout(layout, fromMicros))
-                : CutVerifier.verifyCut(cluster, layout.stream(), cut, filter.getRoutingRange())
-                        .thenApply(ignored -> cut);
+                : CutVerifier.verifyCut(cluster, layout.stream(), cut, filter.getRoutingRange());
         if (options.follow()) {
             return verifiedStart.thenApply(start -> startReader.apply(start, null));
         }
@@ -236,6 +235,11 @@ public final class StreamReader {
         @Override
         public void onPosition(SegmentPosition position) {
             cutTracker.skipEvents(position);
+        }
+
+        @Override
+        public void onStartPosition(SegmentPosition position) {
+            cutTracker.skipEarlierEvents(position.getSegmentId(), position.offset());
         }
 
         /** A segment that ends before its seal stays unfinished, since all its descendants are beyond the reader's end. */

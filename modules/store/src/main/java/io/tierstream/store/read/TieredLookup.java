@@ -57,12 +57,17 @@ final class TieredLookup {
                 : EventTimeSearch.findSlices(catalog, segment, subscription, eventTimes, MAX_SLICES_PER_MESSAGE);
     }
 
-    /** Slices before the first one were skipped for their age, or dropped. A dropped slice ends before the start time. */
+    /**
+     * Slices before the first one were skipped for their age, or dropped. A dropped slice ends before the start time, and
+     * no later than the first one begins.
+     */
     private static Message createSlicesMessage(Subscription subscription, Segment segment, List<Slice> slices) {
         if (slices.isEmpty()
                 || subscription.needsExpiredEvent(segment, slices.getFirst().lastAppendTimeMicros())
                 || (slices.getFirst().firstOffset() > subscription.getOffset()
-                        && subscription.getMinAppendTimeMicros() < segment.getStartMicros())) {
+                        && subscription.getMinAppendTimeMicros() < segment.getStartMicros()
+                        && subscription.getMinAppendTimeMicros()
+                                <= slices.getFirst().firstAppendTimeMicros())) {
             return subscription.createExpiredFailure(segment);
         }
         return new TieredSlices(segment.getId(), slices, segment.getStartMicros());
