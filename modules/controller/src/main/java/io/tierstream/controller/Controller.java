@@ -442,6 +442,9 @@ public final class Controller {
         @Override
         public void onLeaderChanged(int newLeaderNodeId) {
             boolean elected = newLeaderNodeId == agent.getNodeId();
+            if (!elected && newLeaderNodeId != ConsensusLog.NO_LEADER) {
+                lossAccepted = false; // The declaration is for that leader, not for a later election.
+            }
             guard = elected ? new RollbackGuard(state, detector) : null;
             setLeader(elected ? ConsensusLog.NO_LEADER : newLeaderNodeId);
             refreshLeadership();

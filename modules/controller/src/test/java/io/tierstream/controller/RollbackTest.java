@@ -10,6 +10,7 @@ import io.tierstream.protocol.message.ControllerMessage.Redirect;
 import io.tierstream.protocol.message.Message.Success;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ClusterView.NodeState;
+import io.tierstream.protocol.model.Generations;
 import io.tierstream.testkit.ExpectedFailure;
 import java.time.Duration;
 import java.util.stream.Stream;
@@ -72,6 +73,34 @@ class RollbackTest {
         assertThat(cluster.createStream("scratch").stream().name()).isEqualTo("scratch");
     }
 
+    @Test
+    void declaredLossSkipsTheEpochsAndSegmentIdsOfTheLostLogOnce() {
+        ClusterView lostView = getView();
+        long lostSegmentId = cluster.getLayout("payroll").segments().getLast().segmentId();
+        restartVoters(rollBack);
+        int electedId = cluster.consensus.getLeaderId();
+        var request = new DeclareNodeLost(cluster.createToken(), electedId);
+        cluster.consensus.setQuorumBlocked(true);
+        cluster.world.runFor(Duration.ofSeconds(10));
+        TestCluster.VOTER_IDS.forEach(voterId -> cluster.callNode(cluster.nodes.get(voterId), request));
+        cluster.consensus.setQuorumBlocked(false);
+        cluster.world.runFor(Duration.ofSeconds(5));
+
+        long epoch = getView().containers().getFirst().epoch();
+        assertThat(Generations.followsDeclaredLoss(
+                        epoch, lostView.containers().getFirst().epoch()))
+                .isTrue();
+        assertThat(getView().version()).isGreaterThan(lostView.version());
+        assertThat(cluster.createStream("scratch").segments().getFirst().segmentId())
+                .isGreaterThan(lostSegmentId);
+
+        cluster.nodes.get(cluster.consensus.getLeaderId()).process.kill();
+        cluster.world.runFor(Duration.ofSeconds(10));
+        assertThat(Generations.followsDeclaredLoss(
+                        getView().containers().getFirst().epoch(), epoch))
+                .isFalse();
+    }
+
     /** A voter with an empty disk counts as alive only once it has caught up, which is after the election. */
     @Test
     void declarationThatRestoredTheQuorumSucceedsIfItsVoterReturnsBetweenTwoAttempts() {
@@ -120,6 +149,10 @@ class RollbackTest {
 
         assertThat(((ClusterStatus) cluster.callController(new GetClusterStatus())).awaited())
                 .isEmpty();
+    }
+
+    private ClusterView getView() {
+        return ((ClusterStatus) cluster.callController(new GetClusterStatus())).view();
     }
 
     private void assertRollbackIsReported() {

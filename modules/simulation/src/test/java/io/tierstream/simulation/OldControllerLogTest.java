@@ -2,11 +2,18 @@ package io.tierstream.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tierstream.testkit.ExpectedFailure;
+import io.tierstream.client.Event;
+import io.tierstream.client.ReaderOptions;
+import io.tierstream.client.cluster.ClusterClient;
+import io.tierstream.client.reader.UntieredReader;
+import io.tierstream.testkit.SimulatedProcess;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-/** Simulated nodes save no position, so an old controller log leads as it does after a declared loss. */
+/** Simulated nodes save no position, so a blocked quorum takes the place of the guard until the loss is declared. */
 class OldControllerLogTest {
     private static final String STREAM_NAME = "fleet";
 
@@ -14,37 +21,72 @@ class OldControllerLogTest {
 
     @Test
     void returnsUntieredEventsOfTheExtentsThatItLists() {
-        assertAllEventsAreReadAfterRollback(() -> {});
+        assertAllEventsAreReadAfterRollback(() -> {}, false);
     }
 
     @Test
-    @ExpectedFailure(
-            bug = "salvage-with-old-voter-misses-events",
-            message = "the event count after the rollback|two values at one index")
     void returnsUntieredEventsOfLaterExtents() {
-        assertAllEventsAreReadAfterRollback(() -> restartCluster(() -> {}));
+        assertAllEventsAreReadAfterRollback(() -> restartCluster(() -> {}, false), true);
     }
 
-    private void assertAllEventsAreReadAfterRollback(Runnable changeAfterBackup) {
+    @Test
+    void returnsUntieredEventsOfLaterSegments() {
+        assertAllEventsAreReadAfterRollback(
+                () -> {
+                    for (int count = 0; count < 3; count++) {
+                        scenario.scaleStream(STREAM_NAME);
+                        scenario.appendEvents(STREAM_NAME);
+                        restartCluster(() -> {}, false);
+                    }
+                },
+                true);
+    }
+
+    private void assertAllEventsAreReadAfterRollback(Runnable changeAfterBackup, boolean lossDeclared) {
         scenario.createStream(STREAM_NAME, 1);
+        Instant startTime = scenario.getWallTime();
         scenario.appendEvents(STREAM_NAME);
         Runnable rollBack = scenario.getCluster().getConsensus().backUpStorage();
         scenario.setObjectStoreOutage(true);
         changeAfterBackup.run();
+        Instant laterTime = scenario.getWallTime();
         scenario.appendEvents(STREAM_NAME);
-        int expectedCount = scenario.readEvents(STREAM_NAME).size();
+        var expected = RestoreScenario.groupByKey(scenario.readEvents(STREAM_NAME));
 
-        restartCluster(rollBack);
+        restartCluster(rollBack, lossDeclared);
 
-        assertThat(scenario.readEvents(STREAM_NAME).size())
-                .as("the event count after the rollback")
-                .isEqualTo(expectedCount);
+        assertThat(RestoreScenario.groupByKey(scenario.readEvents(STREAM_NAME))).isEqualTo(expected);
+        assertThat(RestoreScenario.groupByKey(readUntieredEvents())).isEqualTo(expected);
+        assertThat(RestoreScenario.groupByKey(
+                        scenario.readEvents(STREAM_NAME, ReaderOptions.DEFAULT.withFromTime(startTime))))
+                .isEqualTo(expected);
+        assertThat(scenario.readEvents(STREAM_NAME, ReaderOptions.DEFAULT.withFromTime(laterTime)))
+                .hasSize(expected.size());
     }
 
-    private void restartCluster(Runnable diskChange) {
+    private List<Event> readUntieredEvents() {
+        SimulatedProcess process = scenario.world.startProcess("operator");
+        var client = new ClusterClient(
+                process.createEventLoop(), scenario.getCluster().getAddresses(), Duration.ofSeconds(30));
+        return ScriptedCluster.collectEvents(
+                scenario.world,
+                client,
+                listener -> UntieredReader.open(
+                                client, process.getWorkers(), STREAM_NAME, ReaderOptions.DEFAULT, listener)
+                        .thenApply(reader -> reader::close));
+    }
+
+    private void restartCluster(Runnable diskChange, boolean lossDeclared) {
         scenario.stopCluster();
         diskChange.run();
+        scenario.getCluster().getConsensus().setQuorumBlocked(lossDeclared);
         scenario.startCluster(scenario.getCluster());
+        if (lossDeclared) {
+            CompletableFuture<Void> declaration = scenario.getAdmin().declareNodeLost(1);
+            scenario.world.runFor(Duration.ofSeconds(20));
+            scenario.getCluster().getConsensus().setQuorumBlocked(false);
+            scenario.awaitResult(declaration);
+        }
         scenario.waitUntilReady();
     }
 }

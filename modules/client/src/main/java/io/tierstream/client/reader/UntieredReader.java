@@ -15,6 +15,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 
 /**
  * Reads the events of a stream that only the journals have, without the bucket. It follows no lineage, since the segments
@@ -72,13 +73,19 @@ public final class UntieredReader {
         reader.close();
     }
 
-    /** Fetches the layout again, since the tail can be in containers that {@code layout} lacks. */
+    /** Fetches the layout again, since the tail can be in containers that {@code layout} lacks. A controller on an old log lacks the later segments too, which their parents name. */
     private static CompletableFuture<List<JournalSegments>> fetchSegments(
             ClusterClient cluster, Layout layout, EventFilter filter) {
         var request = new GetJournalSegments(
                 layout.stream().streamId(), filter.getTimes().fromMicros());
         return cluster.fetchCurrentLayout(layout.stream().name(), false)
-                .thenCompose(latest -> Futures.collectResults(latest.containerIds().stream()
+                .thenCompose(latest -> LineageWalk.collectTails(cluster, latest.segments(), Integer.MAX_VALUE)
+                        .thenApply(walk -> Stream.concat(
+                                latest.containerIds().stream(),
+                                walk.getTails().stream()
+                                        .map(tail -> walk.getSegment(tail).containerId()))))
+                .thenCompose(containerIds -> Futures.collectResults(containerIds
+                        .distinct()
                         .map(containerId -> cluster.callContainer(containerId, request, JournalSegments.class))
                         .toList()));
     }

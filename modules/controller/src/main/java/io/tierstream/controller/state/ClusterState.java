@@ -255,6 +255,25 @@ public final class ClusterState {
         replaceView(view.clusterId(), view.members(), List.copyOf(containers), view.voterIds());
     }
 
+    /** Grants epochs above those of a lost log. By them, the owners also know that their extent lists may be outdated. */
+    void skipLostEpochs() {
+        if (view.version() > 0) {
+            List<Ownership> containers = view.containers().stream()
+                    .map(owner -> new Ownership(
+                            owner.containerId(),
+                            owner.epoch() + Generations.LOST_ID_COUNT,
+                            owner.nodeId(),
+                            owner.incarnation()))
+                    .toList();
+            publishView(createView(
+                    view.clusterId(),
+                    view.version() + Generations.LOST_ID_COUNT,
+                    view.members(),
+                    containers,
+                    view.voterIds()));
+        }
+    }
+
     void removeMember(int nodeId) {
         Member member = view.findMember(nodeId);
         if (member != null) {
@@ -316,7 +335,10 @@ public final class ClusterState {
 
     private void replaceView(
             String clusterId, List<Member> members, List<Ownership> containers, List<Integer> voterIds) {
-        ClusterView next = createView(clusterId, view.version() + 1, members, containers, voterIds);
+        publishView(createView(clusterId, view.version() + 1, members, containers, voterIds));
+    }
+
+    private void publishView(ClusterView next) {
         MetadataInvariants.checkViewChange(view, next);
         view = next;
         observer.onViewChanged();

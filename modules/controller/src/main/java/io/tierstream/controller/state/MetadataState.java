@@ -109,7 +109,7 @@ public final class MetadataState {
         try {
             switch (command) {
                 case Command.Barrier _ -> {}
-                case Command.BeginLeadership begin -> leaderships.beginLeadership(begin);
+                case Command.BeginLeadership begin -> beginLeadership(begin);
                 case Command.UpdateCluster update -> cluster.updateCluster(update, streams.isUnused());
                 case Command.MarkNodeLost(int nodeId) -> cluster.markNodeLost(nodeId, streams.isUnused());
                 case Command.SetDraining(int nodeId, boolean draining) -> cluster.setDraining(nodeId, draining);
@@ -175,6 +175,14 @@ public final class MetadataState {
         requests = new RequestHistory(snapshot.requests);
         stagedLayouts = new StagedLayouts(snapshot.stagedParts);
         leaderships = new LeadershipHistory(snapshot.leaderships);
+    }
+
+    private void beginLeadership(Command.BeginLeadership command) {
+        leaderships.beginLeadership(command);
+        if (command.lossAccepted()) {
+            streams.skipLostSegmentIds();
+            cluster.skipLostEpochs();
+        }
     }
 
     /** A repeat of a successful command answers from the present state. */

@@ -328,6 +328,11 @@ public final class StreamCatalog {
         started.forEach(observer::onOperationStarted);
     }
 
+    /** The containers can hold segments that a lost log has created. */
+    void skipLostSegmentIds() {
+        nextSegmentId += Generations.LOST_ID_COUNT;
+    }
+
     void enterGeneration(long generation) {
         if (!streamsById.isEmpty()) {
             throw Validation.createError("a restore needs a cluster without streams, but it has " + streamsById.size());

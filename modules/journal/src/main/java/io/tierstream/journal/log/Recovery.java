@@ -9,6 +9,8 @@ import io.tierstream.protocol.model.ClusterView.NodeState;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Extent;
 import io.tierstream.protocol.model.Extent.Replica;
+import io.tierstream.protocol.model.Generations;
+import io.tierstream.protocol.model.NodeInfo.Role;
 import io.tierstream.protocol.rpc.Backoff;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -28,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  *       the previous owner's uncommitted bytes, whatever the backlog.
  * </ol>
  *
+ * <p>If the controller's log may have lost changes, the list may lack extents. Then every journal node that is not declared
+ * lost must answer too, and {@link ExtentRebuilder} finds the run.
+ *
  * <p>A failed copy starts a new attempt, since it may have revealed a damaged entry. Confined to the container's event loop.
  */
 final class Recovery {
@@ -38,6 +43,7 @@ final class Recovery {
     private final Backoff attemptBackoff;
     private final Set<Integer> failedTargetIds = new TreeSet<>();
     private @Nullable Attempt attempt;
+    private boolean listOutdated;
 
     /** {@code onRecovered} receives the end index. */
     Recovery(LogContext context, ExtentRegister register, EntryFetcher fetcher, LongConsumer onRecovered) {
@@ -51,7 +57,10 @@ final class Recovery {
     void start() {
         register.load(() -> {
             List<Extent> extents = register.getExtents();
-            if (!extents.isEmpty() && !extents.getLast().isSealed()) {
+            listOutdated = Generations.followsDeclaredLoss(
+                    context.ownerEpoch,
+                    extents.isEmpty() ? 0 : extents.getLast().ownerEpoch());
+            if (listOutdated || (!extents.isEmpty() && !extents.getLast().isSealed())) {
                 startAttempt();
             } else {
                 onRecovered.accept(
@@ -77,11 +86,23 @@ final class Recovery {
         attempt = new Attempt(register.getExtents().stream()
                 .filter(extent -> !extent.isSealed())
                 .toList());
-        attempt.fenceReplicas();
+        attempt.fenceNodes();
     }
 
     private boolean isLost(int nodeId) {
         return context.getNodeState(nodeId) == NodeState.LOST;
+    }
+
+    /** Returns the nodes that can hold entries of extents that the list lacks. */
+    private List<Integer> listUnlistedSourceIds() {
+        return !listOutdated
+                ? List.of()
+                : context.getView().members().stream()
+                        .filter(member -> member.state() != NodeState.LOST
+                                && (member.node().roles().contains(Role.JOURNAL)
+                                        || member.node().journalFailed()))
+                        .map(member -> member.node().nodeId())
+                        .toList();
     }
 
     private enum Phase {
@@ -91,22 +112,23 @@ final class Recovery {
     }
 
     private final class Attempt {
-        /** All of one owner epoch: an owner seals the extents of earlier ones before it adds its own. */
+        /** All of one owner epoch: an owner seals the extents of earlier ones before it adds its own. Only an outdated list can have none. */
         private final List<Extent> extents;
 
         private final Inventories inventories = new Inventories();
         private final List<Integer> completeNodeIds = new ArrayList<>();
+        private final Set<Integer> askedNodeIds = new TreeSet<>();
         private Phase phase = Phase.FENCING;
+        private ExtentRebuilder.@Nullable Result rebuilt;
         private int pendingCopyCount;
 
         Attempt(List<Extent> extents) {
             this.extents = extents;
         }
 
-        void fenceReplicas() {
-            getReplicas()
-                    .map(Replica::nodeId)
-                    .distinct()
+        void fenceNodes() {
+            Stream.concat(getReplicas().map(Replica::nodeId), listUnlistedSourceIds().stream())
+                    .filter(askedNodeIds::add)
                     .forEach(nodeId -> fenceNode(nodeId, context.createBackoff(), 0));
         }
 
@@ -114,9 +136,20 @@ final class Recovery {
             if (phase != Phase.FENCING) {
                 return;
             }
+            if (listOutdated) {
+                fenceNodes();
+                rebuilt = ExtentRebuilder.rebuildExtents(
+                        register.getExtents(),
+                        register.getStartIndex(),
+                        inventories,
+                        context.ownerEpoch,
+                        getReplicationFactor());
+            }
             IndexRange tail = findTail();
-            if (extents.stream()
-                    .allMatch(extent -> inventories.provesEnd(extent, tail.endIndex(), Recovery.this::isLost))) {
+            if (describeRebuildCondition().isEmpty()
+                    && extents.stream()
+                            .allMatch(
+                                    extent -> inventories.provesEnd(extent, tail.endIndex(), Recovery.this::isLost))) {
                 phase = Phase.COPYING;
                 copyTail(tail);
             }
@@ -126,6 +159,10 @@ final class Recovery {
             if (phase != Phase.FENCING || !failedTargetIds.isEmpty()) {
                 return "%d journal nodes that are up and have free space, to copy the last entries of the log to"
                         .formatted(getMajority());
+            }
+            String rebuildCondition = describeRebuildCondition();
+            if (!rebuildCondition.isEmpty()) {
+                return rebuildCondition;
             }
             long endIndex = findTail().endIndex();
             Set<Integer> silentNodeIds = new TreeSet<>();
@@ -149,12 +186,31 @@ final class Recovery {
             return context.getView().describeAwaitedReplicas(silentNodeIds);
         }
 
+        private String describeRebuildCondition() {
+            if (!listOutdated) {
+                return "";
+            }
+            List<Integer> silentNodeIds = listUnlistedSourceIds().stream()
+                    .filter(nodeId -> inventories.find(nodeId) == null)
+                    .toList();
+            if (!silentNodeIds.isEmpty()) {
+                return context.getView().describeAwaitedReplicas(silentNodeIds);
+            }
+            return rebuilt == null ? "a journal node" : rebuilt.awaitedCondition();
+        }
+
         private Stream<Replica> getReplicas() {
             return extents.stream().flatMap(extent -> extent.replicas().stream());
         }
 
         private int getMajority() {
-            return LogContext.computeMajority(extents.getLast().replicationFactor());
+            return LogContext.computeMajority(getReplicationFactor());
+        }
+
+        private int getReplicationFactor() {
+            return extents.isEmpty()
+                    ? context.config.replicationFactor()
+                    : extents.getLast().replicationFactor();
         }
 
         /**
@@ -194,6 +250,11 @@ final class Recovery {
             result.release();
             if (result instanceof Inventory inventory && phase == Phase.FENCING) {
                 inventories.put(nodeId, inventory);
+                // An owner registers an extent before it appends, so this takes a rollback that no node has noticed.
+                listOutdated = listOutdated
+                        || inventory.epochs().stream()
+                                .anyMatch(epoch ->
+                                        epoch.writerEpoch() > extents.getLast().ownerEpoch());
                 evaluateAnswers();
                 return true;
             }
@@ -201,6 +262,9 @@ final class Recovery {
         }
 
         private IndexRange findTail() {
+            if (rebuilt != null) {
+                return rebuilt.tail();
+            }
             Extent first = extents.getFirst();
             long firstIndex =
                     Math.max(Math.max(first.firstIndex(), register.getStartIndex()), inventories.getCommitIndex());
@@ -233,7 +297,7 @@ final class Recovery {
             preferredNodeIds.add(context.localNodeId);
             return Placement.chooseNodes(
                     context.getView(),
-                    extents.getLast().replicationFactor(),
+                    getReplicationFactor(),
                     preferredNodeIds,
                     context.loop.getRandom().nextLong(),
                     nodeId -> !failedTargetIds.contains(nodeId));
@@ -261,16 +325,27 @@ final class Recovery {
 
         private void sealExtents(IndexRange tail) {
             phase = Phase.ENDED;
-            register.replaceUnsealed(List.of(createSealedExtent(tail)));
+            if (rebuilt == null) {
+                register.replaceUnsealed(List.of(createSealedExtent(tail)));
+            } else {
+                List<Extent> sealed = new ArrayList<>(rebuilt.extents());
+                if (!sealed.isEmpty()) {
+                    sealed.set(sealed.size() - 1, createSealedExtent(tail));
+                }
+                register.advanceStart(rebuilt.startIndex());
+                register.replaceUnsealed(sealed);
+            }
             onRecovered.accept(tail.endIndex());
         }
 
         /** Returns one extent for the whole run that lists every node that may hold part of it. Repair trims the list. */
         private Extent createSealedExtent(IndexRange tail) {
             Set<Integer> nodeIds = new TreeSet<>(completeNodeIds);
-            getReplicas().forEach(replica -> nodeIds.add(replica.nodeId()));
-            return extents.getFirst()
-                    .withRange(extents.getFirst().firstIndex(), tail.endIndex())
+            List<Extent> run =
+                    rebuilt == null ? extents : List.of(rebuilt.extents().getLast());
+            run.forEach(extent -> nodeIds.addAll(extent.getNodeIds()));
+            return run.getFirst()
+                    .withRange(run.getFirst().firstIndex(), tail.endIndex())
                     .withReplicas(nodeIds.stream()
                             .sorted(Comparator.comparing(nodeId -> inventories.find(nodeId) == null))
                             .map(Replica::createUnverified)

@@ -52,6 +52,16 @@ final class FakeController implements ConnectionHandler {
         return epochs.merge(containerId, 1L, Long::sum);
     }
 
+    /** Returns the action that restores container 0 to its present epoch, plus {@code skippedEpochCount}, and extents. */
+    Runnable backUpContainer(long skippedEpochCount) {
+        long epoch = epochs.getOrDefault(0, 0L);
+        Extents extents = getExtents(0);
+        return () -> {
+            epochs.put(0, epoch + skippedEpochCount);
+            setExtents(0, extents);
+        };
+    }
+
     void setExtents(int containerId, Extents extents) {
         registers.put(containerId, extents);
     }

@@ -5,6 +5,9 @@ package io.tierstream.protocol.model;
  * the cluster's owner epochs, stream ids and segment ids, so that these exceed all those of earlier owners of the bucket.
  */
 public final class Generations {
+    /** A declared loss of a controller log skips this many owner epochs, view versions and segment ids, which that log may have used. */
+    public static final long LOST_ID_COUNT = 1L << 24;
+
     private static final int LOW_BITS = 40;
 
     private Generations() {}
@@ -15,5 +18,10 @@ public final class Generations {
 
     public static long getFirstId(long generation) {
         return generation << LOW_BITS;
+    }
+
+    /** Returns whether the generation of {@code epoch} has skipped epochs since {@code earlierEpoch}. */
+    public static boolean followsDeclaredLoss(long epoch, long earlierEpoch) {
+        return epoch / LOST_ID_COUNT > Math.max(earlierEpoch, getFirstId(getGeneration(epoch))) / LOST_ID_COUNT;
     }
 }
