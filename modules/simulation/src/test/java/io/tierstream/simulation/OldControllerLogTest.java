@@ -1,11 +1,13 @@
 package io.tierstream.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tierstream.client.Event;
 import io.tierstream.client.ReaderOptions;
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.reader.UntieredReader;
+import io.tierstream.testkit.ExpectedFailure;
 import io.tierstream.testkit.SimulatedProcess;
 import java.time.Duration;
 import java.time.Instant;
@@ -40,6 +42,32 @@ class OldControllerLogTest {
                     }
                 },
                 true);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "salvage-misses-later-streams", message = "the streams after the rollback")
+    void returnsUntieredEventsOfLaterStreams() {
+        Runnable rollBack = scenario.getCluster().getConsensus().backUpStorage();
+        scenario.createStream(STREAM_NAME, 1);
+        scenario.appendEvents(STREAM_NAME);
+
+        restartCluster(rollBack, true);
+
+        assertThat(scenario.listStreams()).as("the streams after the rollback").contains(STREAM_NAME);
+        assertThat(readUntieredEvents()).hasSize(6);
+    }
+
+    @Test
+    void failsForAStreamThatWasCreatedAgain() {
+        scenario.createStream(STREAM_NAME, 1);
+        Runnable rollBack = scenario.getCluster().getConsensus().backUpStorage();
+        scenario.deleteStream(STREAM_NAME);
+        scenario.createStream(STREAM_NAME, 1);
+        scenario.appendEvents(STREAM_NAME);
+
+        restartCluster(rollBack, true);
+
+        assertThatThrownBy(this::readUntieredEvents).hasMessageContaining("deleted");
     }
 
     private void assertAllEventsAreReadAfterRollback(Runnable changeAfterBackup, boolean lossDeclared) {

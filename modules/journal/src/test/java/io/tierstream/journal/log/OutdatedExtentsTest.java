@@ -90,12 +90,16 @@ class OutdatedExtentsTest {
         List<Node> oldNodes = List.copyOf(cluster.nodes);
         List<Node> addedNodes = List.of(cluster.addNode(), cluster.addNode(), cluster.addNode());
         oldNodes.forEach(node -> node.setState(NodeState.DRAINING));
+        cluster.world.runFor(Duration.ofSeconds(1));
         cluster.commitEntries(cluster.recoverOwner(3), 5, 100);
+        assertThat(cluster.getExtents().getLast().getNodeIds()).containsExactlyInAnyOrder(3, 4, 5);
         oldNodes.forEach(node -> node.setState(NodeState.UP));
         addedNodes.forEach(node -> node.setState(NodeState.DRAINING));
-        cluster.commitEntries(cluster.recoverOwner(0), 5, 100);
+        TestOwner last = cluster.openOwner(0, 0);
+        cluster.waitUntil(() -> last.recovered); // It has copied index 9, and no repair has begun.
         addedNodes.forEach(Node::stop);
         addedNodes.forEach(node -> node.setState(NodeState.LOST));
+        cluster.commitEntries(last, 5, 100);
         rollBack.run();
 
         assertRecoveryWaits(cluster, "an intact copy of index=8");

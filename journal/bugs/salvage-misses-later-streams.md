@@ -1,0 +1,13 @@
+# A salvage with an old controller log cannot read the streams that were created since
+
+**Open.** It needs the loss of the newer directories of a majority of the voters. The read fails with an error, the entries stay in the journal, and the
+restore returns all flushed events.
+
+**Found by** a model developer, as what remains of [salvage-with-old-voter-misses-events](salvage-with-old-voter-misses-events.md).
+
+**Cause.** Only the controller maps a name to a stream. The containers recover the later streams, but no request copies them into its catalog.
+
+**Considered; not built.** A restore builds the catalog from the containers, but only that of a cluster without streams, in a new generation.
+Skipping the lost stream ids would keep a new stream from taking one, but `StreamCatalog.isDeleted` would then call the later streams deleted, and their marks would be collected.
+
+**Test.** `OldControllerLogTest.returnsUntieredEventsOfLaterStreams` is expected to fail.
