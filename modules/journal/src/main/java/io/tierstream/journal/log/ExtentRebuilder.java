@@ -39,8 +39,9 @@ final class ExtentRebuilder {
 
         List<Extent> extents = new ArrayList<>();
         long coveredIndex = endIndex;
-        for (long epoch : firstIndexes.descendingKeySet()) {
-            long epochFirstIndex = firstIndexes.get(epoch);
+        for (var entry : firstIndexes.descendingMap().entrySet()) {
+            long epoch = entry.getKey();
+            long epochFirstIndex = entry.getValue();
             if (epochFirstIndex < coveredIndex) {
                 if (inventories.findRunEnd(epoch, epochFirstIndex) < coveredIndex) {
                     break;
