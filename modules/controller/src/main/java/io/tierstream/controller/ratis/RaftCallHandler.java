@@ -19,6 +19,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
@@ -33,7 +34,6 @@ import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.apache.ratis.util.LifeCycle;
-import org.apache.ratis.util.ProtoUtils;
 
 /**
  * Passes incoming calls to one Ratis server, within the rules of {@link VoterRecovery}. Thread-safe.
@@ -181,37 +181,65 @@ final class RaftCallHandler {
                 .build()));
     }
 
+    /**
+     * Ratis replaces its configuration with a request's, even if it refuses the request or ignores its snapshot. So it gets one
+     * only with the last chunk of a snapshot that it needs, from the current leader.
+     */
     private InstallSnapshotReplyProto handleSnapshot(InstallSnapshotRequestProto request)
             throws IOException, InterruptedException {
-        checkRecipient(request.getServerRequest());
-        if (request.getLeaderTerm() < recovery.getMinLeaderTerm()) {
-            throw new IOException("leaderTerm=%d may be superseded".formatted(request.getLeaderTerm()));
+        TermIndex lastIncluded = TermIndex.valueOf(request.getSnapshotChunk().getTermIndex());
+        // The heartbeat checks the term, and makes this voter a follower, whose log only incoming calls change.
+        // It also commits a log that contains the snapshot's last entry, so that Ratis ignores the snapshot.
+        AppendEntriesReplyProto reply = handleAppend(AppendEntriesRequestProto.newBuilder()
+                .setServerRequest(request.getServerRequest())
+                .setLeaderTerm(request.getLeaderTerm())
+                .setPreviousLog(lastIncluded.toProto())
+                .setLeaderCommit(lastIncluded.getIndex())
+                .setInitializing(true)
+                .build());
+        if (reply.getResult() == AppendResult.NOT_LEADER) {
+            return InstallSnapshotReplyProto.newBuilder()
+                    .setResult(InstallSnapshotResult.NOT_LEADER)
+                    .setTerm(reply.getTerm())
+                    .build();
         }
-        truncateConflictingLog(request);
-        return server.installSnapshot(request);
+        RaftServer.Division division = server.getDivision(RatisConsensus.GROUP_ID);
+        InstallSnapshotRequestProto.Builder forwarded = request.toBuilder().clearLastRaftConfigurationLogEntryProto();
+        if (division.getRaftLog().getLastCommittedIndex() >= lastIncluded.getIndex()) {
+            return server.installSnapshot(forwarded.build());
+        }
+        truncateConflictingLog(division.getRaftLog(), lastIncluded);
+        synchronized (division) { // Ratis's lock: no election starts between the snapshot and its configuration.
+            checkNoElectionStarted(division, request.getLeaderTerm());
+            if (request.getSnapshotChunk().getDone() && request.hasLastRaftConfigurationLogEntryProto()) {
+                // It is the leader's latest one. With an index after the snapshot, the next append would discard it.
+                LogEntryProto configuration = request.getLastRaftConfigurationLogEntryProto().toBuilder()
+                        .setIndex(lastIncluded.getIndex())
+                        .build();
+                // Ratis saves it after the snapshot, which a crash would leave with the configuration of the old log.
+                ((RatisStateMachine) division.getStateMachine()).saveConfiguration(configuration);
+                forwarded.setLastRaftConfigurationLogEntryProto(configuration);
+            }
+            return server.installSnapshot(forwarded.build());
+        }
     }
 
     /**
      * Ratis discards only a log that ends within the snapshot. It would keep a longer one that conflicts with the snapshot,
      * and as a leader replicate those entries, which were never committed.
      */
-    private void truncateConflictingLog(InstallSnapshotRequestProto request) throws IOException, InterruptedException {
-        RaftLog log = server.getDivision(
-                        ProtoUtils.toRaftGroupId(request.getServerRequest().getRaftGroupId()))
-                .getRaftLog();
-        TermIndex lastIncluded = TermIndex.valueOf(request.getSnapshotChunk().getTermIndex());
+    private void truncateConflictingLog(RaftLog log, TermIndex lastIncluded) throws IOException, InterruptedException {
         TermIndex ownEntry = log.getTermIndex(lastIncluded.getIndex());
-        if (ownEntry == null || ownEntry.equals(lastIncluded)) {
-            return;
-        }
-        // The heartbeat makes this voter a follower, whose log only incoming calls change.
-        AppendEntriesReplyProto reply = handleAppend(AppendEntriesRequestProto.newBuilder()
-                .setServerRequest(request.getServerRequest())
-                .setLeaderTerm(request.getLeaderTerm())
-                .setInitializing(true)
-                .build());
-        if (reply.getResult() == AppendResult.SUCCESS) {
+        if (lastIncluded.equals(ownEntry)) {
+            throw new IOException("the log contains lastIncluded=%s, but has not synced it".formatted(lastIncluded));
+        } else if (ownEntry != null) {
             awaitWrite(log.truncate(lastIncluded.getIndex()));
+        }
+    }
+
+    private static void checkNoElectionStarted(RaftServer.Division division, long leaderTerm) throws IOException {
+        if (!division.getInfo().isFollower() || division.getInfo().getCurrentTerm() != leaderTerm) {
+            throw new IOException("an election has started after leaderTerm=%d".formatted(leaderTerm));
         }
     }
 
@@ -254,9 +282,7 @@ final class RaftCallHandler {
         }
         CompletableFuture<AppendEntriesReplyProto> result;
         synchronized (division) { // Ratis's lock: no election starts between the truncation and the new configuration.
-            if (!division.getInfo().isFollower() || division.getInfo().getCurrentTerm() != request.getLeaderTerm()) {
-                throw new IOException("an election has started after leaderTerm=%d".formatted(request.getLeaderTerm()));
-            }
+            checkNoElectionStarted(division, request.getLeaderTerm());
             Optional<LogEntryProto> missingEntry = entries.stream()
                     .filter(entry -> !TermIndex.valueOf(entry).equals(log.getTermIndex(entry.getIndex())))
                     .findFirst();

@@ -16,14 +16,19 @@ import org.jspecify.annotations.Nullable;
 final class RaftMetadataFiles {
     private final Path logDirectory;
     private final ChecksummedFile copy;
+    private long savedIndex;
 
     RaftMetadataFiles(Path logDirectory) {
         this.logDirectory = logDirectory;
         this.copy = new ChecksummedFile(logDirectory.resolve("configuration"));
     }
 
+    /** Ignores an earlier entry, which Ratis can still be applying while a snapshot is installed. */
     synchronized void saveConfiguration(LogEntryProto entry) throws IOException {
-        copy.writeContent(entry.toByteArray());
+        if (entry.getIndex() >= savedIndex) {
+            copy.writeContent(entry.toByteArray());
+            savedIndex = entry.getIndex();
+        }
     }
 
     @Nullable

@@ -144,10 +144,14 @@ final class RatisStateMachine extends BaseStateMachine {
                 .setConfigurationEntry(configuration)
                 .build();
         try {
-            Objects.requireNonNull(metadataFiles).saveConfiguration(entry);
+            saveConfiguration(entry);
         } catch (IOException exception) {
             notifyLogFailed(exception, entry);
         }
+    }
+
+    void saveConfiguration(LogEntryProto entry) throws IOException {
+        Objects.requireNonNull(metadataFiles).saveConfiguration(entry);
     }
 
     @Override

@@ -20,7 +20,9 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.FileChunkProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.protocol.ClientId;
@@ -33,6 +35,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Sends appends to a real follower, voter 3, from a scripted voter 1 and voter 2. */
 @Isolated("The injection points of Ratis are global")
@@ -167,9 +171,99 @@ class RatisFollowerTest {
         assertThat(getVoterIds()).containsExactly(2, 3);
     }
 
+    /** With the earlier voters, the follower could be elected by the removed ones. */
+    @ParameterizedTest
+    @CsvSource({
+        "2, 2, 1, NOT_LEADER",
+        "1, 3, 1, ALREADY_INSTALLED",
+        "1, 3, -1, ALREADY_INSTALLED",
+    })
+    void lateSnapshotKeepsALaterConfiguration(int leaderId, long term, long commitIndex, InstallSnapshotResult expected)
+            throws IOException {
+        writesEnabled.complete(true);
+        sendAppend(1, 3, commitIndex, createEntry(2, 0, "a"), createConfiguration(3, 1, List.of(1, 3)));
+
+        assertThat(sendSnapshot(createSnapshot(leaderId, 2, 0, List.of(1, 2, 3)).setLeaderTerm(term)))
+                .isEqualTo(expected);
+
+        assertThat(getVoterIds()).containsExactly(1, 3);
+        sendAppend(1, 3, 2, createEntry(3, 2, "b"));
+        cluster.awaitEntries(List.of("a", "b"));
+        restartFollower();
+        assertThat(getVoterIds()).containsExactly(1, 3);
+    }
+
+    @Test
+    void repeatedSnapshotKeepsALaterConfiguration() throws IOException {
+        writesEnabled.complete(true);
+        InstallSnapshotRequestProto.Builder request = createSnapshot(2, 2, 4, List.of(2, 3));
+        assertThat(sendSnapshot(request)).isEqualTo(InstallSnapshotResult.SUCCESS);
+        assertThat(getVoterIds()).containsExactly(2, 3);
+        sendAppend(2, 2, -1, createConfiguration(2, 5, List.of(1, 2, 3)));
+
+        assertThat(sendSnapshot(request)).isEqualTo(InstallSnapshotResult.ALREADY_INSTALLED);
+
+        assertThat(getVoterIds()).containsExactly(1, 2, 3);
+    }
+
+    /** Ratis sends the leader's latest configuration, and each election appends one. */
+    @Test
+    void appendAfterASnapshotKeepsItsConfiguration() throws IOException {
+        writesEnabled.complete(true);
+        sendSnapshot(createSnapshot(2, 2, 4, List.of(2, 3))
+                .setLastRaftConfigurationLogEntryProto(createConfiguration(0, 9, List.of(2, 3))));
+
+        sendAppend(2, 2, 5, createEntry(2, 5, "b"));
+
+        assertThat(getVoterIds()).containsExactly(2, 3);
+    }
+
+    /** The wrong checksum ends the installation just before the snapshot replaces the log, as a crash could just after. */
+    @Test
+    void configurationIsDurableBeforeItsSnapshot() throws IOException {
+        writesEnabled.complete(true);
+        InstallSnapshotRequestProto.Builder request = createSnapshot(2, 2, 4, List.of(2, 3));
+        request.getSnapshotChunkBuilder().getFileChunksBuilder(0).setData(ByteString.copyFromUtf8("corrupt"));
+        cluster.waitUntil(
+                "the checksum is refused",
+                () -> sendCall(2, RaftMethod.INSTALL_SNAPSHOT, request.build().toByteArray())
+                        .join()
+                        .toString()
+                        .contains("MD5 mismatch"));
+
+        restartFollower();
+
+        assertThat(getVoterIds()).containsExactly(2, 3);
+    }
+
+    private void restartFollower() throws IOException {
+        cluster.stopVoters(FOLLOWER_ID);
+        cluster.startVoters(FOLLOWER_ID);
+    }
+
+    private InstallSnapshotResult sendSnapshot(InstallSnapshotRequestProto.Builder request) throws IOException {
+        RaftReply reply = callUntilAnswered(
+                RaftReply.class, RaftMethod.INSTALL_SNAPSHOT, request.build().toByteArray());
+        return InstallSnapshotReplyProto.parseFrom(reply.body().getArray()).getResult();
+    }
+
+    private <T extends Message> T callUntilAnswered(Class<T> replyType, RaftMethod method, byte[] request) {
+        var result = new AtomicReference<Message>();
+        cluster.waitUntil("the follower answers", () -> {
+            result.set(sendCall(1, method, request).join());
+            return replyType.isInstance(result.get());
+        });
+        return replyType.cast(result.get());
+    }
+
+    private InstallSnapshotRequestProto.Builder createSnapshot(
+            int leaderId, long term, long index, List<Integer> voterIds) throws IOException {
+        return InstallSnapshotRequestProto.parseFrom(createSnapshotRequest(leaderId, term, index, "a")).toBuilder()
+                .setLastRaftConfigurationLogEntryProto(createConfiguration(0, 0, voterIds));
+    }
+
     private List<Integer> getVoterIds() {
-        var state = (VoterState)
-                sendCall(1, RaftMethod.GET_VOTER_STATE, new byte[0]).join();
+        VoterState state = callUntilAnswered(VoterState.class, RaftMethod.GET_VOTER_STATE, new byte[0]);
         return state.voters().stream().map(RaftVoter::nodeId).toList();
     }
 
