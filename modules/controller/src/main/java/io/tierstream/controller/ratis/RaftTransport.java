@@ -41,12 +41,15 @@ import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Sends the calls of Ratis over the {@link VoterNetwork}, within the rules of {@link VoterRecovery}. A call blocks the Ratis
  * thread that makes it, until it is interrupted. Thread-safe.
  */
 final class RaftTransport implements RaftServerRpc, ServerFactory {
+    private static final Logger LOG = LoggerFactory.getLogger(RaftTransport.class);
     private static final long RETRY_DELAY_MILLIS = 25;
     private static final long STEP_DOWN_TIMEOUT_MILLIS = 500;
 
@@ -225,8 +228,16 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
             } catch (InterruptedIOException exception) {
                 throw exception;
             } catch (IOException exception) {
+                requestCatchUpCheck(getAppender(header));
                 waitForRetry(RETRY_DELAY_MILLIS);
             }
+        }
+    }
+
+    /** Ratis abandons the addition of a silent node only in this check, which a busy leader never makes by itself. */
+    private static void requestCatchUpCheck(LogAppender appender) {
+        if (appender.getLeaderState().isFollowerBootstrapping(appender.getFollower())) {
+            appender.getLeaderState().onFollowerSuccessAppendEntries(appender.getFollower());
         }
     }
 
@@ -235,9 +246,28 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
      * server's lock, under which a leader that is already stepping down waits for that appender for 5 s.
      */
     private IOException reportHigherTerm(LogAppender appender, long term) throws IOException {
-        appender.getLeaderState().onFollowerTerm(appender.getFollower(), term);
+        LeaderState leader = appender.getLeaderState();
+        if (!leader.isFollowerBootstrapping(appender.getFollower())) {
+            leader.onFollowerTerm(appender.getFollower(), term);
+        } else if (term > appender.getServer().getInfo().getCurrentTerm()) {
+            // Ratis ignores the term of a node that is being added. The call waits for this thread to end.
+            Thread.ofPlatform().daemon().name("raft-term-update").start(() -> adoptTerm(appender.getServer(), term));
+        }
         waitForRetry(STEP_DOWN_TIMEOUT_MILLIS);
         return new IOException("follower=%s has term=%d".formatted(appender.getFollowerId(), term));
+    }
+
+    /** Requests the server's vote for itself with an empty log. It adopts {@code term}, and refuses the vote. */
+    private void adoptTerm(RaftServer.Division division, long term) {
+        try {
+            division.getRaftServer()
+                    .requestVote(RequestVoteRequestProto.newBuilder()
+                            .setServerRequest(RaftPeers.createHeader(config.nodeId(), config.nodeId()))
+                            .setCandidateTerm(term)
+                            .build());
+        } catch (IOException | RuntimeException exception) {
+            LOG.debug("term={} was not adopted; the next reply repeats it", term, exception);
+        }
     }
 
     private LogAppender getAppender(RaftRpcRequestProto header) {

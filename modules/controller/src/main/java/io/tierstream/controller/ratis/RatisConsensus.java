@@ -25,6 +25,7 @@ import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.ClientId;
@@ -455,8 +456,10 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
         private long nextCallId;
         private String boundClusterId = network.getClusterId();
 
-        /** Confined to the control thread. */
-        private CompletableFuture<Void> lastChange = CompletableFuture.completedFuture(null);
+        private final AtomicInteger queuedChangeCount = new AtomicInteger();
+
+        /** Only the control thread writes it. */
+        private volatile CompletableFuture<Void> lastChange = CompletableFuture.completedFuture(null);
 
         Handle(LoopBridge bridge) {
             this.bridge = bridge;
@@ -522,7 +525,8 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
         @Override
         public @Nullable List<RaftVoter> getVoters() {
             RaftServer.Division division = openDivision;
-            if (division == null) {
+            // The configuration shows no change that is queued, or that waits for an added node to catch up.
+            if (division == null || queuedChangeCount.get() > 0 || !lastChange.isDone()) {
                 return null;
             }
             RaftConfiguration configuration = division.getRaftConf();
@@ -541,6 +545,7 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
                     .setServersInCurrentConf(RaftPeers.toPeers(expectedVoters))
                     .setServersInNewConf(RaftPeers.toPeers(newVoters))
                     .build();
+            queuedChangeCount.incrementAndGet();
             control.execute(() -> {
                 if (!mayStartChange()) {
                     return;
@@ -565,6 +570,7 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
                     LOG.debug("The change to voters={} was not started", newVoters, exception);
                 }
             });
+            control.execute(queuedChangeCount::decrementAndGet);
         }
 
         @Override

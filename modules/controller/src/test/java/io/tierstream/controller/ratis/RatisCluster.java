@@ -183,10 +183,12 @@ final class RatisCluster implements AutoCloseable {
             Voter leader = awaitLeader();
             var current = new AtomicReference<List<RaftVoter>>();
             leader.runOnLoop(log -> {
-                if (current.updateAndGet(_ -> log.getVoters()) != null && !expected.equals(current.get())) {
-                    log.propose(new byte[0]); // The leader's barrier. Only an append confirms an added log that is
-                    // complete.
-                    log.changeVoters(current.get(), expected);
+                if (!expected.equals(current.updateAndGet(_ -> log.getVoters()))) {
+                    // The leader's barrier. Only an append confirms an added log that is complete.
+                    log.propose(new byte[0]);
+                    if (current.get() != null) {
+                        log.changeVoters(current.get(), expected);
+                    }
                 }
             });
             LockSupport.parkNanos(RETRY_DELAY.toNanos());

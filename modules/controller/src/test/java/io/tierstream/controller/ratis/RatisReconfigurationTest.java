@@ -2,6 +2,8 @@ package io.tierstream.controller.ratis;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierstream.protocol.message.ControllerMessage.RaftMethod;
+import io.tierstream.protocol.message.ControllerMessage.RaftReply;
 import io.tierstream.protocol.model.RaftVoter;
 import io.tierstream.protocol.runtime.ConsensusLog;
 import java.io.IOException;
@@ -10,11 +12,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -222,6 +226,70 @@ class RatisReconfigurationTest {
         cluster.stopVoters(1);
         cluster.commitEntries("b");
         cluster.awaitEntries(List.of("a", "b"));
+    }
+
+    @Test
+    void standbyWithAHigherTermIsAdded() throws IOException {
+        cluster.startStandby(4);
+        cluster.reserveStandbyAddress(5);
+        byte[] heartbeat = AppendEntriesRequestProto.newBuilder()
+                .setServerRequest(RaftPeers.createHeader(5, 4))
+                .setLeaderTerm(1000)
+                .setInitializing(true)
+                .build()
+                .toByteArray();
+        try (VoterNetwork sender = createNetwork(5)) {
+            cluster.waitUntil(
+                    "the standby has the higher term",
+                    () -> sender.sendCall(cluster.getAddress(4), RaftMethod.APPEND_ENTRIES, heartbeat)
+                                    .join()
+                            instanceof RaftReply);
+        }
+
+        cluster.changeVoters(List.of(1, 2, 3, 4));
+
+        cluster.awaitEntries(List.of("a"));
+    }
+
+    /** With the old voters reported, a removal of node 4 would be confirmed, and the addition could then undo it. */
+    @Test
+    void additionOfAFailingNodeHidesTheVotersUntilItEndsAmidProposals() throws IOException {
+        cluster.reserveStandbyAddress(4);
+        List<RaftVoter> newVoters = IntStream.rangeClosed(1, 4)
+                .mapToObj(id -> new RaftVoter(id, cluster.getAddress(id)))
+                .toList();
+        List<RaftVoter> oldVoters = newVoters.subList(0, 3);
+        var callCount = new AtomicInteger();
+        try (VoterNetwork failingNode = createNetwork(4)) {
+            failingNode.serveCalls(Runnable::run, (_, _) -> {
+                callCount.incrementAndGet();
+                throw new IOException("nodeId=4 fails every call");
+            });
+            cluster.waitUntil("the leader calls node 4, and reports no voters", () -> {
+                RatisCluster.Voter leader = cluster.awaitLeader();
+                if (leader.log.getVoters() == null) {
+                    return callCount.get() > 0;
+                }
+                leader.runOnLoop(log -> log.changeVoters(oldVoters, newVoters));
+                return false;
+            });
+
+            cluster.waitUntil("the addition ends", () -> {
+                cluster.commitEntries("entry-" + cluster.awaitLeader().entries.size());
+                return oldVoters.equals(cluster.awaitLeader().log.getVoters());
+            });
+        }
+    }
+
+    private VoterNetwork createNetwork(int nodeId) throws IOException {
+        var config = new RatisConfig(
+                nodeId,
+                Map.of(nodeId, cluster.getAddress(nodeId)),
+                "127.0.0.1",
+                cluster.getDirectory(nodeId),
+                20,
+                null);
+        return new VoterNetwork(config, cluster.fatalErrors::add);
     }
 
     private void startThreeOfFiveVoters() throws IOException {
