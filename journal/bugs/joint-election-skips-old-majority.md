@@ -7,8 +7,8 @@
 - It commits without the old voters. If a majority of those lacks the joint entry, it can elect a second leader. This follows from the source, and was not reproduced.
 - It never stops the removed voter's appender, and fails an assertion when that voter is added again.
 
-**Fix.** `VoterManager` changes one voter at a time, so every old majority intersects every new one. It adds first, then removes the voters that are
-down, so each step keeps a running majority. `RaftTransport` stops leftover appenders before a change.
+**Fix.** `VoterManager` changes one voter at a time, so every old majority intersects every new one. Their [order](replacement-of-dead-voter-loses-quorum.md) keeps a running majority.
+ `RaftTransport` stops leftover appenders before a change.
 Hiding acknowledgements until the old majority has the entry would not do: any voter that holds it can be elected by the new voters alone.
 
 **Tests.** `MembershipChangeTest.changesOneVoterAtATimeAndRemovesThoseThatAreDownFirst`, and the last step of `RatisJointElectionTest.otherVotersElectALeader`.

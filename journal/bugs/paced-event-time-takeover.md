@@ -7,7 +7,8 @@
 **Cause.** The fix of [paced-takeover-stalls-own-keys](paced-takeover-stalls-own-keys.md) gave a lag only to segments that are paced by append time.
 
 **Fix.** An assigned segment gets its lag under both times. A late event still never moves the origin.
+A model tester of that fix found that a successor whose first event was an hour late then stalled for an hour (`late-event-stalls-successor`). So the gap to a segment's first event from the origin on is not waited out.
 
-**Test.** `MemberAssignmentTest.pacesAnOlderSegmentFromItsAssignmentWithoutDelayingTheOthers`, by event time.
+**Test.** `MemberAssignmentTest.pacesAnOlderSegmentFromItsAssignmentWithoutDelayingTheOthers`, by event time, and `lateFirstEventOfAnAssignedSegmentDoesNotDelayTheNext`.
 
-**Cost.** If the segment's first event is a late one, it waits out the gap to the next, as a new reader does.
+**Cost.** If a segment starts with a late event, and the next also precedes the member's origin, it waits out the gap to the next, as a new reader does.

@@ -105,6 +105,23 @@ class MembershipChangeTest {
                 .containsExactly(List.of(1, 2, 3, 4, 5), List.of(1, 2, 3, 4), List.of(1, 2, 3));
     }
 
+    @Test
+    void addsAVoterBeforeItRemovesARunningOne() {
+        startStandby(4);
+
+        assertThat(listVoterSteps(List.of(4), List.of(1)))
+                .containsExactly(List.of(1, 2, 3), List.of(1, 2, 3, 4), List.of(2, 3, 4));
+    }
+
+    @Test
+    void removesADeadVoterBeforeItAddsItsReplacement() {
+        startStandby(4);
+        killNode(1);
+
+        assertThat(listVoterSteps(List.of(4), List.of(1)))
+                .containsExactly(List.of(1, 2, 3), List.of(2, 3), List.of(2, 3, 4));
+    }
+
     @RepeatedTest(10)
     void allVotersAreReplacedWhileLeadersFailAndNodesLearnTheNewOnes(RepetitionInfo repetition) {
         cluster = TestCluster.startCluster(repetition.getCurrentRepetition());

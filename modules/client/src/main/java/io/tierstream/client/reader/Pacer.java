@@ -44,6 +44,9 @@ final class Pacer {
     /** For those of them whose first event preceded the origin, the time by which they trail the others. */
     private final Map<Long, Double> lagMicrosBySegment = new HashMap<>();
 
+    /** The segments with a lag in event time that have not reached the origin. Their first events may only be late ones. */
+    private final Set<Long> earlySegmentIds = new HashSet<>();
+
     private boolean tickScheduled;
     private boolean started;
 
@@ -105,6 +108,9 @@ final class Pacer {
             boolean precedesOrigin = timeMicros < startTimeMicros;
             if (newSegmentIds.remove(segmentId) && precedesOrigin) {
                 lagMicrosBySegment.put(segmentId, computeElapsedMicros(0) + (double) (startTimeMicros - timeMicros));
+                if (byEventTime) {
+                    earlySegmentIds.add(segmentId);
+                }
             } else if (precedesOrigin && !(started && byEventTime) && !lagMicrosBySegment.containsKey(segmentId)) {
                 startTimeMicros = timeMicros;
                 startNanos = started ? loop.getNanos() : startNanos;
@@ -172,6 +178,7 @@ final class Pacer {
     void discardSegment(long segmentId) {
         newSegmentIds.remove(segmentId);
         lagMicrosBySegment.remove(segmentId);
+        earlySegmentIds.remove(segmentId);
         Deque<Entry> queue = queuesBySegment.remove(segmentId);
         while (queue != null && !queue.isEmpty()) {
             if (queue.remove() instanceof Events entry) {
@@ -232,9 +239,20 @@ final class Pacer {
         double elapsedMicros = computeElapsedMicros(0);
         for (long segmentId : List.copyOf(queuesBySegment.keySet())) {
             Deque<Entry> queue = queuesBySegment.get(segmentId);
+            if (queue != null && queue.peek() instanceof Events next) {
+                skipGapToOrigin(segmentId, getTimeMicros(next.events().element()), elapsedMicros);
+            }
             if (queue != null && drainQueue(queue, elapsedMicros - getLagMicros(segmentId))) {
                 queuesBySegment.remove(segmentId, queue);
             }
+        }
+    }
+
+    /** Shortens a segment's lag once, so that its first event from the origin on is due no later than now or its own time. */
+    private void skipGapToOrigin(long segmentId, long timeMicros, double elapsedMicros) {
+        if (timeMicros >= startTimeMicros && earlySegmentIds.remove(segmentId)) {
+            double overdueMicros = elapsedMicros - ((double) timeMicros - (double) startTimeMicros);
+            lagMicrosBySegment.merge(segmentId, Math.max(overdueMicros, 0), Math::min);
         }
     }
 

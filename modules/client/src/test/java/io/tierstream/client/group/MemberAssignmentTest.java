@@ -22,6 +22,7 @@ import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.SegmentPosition;
 import io.tierstream.protocol.model.TierstreamException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -134,11 +135,7 @@ class MemberAssignmentTest implements MemberAssignment.Listener {
         List<FakeSegment> successors = fixture.cluster.scaleSegments(List.of(segment), "m");
         for (long timeSeconds : new long[] {0, 3, 100, 102}) {
             fixture.cluster.appendTimeMicros = byEventTime ? 0 : timeSeconds * 1_000_000;
-            fixture.cluster.storeRecord(EventRecord.encode(
-                    Bytes.ofUtf8(timeSeconds < 100 ? "a" : "z").getArray(),
-                    Bytes.ofUtf8(Long.toString(timeSeconds)).getArray(),
-                    byEventTime ? timeSeconds * 1_000_000 : EventRecord.NO_EVENT_TIME,
-                    List.of()));
+            storeTimedEvent(timeSeconds < 100 ? "a" : "z", timeSeconds);
         }
         ReaderOptions selection = ReaderOptions.DEFAULT.withSpeed(1);
         assignment = createAssignment(byEventTime ? selection.withEventTimes(Instant.EPOCH, null) : selection);
@@ -151,6 +148,25 @@ class MemberAssignmentTest implements MemberAssignment.Listener {
         assertThat(takeEventsAfterOneSecond()).containsExactly("z=102");
         assertThat(takeEventsAfterOneSecond()).isEmpty();
         assertThat(takeEventsAfterOneSecond()).containsExactly("a=3");
+    }
+
+    @Test
+    void lateFirstEventOfAnAssignedSegmentDoesNotDelayTheNext() {
+        List<FakeSegment> successors = fixture.cluster.scaleSegments(List.of(segment), "m");
+        storeTimedEvent("z", 3600);
+        for (long timeSeconds : new long[] {0, 3600, 3603}) {
+            storeTimedEvent("a", timeSeconds);
+        }
+        assignment = createAssignment(ReaderOptions.DEFAULT.withSpeed(1).withEventTimes(Instant.EPOCH, null));
+
+        addGrant(successors.get(1));
+        assertThat(takeEventsAfterOneSecond()).containsExactly("z=3600");
+        addGrant(successors.get(0));
+
+        assertThat(takeEventsAfterOneSecond()).containsExactly("a=0", "a=3600");
+        assertThat(takeEventsAfterOneSecond()).isEmpty();
+        fixture.world.runFor(Duration.ofSeconds(1));
+        assertThat(takeEventsAfterOneSecond()).containsExactly("a=3603");
     }
 
     @Test
@@ -189,6 +205,14 @@ class MemberAssignmentTest implements MemberAssignment.Listener {
                 fixture.clientProcess.getWorkers(),
                 GroupOptions.DEFAULT.withSelection(selection).withBufferBytes(1 << 20),
                 this);
+    }
+
+    private void storeTimedEvent(String key, long timeSeconds) {
+        fixture.cluster.storeRecord(EventRecord.encode(
+                Bytes.ofUtf8(key).getArray(),
+                Bytes.ofUtf8(Long.toString(timeSeconds)).getArray(),
+                timeSeconds * 1_000_000,
+                List.of()));
     }
 
     private void storeEvents(int eventCount) {

@@ -22,6 +22,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -136,17 +137,20 @@ public final class VoterManager {
         return newVoters;
     }
 
-    /** Adds or removes one voter. Additions come first, then voters that are down, so that each step keeps a running majority. */
+    /** Adds or removes one voter. Voters that are down leave first and running ones last, so that each step tolerates the most failures. */
     private static List<RaftVoter> planNextStep(
             List<RaftVoter> voters, List<RaftVoter> newVoters, Map<Integer, NodeSession> sessions) {
         List<RaftVoter> nextVoters = new ArrayList<>(voters);
         List<RaftVoter> addedVoters =
                 newVoters.stream().filter(voter -> !voters.contains(voter)).toList();
-        if (addedVoters.isEmpty()) {
-            List<Integer> runningIds = findRunningIds(voters, sessions);
-            nextVoters.remove(Collections.min(
-                    voters.stream().filter(voter -> !newVoters.contains(voter)).toList(),
-                    Comparator.comparing(voter -> runningIds.contains(voter.nodeId()))));
+        List<Integer> runningIds = findRunningIds(voters, sessions);
+        Optional<RaftVoter> removedVoter = voters.stream()
+                .filter(voter -> !newVoters.contains(voter))
+                .min(Comparator.comparing(voter -> runningIds.contains(voter.nodeId())))
+                // A single voter cannot be changed any more.
+                .filter(voter -> addedVoters.isEmpty() || (!runningIds.contains(voter.nodeId()) && voters.size() > 2));
+        if (removedVoter.isPresent()) {
+            nextVoters.remove(removedVoter.get());
         } else {
             nextVoters.add(addedVoters.getFirst());
             nextVoters.sort(Comparator.comparingInt(RaftVoter::nodeId));

@@ -104,6 +104,7 @@ public final class AccessRules {
             ControllerMessage.Layout.class,
             ControllerMessage.LeaderlessLayout.class,
             ControllerMessage.SessionEpoch.class,
+            ControllerMessage.UpdatePrepared.class,
             ControllerMessage.GetStopCondition.class,
             ControllerMessage.StopCondition.class,
             ControllerMessage.GetExtents.class,
