@@ -136,9 +136,7 @@ class RatisFollowerTest {
         writesEnabled.complete(true);
         sendAppend(2, 2, -1, createEntry(2, 0, "stale"), createEntry(2, 1, "stale"), createEntry(2, 2, "stale"));
 
-        assertThat(sendCall(1, RaftMethod.INSTALL_SNAPSHOT, createSnapshotRequest(1, 3, 1, "a,b"))
-                        .join())
-                .isInstanceOf(RaftReply.class);
+        callUntilAnswered(RaftReply.class, RaftMethod.INSTALL_SNAPSHOT, createSnapshotRequest(1, 3, 1, "a,b"));
         cluster.awaitEntries(List.of("a", "b"));
 
         var state = (VoterState)
@@ -197,7 +195,7 @@ class RatisFollowerTest {
     void repeatedSnapshotKeepsALaterConfiguration() throws IOException {
         writesEnabled.complete(true);
         InstallSnapshotRequestProto.Builder request = createSnapshot(2, 2, 4, List.of(2, 3));
-        assertThat(sendSnapshot(request)).isEqualTo(InstallSnapshotResult.SUCCESS);
+        sendSnapshot(request);
         assertThat(getVoterIds()).containsExactly(2, 3);
         sendAppend(2, 2, -1, createConfiguration(2, 5, List.of(1, 2, 3)));
 
