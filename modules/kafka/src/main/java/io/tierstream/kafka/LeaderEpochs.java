@@ -42,9 +42,9 @@ final class LeaderEpochs {
         return epoch >= FIRST_EPOCH ? epoch : NONE;
     }
 
-    /** Throws {@code FENCED_LEADER_EPOCH} if {@code epoch} is that of another stream. */
+    /** Throws {@code FENCED_LEADER_EPOCH} if {@code epoch} is that of an earlier stream. */
     static void checkEpoch(int epoch, StreamInfo stream) {
-        if (isOfOtherStream(epoch, stream)) {
+        if (isOfEarlierStream(epoch, stream)) {
             throw Errors.FENCED_LEADER_EPOCH.exception(
                     "leaderEpoch=%d belongs to another topic than the present '%s'".formatted(epoch, stream.name()));
         }
@@ -82,14 +82,15 @@ final class LeaderEpochs {
 
     /** The stream's own epoch has no end, so an offset beyond the partition's end still fails in its fetch. */
     private static EpochEndOffset describeEnd(OffsetForLeaderPartition partition, StreamInfo stream) {
-        return isOfOtherStream(partition.currentLeaderEpoch(), stream)
+        return isOfEarlierStream(partition.currentLeaderEpoch(), stream)
                 ? new EpochEndOffset().setErrorCode(Errors.FENCED_LEADER_EPOCH.code())
                 : new EpochEndOffset()
                         .setLeaderEpoch(partition.leaderEpoch())
-                        .setEndOffset(isOfOtherStream(partition.leaderEpoch(), stream) ? 0 : Long.MAX_VALUE);
+                        .setEndOffset(isOfEarlierStream(partition.leaderEpoch(), stream) ? 0 : Long.MAX_VALUE);
     }
 
-    private static boolean isOfOtherStream(int epoch, StreamInfo stream) {
-        return normalizeEpoch(epoch) != NONE && epoch != computeEpoch(stream.streamId());
+    /** A later epoch shows only that {@code stream} is from a stale layout. */
+    private static boolean isOfEarlierStream(int epoch, StreamInfo stream) {
+        return normalizeEpoch(epoch) != NONE && epoch < computeEpoch(stream.streamId());
     }
 }

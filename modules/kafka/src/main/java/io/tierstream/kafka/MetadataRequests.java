@@ -115,9 +115,12 @@ record MetadataRequests(Backend backend) {
 
     /** Prefers the controller's answer, but does not leave a client without leaders while the controller has none. */
     private CompletableFuture<MetadataResponseTopic> describeTopic(String name, Brokers brokers, boolean withEpochs) {
+        CompletableFuture<?> answer = backend.getLayouts().fetchLayout(name);
         return backend.getLayouts().getRecentLayout(name).handle((layout, error) -> {
             if (error == null) {
-                return describePartitions(layout.stream(), layout.segments(), brokers, withEpochs);
+                // A cached layout may be a deleted stream's, and a client ignores metadata with an epoch below that of
+                // its commit.
+                return describePartitions(layout.stream(), layout.segments(), brokers, withEpochs && answer.isDone());
             }
             Errors code = KafkaErrors.convertTopicError(error).error();
             Errors topicCode = switch (code) {

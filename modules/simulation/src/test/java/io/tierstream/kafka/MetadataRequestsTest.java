@@ -14,9 +14,14 @@ import java.util.stream.Stream;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class MetadataRequestsTest {
     private final SimulatedListeners listeners = new SimulatedListeners(1, true);
@@ -88,6 +93,33 @@ class MetadataRequestsTest {
     }
 
     @Test
+    void givesNoLeaderEpochFromALayoutThatTheControllerHasNotConfirmed() {
+        assertThat(fetchLeaderEpoch()).isPositive();
+
+        listeners
+                .world
+                .getNetwork()
+                .partition(List.of(listeners.processes.getFirst().getAddress()), listeners.cluster.getAddresses());
+
+        assertThat(fetchLeaderEpoch()).isEqualTo(LeaderEpochs.NONE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-1, 0", "0, " + Long.MAX_VALUE, "1, " + Long.MAX_VALUE})
+    void endsOnlyTheEpochOfAnEarlierStream(int epochDifference, long expectedEndOffset) {
+        var topic = new OffsetForLeaderTopic().setTopic(TOPIC);
+        topic.partitions().add(new OffsetForLeaderPartition().setLeaderEpoch(fetchLeaderEpoch() + epochDifference));
+        var request = new OffsetForLeaderEpochRequestData();
+        request.topics().add(topic);
+
+        var response = listeners.awaitResult(
+                listeners.callListener(0, backend -> LeaderEpochs.findEndOffsets(backend, request)));
+
+        assertThat(response.topics().find(TOPIC).partitions().getFirst().endOffset())
+                .isEqualTo(expectedEndOffset);
+    }
+
+    @Test
     void listsAllTopicsAgainAfterASharedFailure() {
         var request = new MetadataRequestData().setTopics(null);
         listeners
@@ -115,6 +147,18 @@ class MetadataRequestsTest {
                         member.state()))
                 .toList();
         loop.setView(new ClusterView(view.clusterId(), view.version(), view.voters(), members, view.containers()));
+    }
+
+    private int fetchLeaderEpoch() {
+        var request = new MetadataRequestData().setTopics(List.of(new MetadataRequestTopic().setName(TOPIC)));
+        return listeners
+                .awaitResult(listeners.callListener(
+                        0, backend -> new MetadataRequests(backend).describeCluster(request, (short) 10)))
+                .topics()
+                .find(TOPIC)
+                .partitions()
+                .getFirst()
+                .leaderEpoch();
     }
 
     private int fetchLeaderId(int listenerIndex) {
