@@ -13,7 +13,7 @@ Four places discarded a proof that they had.
 | A slice that begins before the time follows only earlier events | `TieredLookup` accepts the gap before it |
 | The ancestors of a lineage mark, or of the stream's start, have only events before its time | If that is not after the from time, `CutVerifier` replaces removed segments by the mark's, for a reader or a group |
 
-The last two also repair cuts that are already saved. A cut that has no proof still fails: see [unresolved-time-cut-expires](unresolved-time-cut-expires.md).
+The last two also repair cuts that are already saved. For a cut that has no such proof, see [unresolved-time-cut-expires](unresolved-time-cut-expires.md).
 
 **Rejected.** Moving to the first offset of a slice that begins before the time: a group commits that position and then forgets its time, so it
 would deliver earlier events. Replacing a segment of an earlier generation: a restore may have lost it with events that the cut needs.

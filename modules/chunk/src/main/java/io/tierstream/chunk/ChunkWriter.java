@@ -84,7 +84,8 @@ public final class ChunkWriter {
                 input.getRecordBytes(),
                 pageIndex.length,
                 Checksums.computeChecksum(pageIndex),
-                rows.coverEventTimes());
+                rows.coverEventTimes(),
+                input.getPreviousAppendTimeMicros());
     }
 
     private static List<ColumnMetaData> writeColumns(

@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * References to consecutive {@link EventBlock}s of one segment, which become one slice. It neither copies nor retains
@@ -39,6 +40,7 @@ public final class SliceInput {
     private long firstOffset;
     private int eventCount;
     private int recordBytes;
+    private @Nullable Long previousAppendTimeMicros;
 
     public SliceInput(String streamName, long segmentId) {
         this.streamName = streamName;
@@ -100,6 +102,9 @@ public final class SliceInput {
      */
     public void addSlice(Slice slice, ByteBuf bytes) {
         DecodedSlice decoded = SliceReader.decodeSlice(slice, bytes);
+        if (eventCount == 0) {
+            previousAppendTimeMicros = slice.previousAppendTimeMicros();
+        }
         List<byte[]> records = new ArrayList<>();
         int blockRecordBytes = 0;
         ByteBuf blocks = Unpooled.buffer(slice.recordBytes() + EventBlock.HEADER_BYTES * decoded.countAppendTimes());
@@ -162,6 +167,12 @@ public final class SliceInput {
 
     long getFirstOffset() {
         return firstOffset;
+    }
+
+    /** Returns that of the stored slice with which this input begins, or null. */
+    @Nullable
+    Long getPreviousAppendTimeMicros() {
+        return previousAppendTimeMicros;
     }
 
     int getBlockCount() {

@@ -15,7 +15,6 @@ import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.LineageMark;
 import io.tierstream.protocol.model.TierstreamException;
-import io.tierstream.testkit.ExpectedFailure;
 import io.tierstream.testkit.SimulatedProcess;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -32,7 +31,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A cut with a from time expires with an unread event from that time on, and not with an earlier event. */
 class TimeCutExpiryTest {
     private static final String STREAM_NAME = "fleet";
-    private static final String EXPIRY_PATTERN = "the next events of stream=fleet in segmentId=\\d+ have expired";
 
     /** Only a flush closes a window, so the tests decide the boundaries of the slices. */
     private final RestoreScenario scenario = new RestoreScenario(1, Duration.ofSeconds(1), Duration.ofHours(1), 3);
@@ -151,7 +149,6 @@ class TimeCutExpiryTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "unresolved-time-cut-expires", message = EXPIRY_PATTERN)
     void cutThatPrecedesTheFirstResponseContinuesAfterEarlierEventsHaveExpired() {
         Instant fromTime = advanceTime();
         Instant startTime = advanceTime();
@@ -166,7 +163,6 @@ class TimeCutExpiryTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "unresolved-time-cut-expires", message = EXPIRY_PATTERN)
     void cutWithAFutureFromTimeContinuesAfterEarlierEventsHaveExpired() {
         GroupStart.Cut cut = saveCut(
                 ReaderOptions.DEFAULT.withFromTime(scenario.getWallTime().plusSeconds(10)), true);
@@ -179,6 +175,25 @@ class TimeCutExpiryTest {
         truncateStream(startTime);
 
         assertThat(readValues(cut)).containsExactly("3");
+    }
+
+    @Test
+    void cutWithAFutureFromTimeFailsAfterALaterEventHasExpired() {
+        GroupStart.Cut cut = saveCut(
+                ReaderOptions.DEFAULT.withFromTime(scenario.getWallTime().plusSeconds(10)), true);
+        scenario.world.runFor(Duration.ofSeconds(10));
+        appendEvents("a");
+        flushStream();
+        scenario.world.runFor(Duration.ofSeconds(10));
+        Instant startTime = advanceTime();
+        // The merged slice must take the previous append time of the first of these.
+        appendEvents("a");
+        flushStream();
+        appendEvents("a");
+
+        truncateStream(startTime);
+
+        checkExpiry(cut);
     }
 
     /** The value of an event is the number of earlier events of the test. */

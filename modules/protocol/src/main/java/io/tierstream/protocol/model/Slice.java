@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param recordBytes the length of the events before compression
  * @param pageIndexLength the length of the page index that ends the slice, or 0 if it has none
  * @param eventTimes covers the event times; null if they are unknown, as in a slice of format version 1
+ * @param previousAppendTimeMicros of the segment's event before {@code firstOffset}, which may have been dropped; null if
+ *     it is unknown, as in a slice of format version 2
  */
 public record Slice(
         String objectKey,
@@ -23,7 +25,38 @@ public record Slice(
         int recordBytes,
         int pageIndexLength,
         int pageIndexChecksum,
-        @Since(2) @Nullable EventTimeRanges eventTimes) {
+        @Since(2) @Nullable EventTimeRanges eventTimes,
+        @Since(3) @Nullable Long previousAppendTimeMicros) {
+    /** Creates a slice without {@code previousAppendTimeMicros}. */
+    public Slice(
+            String objectKey,
+            long byteOffset,
+            int byteLength,
+            int checksum,
+            long firstOffset,
+            int eventCount,
+            long firstAppendTimeMicros,
+            long lastAppendTimeMicros,
+            int recordBytes,
+            int pageIndexLength,
+            int pageIndexChecksum,
+            @Nullable EventTimeRanges eventTimes) {
+        this(
+                objectKey,
+                byteOffset,
+                byteLength,
+                checksum,
+                firstOffset,
+                eventCount,
+                firstAppendTimeMicros,
+                lastAppendTimeMicros,
+                recordBytes,
+                pageIndexLength,
+                pageIndexChecksum,
+                eventTimes,
+                null);
+    }
+
     public long getEndOffset() {
         return firstOffset + eventCount;
     }
@@ -51,6 +84,19 @@ public record Slice(
 
     /** Describes a copy of this slice's bytes at {@code newByteOffset} of the object with {@code key}. */
     public Slice withLocation(String key, long newByteOffset) {
+        return copySlice(key, newByteOffset, previousAppendTimeMicros);
+    }
+
+    public Slice withPreviousAppendTime(long timeMicros) {
+        return copySlice(objectKey, byteOffset, timeMicros);
+    }
+
+    /** Returns false if all events of the segment before this slice are known to precede {@code timeMicros}. */
+    public boolean mayFollowEventFrom(long timeMicros) {
+        return (previousAppendTimeMicros == null ? firstAppendTimeMicros : previousAppendTimeMicros) >= timeMicros;
+    }
+
+    private Slice copySlice(String key, long newByteOffset, @Nullable Long previousMicros) {
         return new Slice(
                 key,
                 newByteOffset,
@@ -63,6 +109,7 @@ public record Slice(
                 recordBytes,
                 pageIndexLength,
                 pageIndexChecksum,
-                eventTimes);
+                eventTimes,
+                previousMicros);
     }
 }

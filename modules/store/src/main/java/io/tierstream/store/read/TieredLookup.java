@@ -58,16 +58,14 @@ final class TieredLookup {
     }
 
     /**
-     * Slices before the first one were skipped for their age, or dropped. A dropped slice ends before the start time, and
-     * no later than the first one begins.
+     * Slices before the first one were skipped for their age, or dropped. A dropped slice ends before the start time.
      */
     private static Message createSlicesMessage(Subscription subscription, Segment segment, List<Slice> slices) {
         if (slices.isEmpty()
                 || subscription.needsExpiredEvent(segment, slices.getFirst().lastAppendTimeMicros())
                 || (slices.getFirst().firstOffset() > subscription.getOffset()
                         && subscription.getMinAppendTimeMicros() < segment.getStartMicros()
-                        && subscription.getMinAppendTimeMicros()
-                                <= slices.getFirst().firstAppendTimeMicros())) {
+                        && slices.getFirst().mayFollowEventFrom(subscription.getMinAppendTimeMicros()))) {
             return subscription.createExpiredFailure(segment);
         }
         return new TieredSlices(segment.getId(), slices, segment.getStartMicros());

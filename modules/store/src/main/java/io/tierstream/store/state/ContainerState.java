@@ -491,8 +491,11 @@ public final class ContainerState {
                 sharedChunk || recordBytes < SMALL_CHUNK_BYTES ? catalog.getWindowCount() : SliceEntry.FINAL;
         List<SliceEntry> entries = new ArrayList<>(streamSlices.size());
         for (SegmentSlice tiered : streamSlices) {
-            var entry = new SliceEntry(streamId, tiered.segmentId(), tiered.slice(), windowNumber);
-            getSegment(tiered.segmentId()).addSlice(tiered.slice());
+            Segment segment = getSegment(tiered.segmentId());
+            Slice slice = tiered.slice()
+                    .withPreviousAppendTime(segment.getTieredPrefix().lastAppendTimeMicros());
+            var entry = new SliceEntry(streamId, tiered.segmentId(), slice, windowNumber);
+            segment.addSlice(slice);
             stream.addSlice(entry);
             catalog.addEntry(entry);
             entries.add(entry);
