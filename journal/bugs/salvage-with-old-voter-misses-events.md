@@ -15,10 +15,13 @@ were already used. In the simulator, an owner then wrote a second value at one i
 - `UntieredReader` also asks the containers of successors that the layout lacks. With the other changes alone, it returned a short result after a scale.
 - A voter forgets a declaration once another leads. Otherwise its election, days later, would have accepted a loss again, and now also skipped epochs.
 
+A model tester of the fix found that one running node with a failed journal then blocked an ordinary `declare-lost` (`failed-journal-blocks-declared-loss`). Failed journals are awaited only if they
+could be a majority. That tester also found that a declared loss in a log of an unreleased build of format 3 replays differently. No release has that record, so it stays.
+
 **Rejected.** Skipping epochs alone finds no later extent. Skipping them only when a node proves a rollback would spare the wait below, but that node can be down.
 
 **What remains.** [salvage-misses-later-streams](salvage-misses-later-streams.md). The owner cannot know that its last entries are missing if a majority of an
-unlisted extent is wiped, is declared lost, or joined after the copy and does not run. A second salvage from the same copy gets the same epochs, and its containers do not start.
+unlisted extent is wiped, is declared lost (with at most a minority of failed disks), or joined after the copy and does not run. A second salvage from the same copy gets the same epochs, and its containers do not start.
 
 **Tests.** `OutdatedExtentsTest`, `OldControllerLogTest`, `RollbackTest.declaredLossSkipsTheEpochsAndSegmentIdsOfTheLostLogOnce`.
 

@@ -10,6 +10,7 @@ import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Extent;
 import io.tierstream.protocol.model.Extent.Replica;
 import io.tierstream.protocol.model.Generations;
+import io.tierstream.protocol.model.NodeInfo;
 import io.tierstream.protocol.model.NodeInfo.Role;
 import io.tierstream.protocol.rpc.Backoff;
 import java.util.ArrayList;
@@ -93,16 +94,21 @@ final class Recovery {
         return context.getNodeState(nodeId) == NodeState.LOST;
     }
 
-    /** Returns the nodes that can hold entries of extents that the list lacks. */
+    /** Returns the nodes that can hold entries of extents that the list lacks. Failed journals count only if they could be a majority of one. */
     private List<Integer> listUnlistedSourceIds() {
-        return !listOutdated
-                ? List.of()
-                : context.getView().members().stream()
-                        .filter(member -> member.state() != NodeState.LOST
-                                && (member.node().roles().contains(Role.JOURNAL)
-                                        || member.node().journalFailed()))
-                        .map(member -> member.node().nodeId())
-                        .toList();
+        if (!listOutdated) {
+            return List.of();
+        }
+        List<NodeInfo> nodes = context.getView().members().stream()
+                .filter(member -> member.state() != NodeState.LOST)
+                .map(member -> member.node())
+                .toList();
+        boolean awaitsFailed = nodes.stream().filter(NodeInfo::journalFailed).count()
+                >= LogContext.computeMajority(context.config.replicationFactor());
+        return nodes.stream()
+                .filter(node -> node.roles().contains(Role.JOURNAL) || (awaitsFailed && node.journalFailed()))
+                .map(NodeInfo::nodeId)
+                .toList();
     }
 
     private enum Phase {

@@ -83,6 +83,26 @@ class OutdatedExtentsTest {
     }
 
     @Test
+    void waitsForFailedJournalsOnlyIfTheyCouldBeAMajority() {
+        var cluster = new TestCluster(1, 3, CONFIG);
+        cluster.commitEntries(cluster.recoverOwner(0), 5, 100);
+        Runnable rollBack = cluster.controller.backUpContainer(Generations.LOST_ID_COUNT);
+        List<Node> failedNodes = List.of(cluster.addNode(), cluster.addNode());
+        for (Node node : failedNodes) {
+            node.process.kill();
+            node.info = node.info.withFailedJournal();
+            node.setState(NodeState.UP);
+        }
+        rollBack.run();
+
+        TestOwner next = assertRecoveryWaits(cluster, "an answer from journal nodes [3, 4]");
+
+        failedNodes.getLast().restart();
+        cluster.awaitRecovery(next);
+        assertThat(next.recoveredIndex).isEqualTo(5);
+    }
+
+    @Test
     void waitsIfNoNodeHasTheEntriesOfAnEpoch() {
         var cluster = new TestCluster(1, 3, CONFIG);
         cluster.commitEntries(cluster.recoverOwner(0), 5, 100);
