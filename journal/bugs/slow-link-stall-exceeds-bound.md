@@ -16,7 +16,8 @@
 A leader that has reported for 1 s that it receives nothing counts as impaired, so a voter stands against it every second.
 
 **Tests.** `SlowDeliveryTest.abandonsATransferWhenTheContainerMoves` fails without the first fix. `GreyFailureTest.slowLinkOfTheLeaderNeverStallsAKeyBeyondTheBound`
-runs five seeds that had failed. `leaderThatIsElectedWhileItReceivesNothingIsReplaced` fails without the third fix.
+runs five seeds that had failed and seeds 1 to 30; `-Dtierstream.slowLinkSeeds=400` runs the original sweep. A model reviewer found the five alone less strict than that sweep.
+`leaderThatIsElectedWhileItReceivesNothingIsReplaced` fails without the third fix.
 
 | Version | Seeds | Above 4 s | Above 5 s | Longest stall |
 | --- | --- | --- | --- | --- |

@@ -14,6 +14,7 @@ import io.tierstream.protocol.model.ProblemCode;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.runtime.Service;
 import io.tierstream.simulation.cluster.SimulatedNode;
+import io.tierstream.testkit.ExpectedFailure;
 import io.tierstream.testkit.Latency;
 import io.tierstream.testkit.SimulatedConsensus;
 import java.time.Duration;
@@ -21,10 +22,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes that send heartbeats but complete no work, and conditions that must not be taken for that. Times are virtual. */
@@ -166,9 +169,16 @@ class GreyFailureTest {
         assertThat(consensus.getLeaderId()).isNotIn(victim.getNodeId(), -1);
     }
 
-    /** Each seed has exceeded the bound, in the first failover or after the return of a container. */
+    /** The five fixed seeds have exceeded the bound, in the first failover or after the return of a container. */
+    static LongStream listSlowLinkSeeds() {
+        return LongStream.concat(
+                        LongStream.of(82, 157, 265, 334, 339),
+                        LongStream.rangeClosed(1, Long.getLong("tierstream.slowLinkSeeds", 30)))
+                .distinct();
+    }
+
     @ParameterizedTest
-    @ValueSource(longs = {82, 157, 265, 334, 339})
+    @MethodSource("listSlowLinkSeeds")
     void slowLinkOfTheLeaderNeverStallsAKeyBeyondTheBound(long seed) {
         var load = new LoadedCluster(seed, 3, BYTES_PER_SECOND);
 
@@ -178,7 +188,9 @@ class GreyFailureTest {
             load.fetchStatus();
         }
 
-        assertThat(load.getMaxLatency()).isLessThan(MAX_STALL);
+        assertThat(load.getMaxLatency())
+                .as("the longest stall of seed=%d", seed)
+                .isLessThan(MAX_STALL);
     }
 
     @ParameterizedTest
@@ -229,6 +241,20 @@ class GreyFailureTest {
         assertThat(services).isNotEmpty().noneMatch(service -> service.kind().isForwarded());
         assertThat(load.fetchOwners()).isEqualTo(owners);
         assertThat(load.countMissingEvents()).isZero();
+    }
+
+    /** The node gets 350 kB/s of the load on one connection, which carries 1 Mbit/s. */
+    @Test
+    @ExpectedFailure(bug = "writer-stays-on-1mbit-path", message = "the longest stall on the slow path")
+    void writerBypassesASlowPathThatDelaysNoPoll() {
+        var load = new LoadedCluster(1, 3, BYTES_PER_SECOND);
+
+        limitEachConnection(load, load.chooseVoter(false).getAddress(), 125_000);
+        load.runLoad(Duration.ofSeconds(25));
+
+        assertThat(load.getMaxLatency())
+                .as("the longest stall on the slow path")
+                .isLessThan(MAX_STALL);
     }
 
     /** A forwarded route is then no faster, and an event takes longer than the writer stays on it. */
@@ -333,6 +359,12 @@ class GreyFailureTest {
                     .forEach(problems::add);
         }
         return problems;
+    }
+
+    /** Models fair queueing from the writer to {@code node}: a new limit has an empty queue, so no connection waits for another. */
+    private static void limitEachConnection(LoadedCluster load, Address node, long bytesPerSecond) {
+        load.world.getNetwork().limitPathBandwidth(ScriptedCluster.WRITER_ADDRESS, node, bytesPerSecond);
+        load.world.schedule(20_000, () -> limitEachConnection(load, node, bytesPerSecond));
     }
 
     private static void setDiskLatency(LoadedCluster load, Latency latency) {
