@@ -94,6 +94,14 @@ class RollbackTest {
         assertThat(cluster.createStream("scratch").segments().getFirst().segmentId())
                 .isGreaterThan(lostSegmentId);
 
+        int containerCount = getView().containers().size();
+        cluster.startNodeWithVoters(9, 1, 2, 3);
+        cluster.world.runFor(Duration.ofSeconds(10));
+        assertThat(getView().containers())
+                .as("the lost log may have had the added containers too")
+                .hasSizeGreaterThan(containerCount)
+                .allMatch(owner -> Generations.followsDeclaredLoss(owner.epoch(), 0));
+
         cluster.nodes.get(cluster.consensus.getLeaderId()).process.kill();
         cluster.world.runFor(Duration.ofSeconds(10));
         assertThat(Generations.followsDeclaredLoss(

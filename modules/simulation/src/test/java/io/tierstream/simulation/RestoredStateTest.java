@@ -31,6 +31,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -237,6 +238,32 @@ class RestoredStateTest {
                 .isInstanceOfSatisfying(
                         TierstreamException.class,
                         error -> assertThat(error.isRetryable()).isFalse())
+                .hasMessageContaining("lost in a restore");
+    }
+
+    @Test
+    void cutWithAFromTimeInALostFirstSegmentFailsPermanently() {
+        scenario = new RestoreScenario(1, Duration.ofMinutes(10), Duration.ofMinutes(10), 3);
+        Layout layout = scenario.awaitResult(scenario.getAdmin()
+                .createStream(
+                        STREAM_NAME,
+                        StreamConfig.DEFAULT,
+                        Stream.of("b", "c", "d", "e", "f", "g", "h")
+                                .map(Bytes::ofUtf8)
+                                .toList()));
+        scenario.flushContainer(
+                layout.stream().streamId(), layout.segments().getLast().containerId());
+        var cut = new GroupStart.Cut(
+                layout.stream().streamId(),
+                layout.segments().stream()
+                        .map(segment -> new SegmentPosition(segment, 0))
+                        .toList(),
+                1,
+                null);
+
+        replaceAndRestoreCluster();
+
+        assertThatThrownBy(() -> scenario.readEvents(STREAM_NAME, ReaderOptions.DEFAULT.withFromCut(cut)))
                 .hasMessageContaining("lost in a restore");
     }
 

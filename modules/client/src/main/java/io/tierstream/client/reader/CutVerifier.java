@@ -59,6 +59,7 @@ public final class CutVerifier {
     /**
      * Replaces the ancestors of {@code mark} in {@code range} by the segments of the mark that overlap them, which the cut
      * cannot have started. A segment of an earlier generation stays, since a restore may have lost it and its events.
+     * So does a first segment that a restored mark omits or widens, which is not older than all that overlap it.
      */
     private static GroupStart.Cut skipAncestors(GroupStart.Cut cut, LineageMark mark, KeyRange range) {
         long idLimit = mark.getSegmentIdLimit();
@@ -71,7 +72,7 @@ public final class CutVerifier {
             if (keys != null
                     && segment.segmentId() >= firstId
                     && segment.segmentId() < idLimit
-                    && !marked.isCurrent(segment)) {
+                    && marked.findSegments(keys).stream().allMatch(later -> later.segmentId() > segment.segmentId())) {
                 marked.findSegments(keys).forEach(descendant -> positions.add(new SegmentPosition(descendant, 0)));
             } else {
                 positions.add(position);

@@ -181,8 +181,15 @@ public final class ClusterState {
                 throw Validation.createError("nodeId=%d is not a member".formatted(nodeId));
             }
             if (containerId == containers.size()) {
-                containers.add(
-                        new Ownership(containerId, Generations.getFirstId(getGeneration()), ClusterView.NO_NODE, 0));
+                // A lost log may have had this container too, so it skips the same epochs as the first.
+                long skippedEpoch = containers.isEmpty()
+                        ? 0
+                        : containers.getFirst().epoch() / Generations.LOST_ID_COUNT * Generations.LOST_ID_COUNT;
+                containers.add(new Ownership(
+                        containerId,
+                        Math.max(skippedEpoch, Generations.getFirstId(getGeneration())),
+                        ClusterView.NO_NODE,
+                        0));
             }
             long epoch = containers.get(containerId).epoch() + 1;
             containers.set(

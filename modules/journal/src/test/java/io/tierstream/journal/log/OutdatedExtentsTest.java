@@ -6,6 +6,7 @@ import io.tierstream.journal.JournalConfig;
 import io.tierstream.journal.log.TestCluster.Node;
 import io.tierstream.protocol.model.ClusterView.NodeState;
 import io.tierstream.protocol.model.Generations;
+import io.tierstream.testkit.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -100,6 +101,29 @@ class OutdatedExtentsTest {
         failedNodes.getLast().restart();
         cluster.awaitRecovery(next);
         assertThat(next.recoveredIndex).isEqualTo(5);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "salvage-waits-for-replaced-disks", message = "lost or damaged")
+    void recoversAfterTwoDisksWereReplacedAndRepairedInTurn() {
+        var cluster = new TestCluster(1, 3, CONFIG);
+        cluster.commitEntries(cluster.recoverOwner(0), 5, 100);
+        Runnable rollBack = cluster.controller.backUpContainer(Generations.LOST_ID_COUNT);
+        for (Node node : cluster.nodes.subList(1, 3)) {
+            node.process.losePower();
+            node.disk.wipe();
+            node.restart();
+            cluster.commitEntries(cluster.recoverOwner(0), 5, 100);
+            cluster.world.runFor(Duration.ofSeconds(60));
+        }
+        cluster.nodes.forEach(Node::restart);
+        rollBack.run();
+
+        TestOwner next = cluster.openOwner(0, 0);
+        cluster.world.runFor(Duration.ofSeconds(10));
+
+        assertThat(next.recovered ? "" : next.log.getAwaitedCondition()).isEmpty();
+        assertThat(next.recoveredIndex).isEqualTo(15);
     }
 
     @Test
