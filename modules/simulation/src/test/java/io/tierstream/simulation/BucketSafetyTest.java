@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.Unpooled;
+import io.tierstream.client.Event;
 import io.tierstream.client.ReaderOptions;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.model.Problem;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No incomplete, recreated or shared bucket, and no rollback of the data directories, deletes an event. */
 class BucketSafetyTest {
@@ -374,6 +376,70 @@ class BucketSafetyTest {
         scenario.awaitResult(scenario.getAdmin().flushStream(STREAM_NAME));
 
         restoreHistory(scenario, scenario.fetchClusterId(), expected);
+    }
+
+    /** The selected upload reaches an old copy, and every other request the real bucket. */
+    @ParameterizedTest
+    @ValueSource(strings = {"data/", "index/"})
+    void uploadThatPrecedesTheReturnOfTheRealBucketDoesNotCount(String prefix) {
+        var scenario = new RestoreScenario(1, INTERVAL, 3);
+        scenario.createStream(STREAM_NAME, 1);
+        SimulatedObjectStore bucket = scenario.getCluster().getObjectStore();
+        List<String> divertedKeys = new ArrayList<>();
+        bucket.setUploadObserver(key -> {
+            if (key.startsWith(prefix) && !divertedKeys.contains(key) && divertedKeys.size() < 20) {
+                divertedKeys.add(key);
+                bucket.removeObjects(key::equals);
+            }
+        });
+        List<Event> events = new ArrayList<>();
+        for (int count = 0; count < 30; count++) {
+            ReaderOptions recentEvents = ReaderOptions.DEFAULT.withFromTime(scenario.getWallTime());
+            scenario.appendEvents(STREAM_NAME);
+            events.addAll(scenario.readEvents(STREAM_NAME, recentEvents));
+            scenario.world.runFor(Duration.ofSeconds(3));
+        }
+        scenario.world.runFor(OBSERVATION_TIME);
+
+        assertThat(divertedKeys).isNotEmpty();
+        assertThat(describeProblems(scenario)).isEmpty();
+        restoreHistory(scenario, scenario.fetchClusterId(), RestoreScenario.groupByKey(events));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void manifestThatReachesAnOldCopyDoesNotMakeItCurrent(boolean restarted) {
+        var scenario = new RestoreScenario(1, Duration.ofMinutes(10), 3);
+        scenario.createStream(STREAM_NAME, 1);
+        SimulatedObjectStore bucket = scenario.getCluster().getObjectStore();
+        var oldCopy = new SimulatedObjectStore(scenario.world);
+        oldCopy.copyObjects(bucket);
+        scenario.appendEvents(STREAM_NAME);
+        scenario.world.runFor(OBSERVATION_TIME);
+        List<Runnable> putBackActions = new ArrayList<>();
+        bucket.setUploadRefusal(key -> {
+            if (key.startsWith("manifest/") && putBackActions.isEmpty()) {
+                putBackActions.add(bucket.removeObjects(_ -> true));
+                bucket.copyObjects(oldCopy);
+            }
+            return false;
+        });
+        var _ = scenario.getAdmin().flushStream(STREAM_NAME); // It writes the manifest, and is refused.
+        scenario.world.runFor(Duration.ofSeconds(10));
+        if (restarted) {
+            restartCluster(scenario);
+        }
+        scenario.appendEvents(STREAM_NAME);
+        scenario.world.runFor(OBSERVATION_TIME);
+        String problems = describeProblems(scenario);
+
+        bucket.removeObjects(_ -> true);
+        putBackActions.getFirst().run();
+        scenario.world.runFor(OBSERVATION_TIME);
+        restartCluster(scenario);
+
+        assertThat(scenario.readEvents(STREAM_NAME)).hasSize(12);
+        assertThat(problems).contains("BUCKET_INCOMPLETE");
     }
 
     @Test

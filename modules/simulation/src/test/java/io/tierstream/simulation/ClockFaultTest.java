@@ -7,9 +7,11 @@ import static io.tierstream.simulation.ScriptedCluster.STREAM_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
+import static org.assertj.core.api.Assertions.within;
 
 import io.tierstream.client.Event;
 import io.tierstream.client.ReaderOptions;
+import io.tierstream.client.admin.AdminOperations;
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.Problem;
@@ -160,6 +162,75 @@ class ClockFaultTest {
                 .hasSize(4 * KEYS.size())
                 .filteredOn(event -> event.appendTimeMicros() >= restartMicros)
                 .hasSize(2 * KEYS.size());
+    }
+
+    @Test
+    void followsTheEarliestOfDisagreeingClocksAfterALongDowntime() {
+        appendForSeconds(2);
+        Duration downtime = Duration.ofDays(40);
+        for (int index = 0; index < nodes.size(); index++) {
+            restartNodes(List.of(nodes.get(index)), downtime.plusMinutes(10L * index));
+        }
+        appendForSeconds(2);
+
+        assertThat(script.readEvents().getLast().appendTimeMicros() - sendTimesMicros.getLast())
+                .isCloseTo(downtime.toNanos() / 1000, within(10 * TOLERANCE_MICROS));
+    }
+
+    @Test
+    void waitsForTheClocksOfAMajorityAfterALongDowntime() {
+        var large = new ScriptedCluster(1, 7, StreamConfig.DEFAULT.withRetention(RETENTION.toMillis(), 0), KEYS);
+        List<SimulatedNode> largeNodes = large.cluster.getNodes();
+        largeNodes.forEach(node -> node.getProcess().losePower());
+        Duration downtime = Duration.ofDays(31);
+        restartNodes(largeNodes.subList(0, 3), downtime);
+        large.world.runFor(Duration.ofSeconds(60));
+
+        assertThat(large.awaitResult(large.admin.getClusterStatus()).problems())
+                .anySatisfy(problem -> assertThat(problem.toString()).contains("wait for those of a majority"));
+        restartNodes(largeNodes.subList(3, 7), downtime);
+        large.appendKeys(KEYS);
+        large.flushWriter();
+        long nowMicros = large.world.startProcess("clock").createEventLoop().getWallTimeMicros();
+        assertThat(large.readEvents())
+                .hasSize(KEYS.size())
+                .allSatisfy(event -> assertThat(event.appendTimeMicros() - nowMicros)
+                        .isCloseTo(downtime.toNanos() / 1000, within(TOLERANCE_MICROS)));
+    }
+
+    @Test
+    void appendWaitsUntilClocksThatAreYearsAheadAreCorrected() {
+        appendForSeconds(2);
+        Duration error = Duration.ofDays(3650);
+        restartNodes(nodes.subList(0, 2), error);
+        restartNodes(nodes.subList(2, 3), Duration.ZERO);
+        script.appendKeys(KEYS);
+        script.world.runFor(Duration.ofSeconds(15));
+
+        nodes.subList(0, 2).forEach(node -> node.getProcess().jumpWallClock(error.negated()));
+        script.flushWriter();
+
+        assertThat(script.readEvents()).hasSize(3 * KEYS.size()).noneMatch(this::isStampedAhead);
+    }
+
+    @Test
+    void operatorConfirmsADowntimeOfYears() {
+        appendForSeconds(2);
+        Duration downtime = Duration.ofDays(1000);
+        restartNodes(nodes, downtime);
+        script.world.runFor(Duration.ofSeconds(15));
+        assertThat(listProblemCodes()).contains(CLUSTER_TIME_SUSPECT);
+
+        SimulatedProcess operator = script.world.startProcess("operator");
+        operator.jumpWallClock(downtime);
+        var client =
+                new ClusterClient(operator.createEventLoop(), script.cluster.getAddresses(), Duration.ofSeconds(30));
+        script.awaitResult(new AdminOperations(client).confirmClocks());
+        appendForSeconds(2);
+
+        assertThat(script.readEvents().getLast().appendTimeMicros() - sendTimesMicros.getLast())
+                .isCloseTo(downtime.toNanos() / 1000, within(TOLERANCE_MICROS));
+        assertThat(listProblemCodes()).doesNotContain(CLUSTER_TIME_SUSPECT);
     }
 
     @Test

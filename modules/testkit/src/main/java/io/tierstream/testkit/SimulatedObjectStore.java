@@ -50,6 +50,7 @@ public final class SimulatedObjectStore {
     private double lostReplyProbability;
     private double lateWriteProbability;
     private Consumer<String> deletionObserver = key -> {};
+    private Consumer<String> uploadObserver = key -> {};
     private Predicate<String> deletionRefusal = key -> false;
     private Predicate<String> uploadRefusal = key -> false;
     private Predicate<String> emptyListingPrefixes = prefix -> false;
@@ -120,6 +121,11 @@ public final class SimulatedObjectStore {
     /** Sets a callback that runs before each object is deleted. */
     public void setDeletionObserver(Consumer<String> observer) {
         deletionObserver = observer;
+    }
+
+    /** Sets a callback that runs after each object is stored, before the reply. */
+    public void setUploadObserver(Consumer<String> observer) {
+        uploadObserver = observer;
     }
 
     /** Sets the keys that every batch deletion leaves, as under a bucket policy that denies it. */
@@ -209,6 +215,7 @@ public final class SimulatedObjectStore {
             throw new IllegalStateException("the object with key=%s was replaced by different bytes".formatted(key));
         }
         putCount++;
+        uploadObserver.accept(key);
     }
 
     private List<String> deleteKeys(List<String> keys) {

@@ -44,8 +44,11 @@ public final class ClusterClock {
     private static final long MAX_IGNORED_OFFSET_MICROS = TimeUnit.MILLISECONDS.toMicros(250);
     private static final long MAX_PLAUSIBLE_OFFSET_MICROS = TimeUnit.MINUTES.toMicros(5);
 
-    /** A longer downtime needs the clocks of a majority that agree. */
+    /** A longer downtime needs the clocks of a majority. */
     private static final long MAX_PLAUSIBLE_DOWNTIME_MICROS = TimeUnit.DAYS.toMicros(30);
+
+    /** A longer downtime needs an operator, because append times do not return from the future. */
+    private static final long MAX_UNCONFIRMED_DOWNTIME_MICROS = TimeUnit.DAYS.toMicros(730);
 
     private static final long MAX_AGE_MICROS = Long.MAX_VALUE / 2;
 
@@ -118,7 +121,7 @@ public final class ClusterClock {
     /** Takes the time of the majority, however implausible, if it is near {@code operatorTimeMicros}, which breaks a tie. */
     public void confirmClocks(long operatorTimeMicros, Consumer<Message> reply) {
         Median median = reports.findMedian();
-        if (offsetMicros == null || median == null || committing) {
+        if (state.getClock() == null || median == null || committing) {
             throw new TierstreamException(ErrorCode.UNAVAILABLE, "a majority of the nodes has not reported its clocks");
         }
         long newMicros =
@@ -134,7 +137,7 @@ public final class ClusterClock {
                                     TimeUnit.MICROSECONDS.toSeconds(MAX_PLAUSIBLE_OFFSET_MICROS),
                                     toInstant(operatorTimeMicros)));
         }
-        long nowMicros = getTimeMicros();
+        long nowMicros = offsetMicros == null ? getLoggedState().timeMicros() : getTimeMicros();
         LOG.info("An operator has confirmed time={} at clusterTime={}", toInstant(newMicros), toInstant(nowMicros));
         commitTime(getLoggedState().applyStep(nowMicros, newMicros, false).confirmDowntime(), reply);
     }
@@ -172,16 +175,25 @@ public final class ClusterClock {
             long startMicros = agreedMicros != null && agreedMicros > loggedMicros
                     ? agreedMicros
                     : clocks.stream()
-                            .filter(clockMicros -> isPlausibleDowntime(clockMicros - loggedMicros))
+                            .filter(clockMicros -> clockMicros - loggedMicros >= -MAX_PLAUSIBLE_OFFSET_MICROS)
                             .findFirst()
                             .orElse(loggedMicros);
-            if (median == null && startMicros - loggedMicros > MAX_PLAUSIBLE_OFFSET_MICROS) {
+            long downtimeMicros = startMicros - loggedMicros;
+            if (median == null && downtimeMicros > MAX_PLAUSIBLE_OFFSET_MICROS) {
                 problem.raiseProblem(
                         "after a stop of all nodes, only %d have reported their clocks, and appends wait for those of a majority; start the other nodes, or declare them lost"
                                 .formatted(clocks.size()));
-                return;
+            } else if (median != null
+                    && downtimeMicros > MAX_PLAUSIBLE_DOWNTIME_MICROS
+                    && median.lowMicros() < startMicros) {
+                assumeDowntime(loggedMicros, loggedMicros, agreedMicros == null);
+            } else if (downtimeMicros > MAX_UNCONFIRMED_DOWNTIME_MICROS) {
+                problem.raiseProblem(
+                        "after a stop of all nodes, most clocks are %d days after the last cluster time, and appends wait; correct the clocks or, if they are right, run `tierstream cluster confirm-clocks`"
+                                .formatted(TimeUnit.MICROSECONDS.toDays(downtimeMicros)));
+            } else {
+                assumeDowntime(loggedMicros, Math.max(loggedMicros, startMicros), agreedMicros == null);
             }
-            assumeDowntime(loggedMicros, Math.max(loggedMicros, startMicros), agreedMicros == null);
         }
     }
 
@@ -189,10 +201,6 @@ public final class ClusterClock {
     private void assumeDowntime(long fromMicros, long toMicros, boolean provisional) {
         LOG.info("Assuming a downtime from {} to {}", toInstant(fromMicros), toInstant(toMicros));
         commitTime(getLoggedState().applyStep(fromMicros, toMicros, true).withProvisional(provisional), _ -> {});
-    }
-
-    private static boolean isPlausibleDowntime(long downtimeMicros) {
-        return downtimeMicros >= -MAX_PLAUSIBLE_OFFSET_MICROS && downtimeMicros <= MAX_PLAUSIBLE_DOWNTIME_MICROS;
     }
 
     private void runTick() {

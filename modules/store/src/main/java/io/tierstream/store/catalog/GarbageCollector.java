@@ -100,6 +100,7 @@ final class GarbageCollector {
                 .thenCompose(_ ->
                         context.bucket().runOnWorker(() -> FrameCodec.encodeFrame(CatalogManifest.class, manifest)))
                 .thenCompose(content -> context.bucket().writeObject(key, content))
+                .thenCompose(_ -> verifier.confirmManifest(key))
                 .thenRun(() -> {
                     long nowNanos = context.getLoop().getNanos();
                     checkpoint
@@ -107,7 +108,6 @@ final class GarbageCollector {
                             .garbageKeys()
                             .forEach(garbageKey -> releaseNanosByKey.putIfAbsent(garbageKey, nowNanos));
                     storedRecordCount = recordCount;
-                    verifier.onManifestStored(key);
                 });
     }
 

@@ -56,6 +56,10 @@ final class IndexChanges {
         return removedSliceCount;
     }
 
+    Set<String> getAddedChunkKeys() {
+        return addedChunkKeys;
+    }
+
     boolean isEmpty() {
         return entryChanges.isEmpty() && streamEdits.isEmpty();
     }

@@ -21,6 +21,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Makes new versions of the index tree, one at a time: writes the changed pages as one pack, and then commits the new root
@@ -91,7 +92,14 @@ final class IndexUpdater {
                 })
                 .thenCompose(this::storeTree)
                 // A new root from cached pages would hide that the bucket has become an old copy.
-                .thenCompose(tree -> oldCopyDetector.checkBucket().thenApply(_ -> tree))
+                .thenCompose(tree -> oldCopyDetector
+                        .checkWrittenObjects(Stream.concat(
+                                        changes.getAddedChunkKeys().stream(),
+                                        tree.newPages().keySet().stream().map(PageReference::objectKey))
+                                .distinct()
+                                .sorted()
+                                .toList())
+                        .thenApply(_ -> tree))
                 .thenCompose(tree -> commitTree(changes, flushedEntries.size(), tree));
     }
 

@@ -49,8 +49,9 @@ final class ManifestVerifier {
         return newestCompleteBeforeMicros;
     }
 
-    void onManifestStored(String key) {
-        oldCopyDetector.onManifestStored(key);
+    /** See {@link OldCopyDetector#confirmManifest}. */
+    CompletableFuture<Void> confirmManifest(String key) {
+        return oldCopyDetector.confirmManifest(key);
     }
 
     /** Lets the node withdraw this owner's first manifest, unless it is the container's only one. */
@@ -102,11 +103,15 @@ final class ManifestVerifier {
                 });
     }
 
-    /** Verifies the manifests, and deletes all but the newest, among them those of earlier owners and late uploads. */
+    /** Verifies the manifests, and deletes those before the last confirmed one, among them those of earlier owners and late uploads. */
     CompletableFuture<Void> deleteOldManifests() {
         return checkBeforeDeletion()
-                .thenCompose(keys -> context.bucket()
-                        .deleteObjects(keys.subList(0, Math.clamp(keys.size() - 1, 0, ObjectStore.MAX_DELETE_KEYS))))
+                .thenCompose(keys -> {
+                    String lastKey = oldCopyDetector.getLastManifestKey();
+                    int oldCount = lastKey == null ? 0 : keys.indexOf(lastKey);
+                    return context.bucket()
+                            .deleteObjects(keys.subList(0, Math.clamp(oldCount, 0, ObjectStore.MAX_DELETE_KEYS)));
+                })
                 .thenAccept(_ -> {});
     }
 

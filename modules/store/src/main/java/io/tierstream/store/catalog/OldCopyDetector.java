@@ -7,6 +7,7 @@ import io.tierstream.protocol.runtime.Completions;
 import io.tierstream.protocol.runtime.ProblemRegistry;
 import io.tierstream.store.index.IndexEntry.SliceEntry;
 import io.tierstream.store.index.PageReference;
+import io.tierstream.store.index.Tasks;
 import io.tierstream.store.state.CatalogState;
 import java.util.List;
 import java.util.Objects;
@@ -38,9 +39,35 @@ final class OldCopyDetector {
         this.reporter = context.getLoop().getProblemRegistry().createReporter(ProblemCode.BUCKET_INCOMPLETE);
     }
 
-    void onManifestStored(String key) {
-        lastManifestKey = key;
-        lastChunkKey = null;
+    /** Returns the last manifest that has passed {@link #confirmManifest}. It must not be deleted, since checks look for it. */
+    @Nullable
+    String getLastManifestKey() {
+        return lastManifestKey;
+    }
+
+    /**
+     * Fails if the manifest that was just written may have reached an old copy. It is then deleted, since it would make that
+     * copy pass as current for a later owner, and prevent a restore from it.
+     */
+    CompletableFuture<Void> confirmManifest(String key) {
+        return checkWrittenObjects(List.of(key))
+                .exceptionallyCompose(failure -> Completions.hasCode(failure, ErrorCode.OBJECT_NOT_FOUND)
+                        ? context.bucket()
+                                .deleteObjects(List.of(key))
+                                .thenCompose(_ -> CompletableFuture.<Void>failedFuture(failure))
+                        : CompletableFuture.failedFuture(failure))
+                .thenRun(() -> {
+                    lastManifestKey = key;
+                    lastChunkKey = null;
+                });
+    }
+
+    /** Fails if one of the objects that were just written may have reached an old copy. */
+    CompletableFuture<Void> checkWrittenObjects(List<String> keys) {
+        return checkBucket()
+                .thenCompose(_ -> Tasks.mapInParallel(
+                        keys.stream().filter(isInFirstBucket).toList(), this::requireWrittenObject))
+                .thenAccept(_ -> {});
     }
 
     /** Fails unless the bucket has the index root, and the container's last manifest or chunk. */
@@ -53,7 +80,7 @@ final class OldCopyDetector {
 
     /**
      * Runs {@code upload} of a chunk, whose future may complete on any thread, and fails if it may have reached an old copy. That
-     * usually needs one request. A failed check is repeated first, so that retries add nothing to a known copy.
+     * usually needs two requests. A failed check is repeated first, so that retries add nothing to a known copy.
      */
     CompletableFuture<Void> runCheckedUpload(String key, Supplier<CompletableFuture<Void>> upload) {
         if (!isInFirstBucket.test(key)) {
@@ -62,11 +89,23 @@ final class OldCopyDetector {
         return (objectMissing ? checkBucket() : CompletableFuture.<Void>completedFuture(null))
                 .thenCompose(_ -> upload.get())
                 .thenComposeAsync(_ -> objectMissing ? checkBucket() : checkLastObject(), context.getLoop())
+                .thenCompose(_ -> requireWrittenObject(key))
                 .thenRun(() -> lastChunkKey = key);
     }
 
     void close() {
         reporter.clearProblem();
+    }
+
+    /** Must follow the check of the earlier objects: the endpoint may have left a copy between the write and that check. */
+    private CompletableFuture<String> requireWrittenObject(String key) {
+        return isStored(key).thenApply(stored -> {
+            if (!stored) {
+                throw new TierstreamException(
+                        ErrorCode.UNAVAILABLE, "the bucket lacks key='%s' right after its upload".formatted(key));
+            }
+            return key;
+        });
     }
 
     private CompletableFuture<Void> checkIndexRoot() {
@@ -85,32 +124,19 @@ final class OldCopyDetector {
     }
 
     private CompletableFuture<Void> checkLastObject() {
-        String key = lastChunkKey;
-        if (key == null) {
-            return lastManifestKey == null ? checkLoggedChunk() : checkManifest(lastManifestKey);
-        }
         String manifestKey = lastManifestKey;
+        String key = lastChunkKey == null ? manifestKey : lastChunkKey;
+        if (key == null) {
+            return checkLoggedChunk();
+        }
         return isStored(key).thenCompose(stored -> {
             if (stored) {
                 return CompletableFuture.completedFuture(null);
             }
             return Objects.equals(manifestKey, lastManifestKey)
-                    ? reportMissingObject(key, "the last chunk")
+                    ? reportMissingObject(key, key.equals(manifestKey) ? "the last manifest" : "the last chunk")
                     : checkLastObject();
         });
-    }
-
-    /** A later manifest, also one whose upload timed out, may have replaced that of {@code key}. */
-    private CompletableFuture<Void> checkManifest(String key) {
-        return isStored(key)
-                .thenCompose(stored -> stored
-                        ? CompletableFuture.completedFuture(true)
-                        : listManifestKeys()
-                                .thenApply(keys ->
-                                        !keys.isEmpty() && keys.getLast().compareTo(key) >= 0))
-                .thenCompose(current -> current
-                        ? CompletableFuture.completedFuture(null)
-                        : reportMissingObject(key, "the last manifest"));
     }
 
     /** A bucket that lacks the chunk is no old copy if its manifest has the chunk's window. Only reads of that chunk fail. */
@@ -132,7 +158,7 @@ final class OldCopyDetector {
     }
 
     private CompletableFuture<Boolean> hasManifestOf(long windowCount) {
-        return listManifestKeys()
+        return listEarlierManifestKeys()
                 .thenCompose(keys -> keys.isEmpty()
                         ? CompletableFuture.completedFuture(false)
                         : context.bucket()
@@ -143,11 +169,15 @@ final class OldCopyDetector {
                                         manifest.checkpoint().catalog().windowCount() >= windowCount));
     }
 
-    private CompletableFuture<List<String>> listManifestKeys() {
+    /** Omits the manifests of this owner, which has confirmed none. */
+    private CompletableFuture<List<String>> listEarlierManifestKeys() {
         return CatalogManifest.listKeys(
                         context.bucket(), ManifestKey.getPrefix(context.keys().getContainerId()))
                 .thenApply(keys -> keys.stream()
-                        .filter(key -> ManifestKey.parseKey(key).isPresent())
+                        .filter(key -> ManifestKey.parseKey(key)
+                                .filter(manifest ->
+                                        manifest.ownerEpoch() != context.keys().getOwnerEpoch())
+                                .isPresent())
                         .toList());
     }
 
