@@ -115,12 +115,10 @@ record MetadataRequests(Backend backend) {
 
     /** Prefers the controller's answer, but does not leave a client without leaders while the controller has none. */
     private CompletableFuture<MetadataResponseTopic> describeTopic(String name, Brokers brokers, boolean withEpochs) {
-        CompletableFuture<?> answer = backend.getLayouts().fetchLayout(name);
         return backend.getLayouts().getRecentLayout(name).handle((layout, error) -> {
             if (error == null) {
-                // A cached layout may be a deleted stream's, and a client ignores metadata with an epoch below that of
-                // its commit.
-                return describePartitions(layout.stream(), layout.segments(), brokers, withEpochs && answer.isDone());
+                // Without an epoch, a client would not validate its position, so a cached layout has one too.
+                return describePartitions(layout.stream(), layout.segments(), brokers, withEpochs);
             }
             Errors code = KafkaErrors.convertTopicError(error).error();
             Errors topicCode = switch (code) {

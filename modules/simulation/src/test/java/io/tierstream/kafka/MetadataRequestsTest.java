@@ -93,15 +93,15 @@ class MetadataRequestsTest {
     }
 
     @Test
-    void givesNoLeaderEpochFromALayoutThatTheControllerHasNotConfirmed() {
-        assertThat(fetchLeaderEpoch()).isPositive();
+    void givesTheLeaderEpochWhileTheControllerDoesNotAnswer() {
+        int epoch = fetchLeaderEpoch();
 
         listeners
                 .world
                 .getNetwork()
                 .partition(List.of(listeners.processes.getFirst().getAddress()), listeners.cluster.getAddresses());
 
-        assertThat(fetchLeaderEpoch()).isEqualTo(LeaderEpochs.NONE);
+        assertThat(fetchLeaderEpoch()).isPositive().isEqualTo(epoch);
     }
 
     @ParameterizedTest

@@ -14,6 +14,7 @@ import io.tierstream.protocol.message.Message.Request;
 import io.tierstream.protocol.message.RestoreMessage.ListSegmentIds;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.rpc.ChangeGuard;
+import io.tierstream.protocol.runtime.Service;
 import io.tierstream.testkit.SimulatedProcess;
 import io.tierstream.text.JsonReports;
 import java.time.Duration;
@@ -62,6 +63,59 @@ class RestoredOffsetsTest {
                         .getFirst()
                         .committedOffset())
                 .isEqualTo(COMMITTED_OFFSET);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void commitWithoutTheControllerWaitsOnlyIfItsTopicWasCreatedAgain(boolean recreated) {
+        SimulatedListeners listeners = createGroup();
+        if (recreated) {
+            listeners.awaitResult(listeners.admin.deleteStream(TOPIC));
+            listeners.awaitResult(
+                    listeners.admin.createStream(TOPIC, StreamConfig.DEFAULT.withPartitions(1), List.of()));
+        }
+        listeners.world.runFor(Duration.ofSeconds(2));
+        listeners
+                .cluster
+                .getAddresses()
+                .forEach(address -> listeners.world.getNetwork().blockService(address, Service.CONTROLLER));
+        var topic = new OffsetCommitRequestTopic()
+                .setName(TOPIC)
+                .setPartitions(List.of(new OffsetCommitRequestPartition().setCommittedOffset(3)));
+        var request = new OffsetCommitRequestData().setGroupId(GROUP_ID).setTopics(List.of(topic));
+
+        var response =
+                listeners.callListener(0, backend -> createOffsets(backend).commitOffsets(request, ChangeGuard.NONE));
+        listeners.world.runFor(Duration.ofSeconds(5));
+        boolean answeredDuringOutage = response.isDone();
+        listeners
+                .cluster
+                .getAddresses()
+                .forEach(address -> listeners.world.getNetwork().unblockService(address, Service.CONTROLLER));
+
+        assertThat(listeners
+                        .awaitResult(response)
+                        .topics()
+                        .getFirst()
+                        .partitions()
+                        .getFirst()
+                        .errorCode())
+                .isZero();
+        var fetch = new OffsetFetchRequestData()
+                .setGroupId(GROUP_ID)
+                .setTopics(List.of(new OffsetFetchRequestTopic().setName(TOPIC).setPartitionIndexes(List.of(0))));
+        listeners.awaitResult(
+                listeners.callListener(0, backend -> backend.getLayouts().fetchLayout(TOPIC)));
+        assertThat(listeners
+                        .awaitResult(listeners.callListener(
+                                0, backend -> createOffsets(backend).fetchOffsets(fetch, ClientKind.JAVA)))
+                        .topics()
+                        .getFirst()
+                        .partitions()
+                        .getFirst()
+                        .committedOffset())
+                .isEqualTo(3);
+        assertThat(answeredDuringOutage).isEqualTo(!recreated);
     }
 
     @Test
