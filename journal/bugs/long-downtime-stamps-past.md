@@ -6,7 +6,7 @@
 
 **Cause.** `ClusterClock` took no downtime of over 30 days, and continued at its logged time.
 
-**Fix.** The clocks of a majority that agree set a downtime of any length, as the manual says. The limit remains for a provisional time. Waiting for `confirm-clocks` was rejected, since an ordinary restart would need an operator.
+**Fix.** The clocks of a majority that agree set a downtime of [up to two years](future-clocks-outlast-correction.md). Waiting for `confirm-clocks` was rejected, since an ordinary restart would need an operator.
 
 **Test.** `ClockFaultTest.continuesFromAgreeingClocksAfterALongDowntime`.
 

@@ -6,8 +6,8 @@
 
 **Cause.** A listener fell back to its cached layout of the deleted stream. It took the newer epoch of a commit for that of a replaced stream, and put the old epoch into Metadata, which the client then ignored.
 
-**Fix.** Only an earlier epoch is fenced or ended. Metadata from a layout that the controller has not just returned has no epoch.
+**Fix.** Only an earlier epoch is fenced or ended. Leaving the epoch out of such Metadata [caused skips](epochless-metadata-skips-recreated-topic.md), and was undone.
 
-**Test.** `MetadataRequestsTest.endsOnlyTheEpochOfAnEarlierStream` and `givesNoLeaderEpochFromALayoutThatTheControllerHasNotConfirmed`.
+**Test.** `MetadataRequestsTest.endsOnlyTheEpochOfAnEarlierStream`.
 
-**Cost.** A position is [not validated](position-without-epoch-skips.md) while its listener has no controller, or after a new cluster with lower stream ids has replaced the consumer's own.
+**Cost.** A position is [not validated](position-without-epoch-skips.md) after a new cluster with lower stream ids has replaced the consumer's own.

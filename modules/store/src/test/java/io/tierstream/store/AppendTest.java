@@ -181,7 +181,10 @@ class AppendTest extends StoreFixture {
         journal.requestTruncation(journal.getEndIndex());
         world.runFor(Duration.ofMinutes(1));
 
-        assertThat(journal.getWrittenBytes() - writtenBytes).isBetween(reservedBytes / 2, reservedBytes * 5 / 4);
+        // The rest stays reserved for a later checkpoint, whose time depends on the order of the retries.
+        long releasedBytes = reservedBytes - journal.ownReservedBytes;
+        assertThat(journal.getWrittenBytes() - writtenBytes).isBetween(releasedBytes / 2, reservedBytes);
+        assertThat(releasedBytes).isGreaterThan(reservedBytes / 2);
     }
 
     @Test

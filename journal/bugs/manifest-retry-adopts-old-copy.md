@@ -1,0 +1,15 @@
+# A manifest that reached an old copy made that copy pass as the bucket
+
+**Found by** a model tester of the fix of [old-bucket-copy-takes-uploads](old-bucket-copy-takes-uploads.md).
+
+**Symptom.** The endpoint failed over to an old copy during a manifest's upload, and the retry reached the copy. The container then tiered there, and the real bucket lacked 1,000 acknowledged events.
+
+**Cause.** The bucket was checked only before that upload. The new manifest then became the object that later checks look for. Any later manifest in a listing passed too.
+
+**Fix.** `OldCopyDetector.confirmManifest` looks for the earlier objects after the upload, and deletes a manifest that fails this, so that no later owner trusts it.
+The last confirmed manifest is never deleted, so checks accept no other.
+
+**Test.** `BucketSafetyTest.manifestThatReachesAnOldCopyDoesNotMakeItCurrent`, with and without a restart.
+
+**Cost.** Up to three GETs of one byte for each manifest. If the owner dies between the upload and that deletion, and the container has no index root that the copy lacks, its successor
+[has no evidence](idle-container-uses-old-bucket-copy.md).
