@@ -61,6 +61,9 @@ final class ExtentRebuilder {
                     .formatted(ownerEpoch);
         } else if (coveredIndex > firstIndex) {
             awaited = describeMissingEntry(coveredIndex - 1);
+        } else if (lastFirstIndex > Math.max(firstIndex, inventories.getCommitIndex())) {
+            // Each append carries a commit index at or after its epoch's first index, so lastEpoch may start earlier.
+            awaited = describeMissingEntry(lastFirstIndex - 1);
         } else if (endIndex < inventories.getCommitIndex()
                 || inventories.countDamagedNodes(lastEpoch, endIndex) >= LogContext.computeMajority(factor)) {
             awaited = describeMissingEntry(endIndex);

@@ -7,6 +7,7 @@ import io.tierstream.journal.log.TestCluster.Node;
 import io.tierstream.protocol.model.ClusterView.NodeState;
 import io.tierstream.protocol.model.Generations;
 import io.tierstream.testkit.ExpectedFailure;
+import io.tierstream.testkit.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -14,10 +15,14 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The controller returns to an old extent list. {@link LogHistory} rejects any loss or change of a committed entry. */
 class OutdatedExtentsTest {
     private static final JournalConfig CONFIG = JournalConfig.createSmall(3, 4 << 20);
+    private static final String DATA_FILE_NAME = "data-000000";
+    private static final int HEADER_OFFSET = 0;
+    private static final int PAYLOAD_OFFSET = 80;
 
     static LongStream listSeeds() {
         return LongStream.range(0, 40);
@@ -161,6 +166,170 @@ class OutdatedExtentsTest {
         assertRecoveryWaits(cluster, "has granted ownerEpoch=2 again");
 
         assertThat(cluster.recoverOwner(0).recoveredIndex).isEqualTo(10);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void waitsIfBothDisksWithTheLastEntryWereWiped(boolean repaired) {
+        var cluster = new TestCluster(1, 3, CONFIG);
+        cluster.commitEntries(cluster.recoverOwner(0), 5, 100);
+        Runnable rollBack = cluster.controller.backUpContainer(Generations.LOST_ID_COUNT);
+        TestOwner owner = cluster.recoverOwner(cluster.addNode().nodeId);
+        cluster.getNode(3).setState(NodeState.DRAINING);
+        cluster.awaitActiveReplicas(0, 1, 2);
+        cluster.commitEntries(owner, 5, 100);
+        cluster.world.runFor(Duration.ofMillis(100));
+        cluster.getNode(0).stop();
+        cluster.commitEntries(owner, 1, 100);
+        for (Node node : cluster.nodes.subList(1, 3)) {
+            node.process.losePower();
+            node.disk.wipe();
+        }
+        if (repaired) {
+            cluster.nodes.subList(0, 3).forEach(Node::restart);
+            cluster.world.runFor(Duration.ofSeconds(60));
+        }
+        cluster.nodes.forEach(Node::restart);
+        rollBack.run();
+
+        assertRecoveryWaits(cluster, "nodes [1, 2], which is lost or damaged");
+    }
+
+    @Test
+    void waitsIfBothCopiesOfTheLastBatchAreCorrupt() {
+        var cluster = new TestCluster(1, 3, CONFIG);
+        cluster.commitEntries(cluster.recoverOwner(0), 5, 100);
+        Runnable rollBack = cluster.controller.backUpContainer(Generations.LOST_ID_COUNT);
+        TestOwner owner = cluster.recoverOwner(1);
+        cluster.commitEntries(owner, 5, 100);
+        cluster.world.runFor(Duration.ofMillis(100));
+        cluster.getNode(0).stop();
+        List<Node> holders = cluster.nodes.subList(1, 3);
+        List<Integer> positions = holders.stream()
+                .map(node -> node.disk.getContent(DATA_FILE_NAME).length)
+                .toList();
+        cluster.commitEntries(owner, 1, 100);
+        for (int index = 0; index < holders.size(); index++) {
+            holders.get(index).process.losePower();
+            holders.get(index).disk.flipBit(DATA_FILE_NAME, positions.get(index));
+        }
+        cluster.nodes.forEach(Node::restart);
+        rollBack.run();
+
+        assertRecoveryWaits(cluster, "nodes [1, 2], which is lost or damaged");
+    }
+
+    @Test
+    void recoversAfterTwoDisksWereReplacedIfOneNodeStartsFromItsOldDisk() {
+        var cluster = new TestCluster(1, 3, CONFIG);
+        cluster.commitEntries(cluster.recoverOwner(0), 5, 100);
+        Runnable rollBack = cluster.controller.backUpContainer(Generations.LOST_ID_COUNT);
+        SimulatedDisk.Snapshot oldDisk = cluster.getNode(1).disk.createSnapshot();
+        for (Node node : cluster.nodes.subList(1, 3)) {
+            node.process.losePower();
+            node.disk.wipe();
+            node.restart();
+            cluster.commitEntries(cluster.recoverOwner(0), 5, 100);
+            cluster.world.runFor(Duration.ofSeconds(60));
+        }
+        cluster.nodes.forEach(Node::stop);
+        cluster.getNode(1).disk.restoreSnapshot(oldDisk);
+        cluster.nodes.forEach(Node::restart);
+        rollBack.run();
+
+        assertThat(cluster.recoverOwner(0).recoveredIndex).isEqualTo(15);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void recoversIfAPowerLossTearsTheFirstEntryOfAnEpoch(long seed) {
+        var cluster = new TestCluster(seed, 3, CONFIG);
+        RandomGenerator random = cluster.world.createRandom();
+        cluster.commitEntries(cluster.recoverOwner(0), 5, 100);
+        Runnable rollBack = cluster.controller.backUpContainer(Generations.LOST_ID_COUNT);
+        TestOwner owner = cluster.recoverOwner(1);
+        if (random.nextBoolean()) {
+            rollBack = cluster.controller.backUpContainer(Generations.LOST_ID_COUNT);
+        }
+        owner.appendEntry(1 + random.nextInt(3 * CONFIG.batchBytes()));
+        owner.appendEntry(100);
+        cluster.world.runFor(Duration.ofNanos(random.nextLong(3_000_000)));
+        cluster.nodes.forEach(node -> node.process.losePower());
+        cluster.nodes.forEach(Node::restart);
+        rollBack.run();
+
+        cluster.commitEntries(cluster.recoverOwner(2), 1, 100);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {HEADER_OFFSET, PAYLOAD_OFFSET})
+    void doesNotReplaceTheCorruptFirstEntryOfAnEpochWithAnUncommittedOne(int corruptOffset) {
+        var cluster = new TestCluster(1, 3, CONFIG);
+        TestOwner first = cluster.recoverOwner(0);
+        cluster.commitEntries(first, 5, 100);
+        Runnable rollBack = cluster.controller.backUpContainer(Generations.LOST_ID_COUNT);
+        appendLocalEntries(cluster, first, 0, 1);
+        cluster.getNode(0).stop();
+        cluster.world.getNetwork().heal();
+        TestOwner second = cluster.recoverOwner(1);
+        assertThat(second.recoveredIndex).isEqualTo(5);
+        corruptFirstLocalEntry(cluster, second, corruptOffset);
+        rollBack.run();
+
+        assertRecoveryWaits(cluster, "an intact copy of index=5");
+    }
+
+    @Test
+    @ExpectedFailure(bug = "salvage-waits-for-corrupt-first-entry", message = "an intact copy of index=5")
+    void recoversIfTheOnlyCopyOfTheUncommittedFirstEntryOfAnEpochIsCorrupt() {
+        var cluster = new TestCluster(1, 3, CONFIG);
+        cluster.commitEntries(cluster.recoverOwner(0), 5, 100);
+        corruptFirstLocalEntry(cluster, cluster.recoverOwner(1), PAYLOAD_OFFSET);
+        cluster.controller.backUpContainer(Generations.LOST_ID_COUNT).run();
+
+        TestOwner next = cluster.openOwner(0, 0);
+        cluster.world.runFor(Duration.ofSeconds(10));
+
+        assertThat(next.recovered ? "" : next.log.getAwaitedCondition()).isEmpty();
+        assertThat(next.recoveredIndex).isEqualTo(5);
+    }
+
+    @Test
+    void recoversOnceTheNodeWithTheCorruptFirstEntryIsDeclaredLost() {
+        var cluster = new TestCluster(1, 3, CONFIG);
+        cluster.commitEntries(cluster.recoverOwner(0), 5, 100);
+        corruptFirstLocalEntry(cluster, cluster.recoverOwner(1), PAYLOAD_OFFSET);
+        cluster.controller.backUpContainer(Generations.LOST_ID_COUNT).run();
+        assertRecoveryWaits(cluster, "an intact copy of index=5");
+
+        cluster.getNode(1).stop();
+        cluster.getNode(1).setState(NodeState.LOST);
+
+        assertThat(cluster.recoverOwner(0).recoveredIndex).isEqualTo(5);
+    }
+
+    /** Appends entries, each in its own batch, that reach only the replica on the owner's {@code nodeId}. */
+    private static void appendLocalEntries(TestCluster cluster, TestOwner owner, int nodeId, int entryCount) {
+        cluster.world.runFor(Duration.ofMillis(20));
+        cluster.nodes.stream()
+                .filter(node -> node.nodeId != nodeId)
+                .forEach(node -> cluster.world.getNetwork().blockLink(cluster.getNode(nodeId).address, node.address));
+        for (int count = 0; count < entryCount; count++) {
+            owner.appendEntry(100);
+            cluster.world.runFor(Duration.ofMillis(20));
+        }
+    }
+
+    /** Leaves two uncommitted entries on the owner's node 1, corrupts the batch of the first, and restarts all nodes. */
+    private static void corruptFirstLocalEntry(TestCluster cluster, TestOwner owner, int corruptOffset) {
+        SimulatedDisk disk = cluster.getNode(1).disk;
+        cluster.world.runFor(Duration.ofMillis(20));
+        int position = disk.getContent(DATA_FILE_NAME).length;
+        appendLocalEntries(cluster, owner, 1, 2);
+        cluster.nodes.forEach(Node::stop);
+        disk.flipBit(DATA_FILE_NAME, position + corruptOffset);
+        cluster.world.getNetwork().heal();
+        cluster.nodes.forEach(Node::restart);
     }
 
     private static TestOwner assertRecoveryWaits(TestCluster cluster, String expectedCondition) {
