@@ -8,6 +8,9 @@ restore returns all flushed events.
 **Cause.** Only the controller maps a name to a stream. The containers recover the later streams, but no request copies them into its catalog.
 
 **Considered; not built.** A restore builds the catalog from the containers, but only that of a cluster without streams, in a new generation.
-Skipping the lost stream ids would keep a new stream from taking one, but `StreamCatalog.isDeleted` would then call the later streams deleted, and their marks would be collected.
+`ListManifestStreams` omits the streams of the current generation, and `AddRestoredStream` refuses their ids. A fix therefore needs a new request, and a change to the controller's commands.
+It must also find the containers that were added after the copy, or the read would be short.
+
+Creating the stream again does not help: it gets another id ([salvage-reuses-stream-ids](salvage-reuses-stream-ids.md)).
 
 **Test.** `OldControllerLogTest.returnsUntieredEventsOfLaterStreams` is expected to fail.

@@ -7,6 +7,8 @@ import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.Message.Success;
 import io.tierstream.protocol.message.RetentionMessage.ExpireStream;
 import io.tierstream.protocol.message.RetentionMessage.GetRetentionReport;
+import io.tierstream.protocol.message.RetentionMessage.ListMarkedStreams;
+import io.tierstream.protocol.message.RetentionMessage.MarkedStreams;
 import io.tierstream.protocol.message.RetentionMessage.RetentionReport;
 import io.tierstream.protocol.message.SegmentMessage;
 import io.tierstream.protocol.message.SegmentMessage.ActivateSegment;
@@ -160,6 +162,9 @@ final class FakeContainers {
             }
             case GetSegmentTails _ -> {
                 return new SegmentTails(List.of());
+            }
+            case ListMarkedStreams _ -> {
+                return new MarkedStreams(List.of());
             }
             default -> throw new AssertionError("unexpected request " + request);
         }

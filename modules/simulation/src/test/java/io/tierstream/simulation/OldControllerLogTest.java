@@ -58,6 +58,19 @@ class OldControllerLogTest {
     }
 
     @Test
+    void newStreamHasNoEventsOfALaterStream() {
+        Runnable rollBack = scenario.getCluster().getConsensus().backUpStorage();
+        scenario.createStream("payroll", 1);
+        scenario.setObjectStoreOutage(true);
+        scenario.appendEvents("payroll");
+        restartCluster(rollBack, true);
+
+        scenario.createStream(STREAM_NAME, 1);
+
+        assertThat(readUntieredEvents()).isEmpty();
+    }
+
+    @Test
     void failsForAStreamThatWasCreatedAgain() {
         scenario.createStream(STREAM_NAME, 1);
         Runnable rollBack = scenario.getCluster().getConsensus().backUpStorage();

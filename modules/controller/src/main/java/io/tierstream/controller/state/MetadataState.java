@@ -180,6 +180,7 @@ public final class MetadataState {
     private void beginLeadership(Command.BeginLeadership command) {
         leaderships.beginLeadership(command);
         if (command.lossAccepted()) {
+            streams.skipLostStreamIds();
             streams.skipLostSegmentIds();
             cluster.skipLostEpochs();
         }

@@ -42,6 +42,9 @@ import org.jspecify.annotations.Nullable;
  * of segments that it names. A command that throws has changed nothing.
  */
 public final class StreamCatalog {
+    /** A declared loss skips the rest of a block of stream ids, and the next block. A Kafka leader epoch holds only 16 blocks. */
+    private static final long STREAM_ID_BLOCK_SIZE = 1L << 19;
+
     private final NavigableMap<String, StreamState> streamsByName = new TreeMap<>();
 
     /** Includes deleted streams until their containers have removed them. */
@@ -145,7 +148,7 @@ public final class StreamCatalog {
 
     /** Returns whether no stream has ever been created, and no restore has begun. */
     boolean isUnused() {
-        return nextStreamId == Snapshot.EMPTY.nextStreamId;
+        return nextOperationId == Snapshot.EMPTY.nextOperationId && Generations.getGeneration(nextStreamId) == 0;
     }
 
     /** Returns whether some stream of this generation may have been deleted. */
@@ -153,10 +156,10 @@ public final class StreamCatalog {
         return nextStreamId != streamsByName.size() + 1;
     }
 
-    /** Returns whether a stream has been deleted. One of an earlier generation may instead await its restore. */
+    /** Returns whether a stream has been deleted. One of an earlier block of ids may instead await its restore, or be known only to a lost log. */
     public boolean isDeleted(long streamId) {
         return streamId < nextStreamId
-                && Generations.getGeneration(streamId) == Generations.getGeneration(nextStreamId)
+                && streamId / STREAM_ID_BLOCK_SIZE == nextStreamId / STREAM_ID_BLOCK_SIZE
                 && findStream(streamId) == null;
     }
 
@@ -331,6 +334,11 @@ public final class StreamCatalog {
     /** The containers can hold segments that a lost log has created. */
     void skipLostSegmentIds() {
         nextSegmentId += Generations.LOST_ID_COUNT;
+    }
+
+    /** The containers can hold streams that a lost log has created. */
+    void skipLostStreamIds() {
+        nextStreamId = (nextStreamId / STREAM_ID_BLOCK_SIZE + 2) * STREAM_ID_BLOCK_SIZE;
     }
 
     void enterGeneration(long generation) {

@@ -60,6 +60,22 @@ class MetadataStateTest {
     }
 
     @Test
+    void declaredLossNeitherReusesNorDeletesTheStreamIdsOfTheLostLog() {
+        MetadataState state = createStateWithContainer();
+        state.applyCommand(new Command.BeginLeadership(1, true));
+        StreamCatalog catalog = state.getStreams();
+        assertThat(catalog.isUnused()).isTrue();
+
+        state.applyCommand(
+                new Command.AddStream(1, "fleet", StreamConfig.DEFAULT, List.of(new NewSegment(Bytes.EMPTY, 0)), 0));
+
+        long streamId = catalog.getStream("fleet").getInfo().streamId();
+        assertThat(catalog.isUnused()).isFalse();
+        assertThat(streamId).as("a Kafka leader epoch has 23 bits for it").isBetween(1L << 19, 1L << 22);
+        assertThat(List.of(1L, 2L, streamId - 1, streamId)).noneMatch(catalog::isDeleted);
+    }
+
+    @Test
     void automaticMergeCannotRemoveUserBoundary() {
         MetadataState state = createStateWithContainer();
         state.applyCommand(new Command.AddStream(
