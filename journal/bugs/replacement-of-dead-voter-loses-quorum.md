@@ -6,8 +6,8 @@
 
 **Cause.** `VoterManager` added before it removed.
 
-**Fix.** A voter that is down leaves first. The steps are then 2, 3 and 2, 3, 4, which survive every failure that the other order does.
+**Fix.** A voter that is down leaves first. The steps are then 2, 3 and 2, 3, 4.
 
 **Test.** `MembershipChangeTest.removesADeadVoterBeforeItAddsItsReplacement`, and `addsAVoterBeforeItRemovesARunningOne` for the other order.
 
-**Cost.** None.
+**Cost.** If the new node fails between the steps, [two voters remain](failed-replacement-leaves-two-voters.md).

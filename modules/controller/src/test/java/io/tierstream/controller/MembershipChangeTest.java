@@ -122,6 +122,22 @@ class MembershipChangeTest {
                 .containsExactly(List.of(1, 2, 3), List.of(2, 3), List.of(2, 3, 4));
     }
 
+    @Test
+    void keepsADeadVoterUntilItsReplacementAnswersAtItsRaftPort() {
+        startStandby(4);
+        killNode(1);
+        cluster.consensus.setPortClosed(4, true);
+
+        CompletableFuture<Message> result =
+                cluster.sendRequest(new ChangeVoters(cluster.createToken(), List.of(4), List.of(1)));
+        cluster.world.runFor(Duration.ofSeconds(10));
+        assertThat(cluster.consensus.getVoterIds()).containsExactly(1, 2, 3);
+
+        cluster.consensus.setPortClosed(4, false);
+        assertThat(cluster.awaitResult(result)).isEqualTo(new Success());
+        assertThat(cluster.consensus.getVoterIds()).containsExactly(2, 3, 4);
+    }
+
     @RepeatedTest(10)
     void allVotersAreReplacedWhileLeadersFailAndNodesLearnTheNewOnes(RepetitionInfo repetition) {
         cluster = TestCluster.startCluster(repetition.getCurrentRepetition());

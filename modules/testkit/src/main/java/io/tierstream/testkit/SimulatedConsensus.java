@@ -44,6 +44,7 @@ public final class SimulatedConsensus {
     private final Map<Integer, Snapshot> snapshots = new TreeMap<>();
     private final Map<Integer, String> awaitedConditions = new TreeMap<>();
     private final Set<Integer> stalledDiskIds = new TreeSet<>();
+    private final Set<Integer> closedPortIds = new TreeSet<>();
     private List<Integer> voterIds;
     private boolean changingVoters;
     private @Nullable Voter leader;
@@ -88,6 +89,15 @@ public final class SimulatedConsensus {
     /** Keeps a voter out of elections and commits, as after a restart, until {@code condition} is empty again. */
     public void setAwaitedCondition(int nodeId, String condition) {
         awaitedConditions.put(nodeId, condition);
+    }
+
+    /** Cuts a node off from the other logs, while its other connections work. */
+    public void setPortClosed(int nodeId, boolean closed) {
+        if (closed) {
+            closedPortIds.add(nodeId);
+        } else {
+            closedPortIds.remove(nodeId);
+        }
     }
 
     /** Copies the log and the snapshots, and returns the action that restores the copy while no voter is alive. */
@@ -209,6 +219,8 @@ public final class SimulatedConsensus {
         Address secondAddress = second.process.getAddress();
         return first.isRunning()
                 && second.isRunning()
+                && !closedPortIds.contains(first.nodeId)
+                && !closedPortIds.contains(second.nodeId)
                 && world.getNetwork().isReachable(firstAddress, secondAddress)
                 && world.getNetwork().isReachable(secondAddress, firstAddress);
     }
@@ -293,6 +305,12 @@ public final class SimulatedConsensus {
                 List<Integer> newIds = newVoters.stream().map(RaftVoter::nodeId).toList();
                 world.schedule(random.nextLong(MAX_ELECTION_NANOS), () -> completeVoterChange(this, newIds));
             }
+        }
+
+        @Override
+        public boolean probeVoter(RaftVoter voter) {
+            Voter target = voters.get(voter.nodeId());
+            return target != null && isConnected(this, target);
         }
 
         @Override

@@ -101,7 +101,14 @@ public final class VoterManager {
             if (!newVoters.equals(voters)) {
                 sessions.keySet().removeAll(getUnavailableVoterIds());
                 checkChange(voters, newVoters, sessions);
-                log.changeVoters(voters, planNextStep(voters, newVoters, sessions));
+                List<RaftVoter> nextVoters = planNextStep(voters, newVoters, sessions);
+                // A voter that is down may return, so it leaves only if its replacement is likely to join.
+                if (nextVoters.size() > voters.size()
+                        || newVoters.stream()
+                                .filter(voter -> !voters.contains(voter))
+                                .allMatch(log::probeVoter)) {
+                    log.changeVoters(voters, nextVoters);
+                }
             } else if (getIds(voters).equals(cluster.getView().voterIds())) {
                 return new Success();
             }

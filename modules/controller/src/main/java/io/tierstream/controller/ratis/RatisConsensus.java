@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
@@ -457,6 +458,7 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
         private String boundClusterId = network.getClusterId();
 
         private final AtomicInteger queuedChangeCount = new AtomicInteger();
+        private final Map<RaftVoter, Long> probeAnswerNanos = new ConcurrentHashMap<>();
 
         /** Only the control thread writes it. */
         private volatile CompletableFuture<Void> lastChange = CompletableFuture.completedFuture(null);
@@ -571,6 +573,19 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
                 }
             });
             control.execute(queuedChangeCount::decrementAndGet);
+        }
+
+        @Override
+        public boolean probeVoter(RaftVoter voter) {
+            var _ = network.sendCall(voter.address(), RaftMethod.GET_VOTER_STATE, new byte[0])
+                    .thenAccept(result -> {
+                        if (result instanceof VoterState state && state.nodeId() == voter.nodeId()) {
+                            probeAnswerNanos.put(voter, System.nanoTime());
+                        }
+                    });
+            Long answerNanos = probeAnswerNanos.get(voter);
+            return answerNanos != null
+                    && System.nanoTime() - answerNanos < TimeUnit.MILLISECONDS.toNanos(MAX_SILENCE_MILLIS);
         }
 
         @Override

@@ -91,6 +91,22 @@ class RatisReconfigurationTest {
     }
 
     @Test
+    void probeFindsOnlyTheNodeThatAnswersAtAnAddress() throws IOException {
+        cluster.startStandby(4);
+        ConsensusLog log = cluster.awaitLeader().log;
+        var standby = new RaftVoter(4, cluster.getAddress(4));
+        var otherNode = new RaftVoter(5, cluster.getAddress(4));
+
+        cluster.waitUntil("the standby answers", () -> {
+            assertThat(log.probeVoter(otherNode)).isFalse();
+            return log.probeVoter(standby);
+        });
+
+        cluster.stopVoters(4);
+        cluster.waitUntil("the answer expires", () -> !log.probeVoter(standby));
+    }
+
+    @Test
     void removedLeaderStaysOpenAndAppliesEachEntryOnceWhenAddedAgain() throws IOException {
         int leaderId = cluster.awaitLeader().nodeId;
         List<Integer> nodeIds = new ArrayList<>(cluster.getOtherIds(leaderId));

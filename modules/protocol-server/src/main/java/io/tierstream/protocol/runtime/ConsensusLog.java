@@ -67,6 +67,9 @@ public interface ConsensusLog {
      */
     void changeVoters(List<RaftVoter> expectedVoters, List<RaftVoter> newVoters);
 
+    /** Asks {@code voter} at its Raft port, and returns whether it has answered an earlier call within the last seconds. */
+    boolean probeVoter(RaftVoter voter);
+
     void close();
 
     /** The replicated state machine. */

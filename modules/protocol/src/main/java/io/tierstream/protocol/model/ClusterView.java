@@ -94,16 +94,27 @@ public record ClusterView(
         return owner == null ? null : owner.node().address();
     }
 
-    /** Describes the wait for journal nodes. It gives a remedy only if none runs, since one answer may end the wait. */
+    /** Describes the wait for journal nodes. It gives a remedy only if none can answer, since one answer may end the wait. */
     public String describeAwaitedReplicas(Collection<Integer> nodeIds) {
         String awaited = "an answer from journal nodes " + nodeIds;
-        if (members.stream()
-                .anyMatch(member ->
-                        member.isRunning() && nodeIds.contains(member.node().nodeId()))) {
+        List<NodeInfo> runningNodes = members.stream()
+                .filter(member ->
+                        member.isRunning() && nodeIds.contains(member.node().nodeId()))
+                .map(Member::node)
+                .toList();
+        if (!runningNodes.stream().allMatch(NodeInfo::journalFailed)) {
             return awaited;
         }
+        if (runningNodes.size() == nodeIds.size() && !runningNodes.isEmpty()) {
+            return awaited
+                    + ", whose journals have failed; repair their disks or, for a node whose disk is lost, stop it and run: tierstream cluster declare-lost "
+                    + runningNodes.get(0).nodeId();
+        }
         return awaited + "; start them or, for one that will never return, run: tierstream cluster declare-lost "
-                + nodeIds.iterator().next();
+                + nodeIds.stream()
+                        .filter(nodeId -> runningNodes.stream().noneMatch(node -> node.nodeId() == nodeId))
+                        .findFirst()
+                        .orElseThrow();
     }
 
     /**

@@ -74,6 +74,11 @@ final class MemoryConsensus implements ConsensusLog.Factory {
         public void changeVoters(List<RaftVoter> expectedVoters, List<RaftVoter> newVoters) {}
 
         @Override
+        public boolean probeVoter(RaftVoter voter) {
+            return false;
+        }
+
+        @Override
         public void close() {
             closed = true;
         }
