@@ -11,6 +11,7 @@ import io.tierstream.protocol.model.WorkReport.Commits;
 import io.tierstream.protocol.model.WorkReport.Requests;
 import io.tierstream.protocol.model.WorkReport.Upload;
 import io.tierstream.protocol.model.WorkReport.Uploads;
+import io.tierstream.testkit.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -86,6 +87,19 @@ class ProbationTest {
     void storeThatIsSlowAtItsPeakRateKeepsItsContainers() {
         victim.work = createReport(5000, 100_000_000);
         assertViewIsStable();
+    }
+
+    /** The report of a store whose link carries 48 Mbit/s, and two copies of each entry, while the others are idle. */
+    @Test
+    @ExpectedFailure(bug = "saturated-slow-link-keeps-containers", message = "the containers of the slow store")
+    void busiestStoreOnASlowLinkLosesItsContainers() {
+        victim.work = createReport(15_000, 3_000_000);
+
+        cluster.world.runFor(Duration.ofSeconds(5));
+
+        assertThat(cluster.countContainers(victim))
+                .as("the containers of the slow store")
+                .isZero();
     }
 
     @Test
