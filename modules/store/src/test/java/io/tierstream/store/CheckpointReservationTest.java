@@ -21,9 +21,10 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The journal space that an idle container reserves for its next checkpoint follows the removal of state. */
+/** The journal space that an idle container reserves for its next checkpoint follows the growth and the removal of state. */
 class CheckpointReservationTest extends StoreFixture {
     @Override
     StoreConfig getConfig() {
@@ -56,6 +57,67 @@ class CheckpointReservationTest extends StoreFixture {
         assertThat(journal.ownReservedBytes).isLessThan(10_000);
     }
 
+    /** Each writer id and key is in the next checkpoint at least once. */
+    @ParameterizedTest
+    @CsvSource({"200, 0", "0, 500"})
+    void reservesSpaceForTheWriterEntriesOfAppends(int writerIdLength, int keyLength) {
+        int writerCount = 200;
+        for (int index = 0; index < writerCount; index++) {
+            var session = new WriterSession("w".repeat(writerIdLength) + index, 1, true);
+            assertThat(connect().openWriter(session).append(ROOT, "k".repeat(keyLength) + "a:1"))
+                    .isNull();
+            assertThat(journal.ownReservedBytes).isGreaterThan((index + 1L) * (writerIdLength + keyLength));
+        }
+
+        startNextEpoch();
+        flushStream();
+
+        assertThat(journal.ownReservedBytes).isGreaterThan((long) writerCount * (writerIdLength + keyLength));
+    }
+
+    @Test
+    void reservesSpaceForTheRecordsOfAnEarlierOwner() {
+        createSegmentsWithLongBoundaries(100, 300);
+        world.runFor(Duration.ofSeconds(1));
+        createSegmentsWithLongBoundaries(300, 500);
+
+        startNextEpoch();
+        connect().openWriter(SESSION).append(ROOT, "a:1");
+
+        assertThat(journal.ownReservedBytes).isGreaterThan(400_000);
+    }
+
+    /** A page states the session once, while the estimate counts it for each entry. */
+    @Test
+    void lowersTheReservationToTheMeasuredSizeOfNewWriterEntries() {
+        SegmentInfo[] segments = IntStream.range(100, 500)
+                .mapToObj(index -> new SegmentInfo(index, KeyRange.ALL, 0))
+                .toArray(SegmentInfo[]::new);
+        createSegmentsWithLongBoundaries(500, 900); // A large checkpoint defers the next periodic one.
+        createSegments(STREAM, true, segments);
+        TestConnection writer = connect().openWriter(new WriterSession("w".repeat(200), 1, true));
+        for (SegmentInfo segment : segments) {
+            assertThat(writer.append(segment.segmentId(), "a:1")).isNull();
+        }
+        flushStream();
+        long estimatedBytes = journal.ownReservedBytes;
+
+        journal.otherReservedBytes = journal.capacityBytes / 3;
+        world.runFor(Duration.ofSeconds(5));
+
+        assertThat(journal.ownReservedBytes).isLessThan(estimatedBytes - 50_000);
+    }
+
+    private void createSegmentsWithLongBoundaries(int firstId, int endId) {
+        createSegments(
+                STREAM,
+                false,
+                IntStream.range(firstId, endId)
+                        .mapToObj(index ->
+                                new SegmentInfo(index, new KeyRange(Bytes.ofUtf8(index + "x".repeat(1000)), null), 0))
+                        .toArray(SegmentInfo[]::new));
+    }
+
     @Test
     void refusesTheStepsOfARestoreWhoseCheckpointsFillTheJournal() {
         var request = new ListManifestStreams(0, 0);
@@ -71,13 +133,7 @@ class CheckpointReservationTest extends StoreFixture {
 
     @Test
     void lowersTheReservationAfterTheDeletionOfAStreamWithLongBoundaries() {
-        createSegments(
-                STREAM,
-                false,
-                IntStream.range(100, 300)
-                        .mapToObj(index ->
-                                new SegmentInfo(index, new KeyRange(Bytes.ofUtf8(index + "x".repeat(1000)), null), 0))
-                        .toArray(SegmentInfo[]::new));
+        createSegmentsWithLongBoundaries(100, 300);
         journal.otherReservedBytes = journal.capacityBytes / 3;
         world.runFor(Duration.ofSeconds(5));
         assertThat(journal.ownReservedBytes).isGreaterThan(200_000);

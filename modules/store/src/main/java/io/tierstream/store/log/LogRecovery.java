@@ -59,9 +59,11 @@ public final class LogRecovery {
     private boolean stepScheduled;
     private long checkpointBytes;
     private long replayedBytes;
+    private long recordGrowthBytes;
 
     /** The position from which the new owner continues the log. */
-    public record Result(long endIndex, long checkpointIndex, long checkpointBytes, long replayedBytes) {}
+    public record Result(
+            long endIndex, long checkpointIndex, long checkpointBytes, long replayedBytes, long recordGrowthBytes) {}
 
     /** {@code callback} does not run if the log is closed first. */
     public LogRecovery(
@@ -150,7 +152,7 @@ public final class LogRecovery {
 
     private void finishIfComplete() {
         if (nextIndex == endIndex) {
-            callback.accept(new Result(endIndex, checkpointIndex, checkpointBytes, replayedBytes));
+            callback.accept(new Result(endIndex, checkpointIndex, checkpointBytes, replayedBytes, recordGrowthBytes));
         }
     }
 
@@ -216,7 +218,7 @@ public final class LogRecovery {
         for (Fragment fragment : trailer.fragments()) {
             StoreRecord record = assembleRecord(fragment);
             if (record != null) {
-                state.applyRecord(record, nextIndex, nowNanos);
+                recordGrowthBytes += state.applyAndMeasureRecord(record, recordBytes.size(), nextIndex, nowNanos);
             }
         }
     }

@@ -56,6 +56,9 @@ public final class LogTruncator {
     /** {@link ContainerState#getStreamRemovalCount} as of that checkpoint. */
     private long checkpointedRemovalCount;
 
+    /** {@link LogWriter#estimateWriterGrowthBytes} at the start of that checkpoint, so that an abandoned one is not repeated. */
+    private long attemptedWriterGrowthBytes;
+
     /** {@code bucket} provides the worker threads, and is closed with the container. */
     public LogTruncator(ContainerContext context, BucketClient bucket) {
         this.checkpointer = new Checkpointer(context, bucket);
@@ -111,19 +114,29 @@ public final class LogTruncator {
         peakWriterBytes = Math.max(peakWriterBytes, writerBytes);
         boolean removed =
                 state.getStreamRemovalCount() > checkpointedRemovalCount || hasShrunk(peakWriterBytes, writerBytes);
-        if ((hasShrunk(peakStateBytes, stateBytes) || (removed && isCheckpointReplaceable()))
+        long growthBytes = writer.estimateWriterGrowthBytes();
+        attemptedWriterGrowthBytes = growthBytes < attemptedWriterGrowthBytes ? 0 : attemptedWriterGrowthBytes;
+        // New writer entries are reserved at their largest size, which only a checkpoint corrects.
+        boolean overestimated =
+                isSignificantChange(growthBytes - attemptedWriterGrowthBytes, writer.getCheckpointBytes());
+        if ((hasShrunk(peakStateBytes, stateBytes) || ((removed || overestimated) && isCheckpointReplaceable()))
                 && budget.isCheckpointSpaceLow()
                 && !checkpointer.isWriting()
                 && checkpointer.hasSpaceFor(MIN_SHRINK_BYTES)) {
             peakStateBytes = stateBytes;
             peakWriterBytes = writerBytes;
             checkpointedRemovalCount = state.getStreamRemovalCount();
+            attemptedWriterGrowthBytes = growthBytes;
             checkpointer.startCheckpoint();
         }
     }
 
     private static boolean hasShrunk(long peakBytes, long byteCount) {
-        return peakBytes - byteCount > Math.max(MIN_SHRINK_BYTES, peakBytes / SHRINK_DIVISOR);
+        return isSignificantChange(peakBytes - byteCount, peakBytes);
+    }
+
+    private static boolean isSignificantChange(long changeBytes, long totalBytes) {
+        return changeBytes > Math.max(MIN_SHRINK_BYTES, totalBytes / SHRINK_DIVISOR);
     }
 
     /** While untiered events precede the last checkpoint, further ones would accumulate in the journal. */

@@ -11,7 +11,6 @@ import io.tierstream.store.log.LogEntry.SessionDefinition;
 import io.tierstream.store.state.ContainerState;
 import io.tierstream.store.state.Segment;
 import io.tierstream.store.state.StoreRecord;
-import io.tierstream.store.state.StoreRecord.GroupChanged;
 import io.tierstream.store.state.StoreRecord.WriterEntriesSaved;
 import io.tierstream.store.state.WriterPages;
 import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
@@ -62,6 +61,10 @@ public final class LogWriter {
 
     private long bytesSinceCheckpoint;
     private long recordBytesSinceCheckpoint;
+
+    /** The lowest encoded growth of the writer state from the last checkpoint's snapshot on. */
+    private long writerGrowthBaselineBytes;
+
     private long lastCheckpointNanos;
     private long lastCutNanos;
     private int nextSessionNumber;
@@ -71,9 +74,14 @@ public final class LogWriter {
 
     private record CommitTask(long endIndex, Runnable task) {}
 
-    /** The state before the entry {@code firstIndex}, and the two byte counters of the writer at that point. */
+    /** The state before the entry {@code firstIndex}, and the byte counters of the writer at that point. */
     record Snapshot(
-            long firstIndex, StoreRecord.Checkpoint checkpoint, WriterPages pages, long logBytes, long recordBytes) {
+            long firstIndex,
+            StoreRecord.Checkpoint checkpoint,
+            WriterPages pages,
+            long logBytes,
+            long recordBytes,
+            long writerGrowthBytes) {
         /** Runs on any thread. */
         byte[] encodeCheckpoint() {
             return RecordCodec.encodeToArray(StoreRecord.class, checkpoint);
@@ -101,6 +109,7 @@ public final class LogWriter {
         this.lastSnapshotIndex = checkpointIndex;
         this.checkpointBytes = recovery.checkpointBytes();
         this.bytesSinceCheckpoint = recovery.replayedBytes() - checkpointBytes;
+        this.recordBytesSinceCheckpoint = recovery.recordGrowthBytes();
     }
 
     /** Delays the cut of an entry that is not full, since each entry costs a send and a sync on every replica. */
@@ -152,9 +161,14 @@ public final class LogWriter {
         return bytesSinceCheckpoint;
     }
 
-    /** Returns the size of the last checkpoint and of this owner's records since then, which is what a checkpoint grows by. */
+    /** Returns the size of the last checkpoint and of the records and writer entries that were added since then. */
     public long estimateNextCheckpointBytes() {
-        return checkpointBytes + recordBytesSinceCheckpoint;
+        return checkpointBytes + recordBytesSinceCheckpoint + estimateWriterGrowthBytes();
+    }
+
+    /** Returns about the most that appends have added to the writer entries since the last checkpoint. */
+    long estimateWriterGrowthBytes() {
+        return Math.max(0, state.getWriters().getEncodedGrowthBytes() - writerGrowthBaselineBytes);
     }
 
     /** Copies {@code events} into the log, and appends them to their active segment. {@code packed} is their packed form, if any. */
@@ -194,12 +208,7 @@ public final class LogWriter {
 
     public void appendRecord(StoreRecord record) {
         int byteCount = addFragments(RecordCodec.encodeToArray(StoreRecord.class, record));
-        long previousBytes = state.getGroupAndTableBytes();
-        state.applyRecord(record, openIndex, loop.getNanos());
-        // Group and table records repeat for as long as members run, and mostly replace state instead of adding to it.
-        recordBytesSinceCheckpoint += record instanceof GroupChanged || record instanceof StoreRecord.TableChanged
-                ? Math.max(0, state.getGroupAndTableBytes() - previousBytes)
-                : byteCount;
+        recordBytesSinceCheckpoint += state.applyAndMeasureRecord(record, byteCount, openIndex, loop.getNanos());
     }
 
     /** Appends a checkpoint of the present state in one step, however large it is. */
@@ -222,7 +231,8 @@ public final class LogWriter {
                 state.createCheckpoint(loop.getNanos()),
                 new WriterPages(state),
                 bytesSinceCheckpoint,
-                recordBytesSinceCheckpoint);
+                recordBytesSinceCheckpoint,
+                state.getWriters().getEncodedGrowthBytes());
     }
 
     /** Returns about how many writer entries a page has. */
@@ -255,6 +265,7 @@ public final class LogWriter {
         cutEntry();
         bytesSinceCheckpoint = bytesSinceSnapshot;
         recordBytesSinceCheckpoint -= snapshot.recordBytes;
+        writerGrowthBaselineBytes = snapshot.writerGrowthBytes;
         lastCheckpointNanos = loop.getNanos();
     }
 
@@ -279,6 +290,8 @@ public final class LogWriter {
 
     public void onCommitted(long endIndex) {
         commitMeter.recordCommit(endIndex, log.getCommittingSync());
+        writerGrowthBaselineBytes =
+                Math.min(writerGrowthBaselineBytes, state.getWriters().getEncodedGrowthBytes());
 
         for (; committedIndex < endIndex; committedIndex++) {
             uncommittedEntryBytes -= uncommittedEntrySizes.dequeueInt();

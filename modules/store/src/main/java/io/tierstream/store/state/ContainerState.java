@@ -265,6 +265,24 @@ public final class ContainerState {
 
     /** Applies a record that ends in the entry {@code entryIndex}. A checkpoint applies only to an empty state. */
     public void applyRecord(StoreRecord record, long entryIndex, long nowNanos) {
+        long previousGrowthBytes = writers.getEncodedGrowthBytes();
+        dispatchRecord(record, entryIndex, nowNanos);
+        // The size of the record already covers its writer entries.
+        writers.addEncodedGrowth(previousGrowthBytes - writers.getEncodedGrowthBytes());
+    }
+
+    /** Like {@link #applyRecord}, and returns about what the record, of {@code encodedBytes}, adds to the next checkpoint. */
+    public long applyAndMeasureRecord(StoreRecord record, int encodedBytes, long entryIndex, long nowNanos) {
+        long previousBytes = getGroupAndTableBytes();
+        applyRecord(record, entryIndex, nowNanos);
+        // Group and table records repeat for as long as members run, and mostly replace state instead of adding to it.
+        if (record instanceof StoreRecord.GroupChanged || record instanceof StoreRecord.TableChanged) {
+            return Math.max(0, getGroupAndTableBytes() - previousBytes);
+        }
+        return record instanceof StoreRecord.WriterEntriesSaved ? 0 : encodedBytes;
+    }
+
+    private void dispatchRecord(StoreRecord record, long entryIndex, long nowNanos) {
         recordCount++;
         switch (record) {
             case StreamConfigured(StreamInfo info) -> putStream(info);

@@ -102,11 +102,13 @@ public final class PartitionOffsets {
         long runCount = overtakenRuns.size();
         long retentionMicros = TimeUnit.MICROSECONDS.convert(MIN_RETENTION);
         for (SequenceRun run : runs) {
+            int previousCount = overtakenRuns.size();
             overtakenRuns.add(run);
             while (overtakenRuns.size() > MAX_OVERTAKEN_RUN_COUNT
                     || run.appendTimeMicros() - overtakenRuns.getFirst().appendTimeMicros() > retentionMicros) {
                 overtakenRuns.removeFirst();
             }
+            recordRunGrowth(run, overtakenRuns.size() - previousCount);
         }
         registry.addBytes((overtakenRuns.size() - runCount) * OVERTAKEN_RUN_BYTES);
     }
@@ -226,6 +228,7 @@ public final class PartitionOffsets {
             }
         }
         runsByWriter.putLast(run.session().writerId(), runs);
+        int previousCount = runs.size();
         SequenceRun last = runs.peekLast();
         if (last != null && last.eventCount() == 0) {
             runs.removeLast(); // The run belongs to a later epoch than the one that has ended.
@@ -248,5 +251,13 @@ public final class PartitionOffsets {
             runs.removeFirst();
         }
         runs.addLast(run);
+        recordRunGrowth(run, runs.size() - previousCount);
+    }
+
+    /** A checkpoint repeats the session in each run, which is about as large as a writer entry. */
+    private void recordRunGrowth(SequenceRun run, long countChange) {
+        if (countChange != 0) {
+            registry.addEncodedGrowth(countChange * WriterEntryPacker.estimateEntryBytes(run.session()));
+        }
     }
 }

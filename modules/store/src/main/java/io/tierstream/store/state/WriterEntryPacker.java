@@ -30,10 +30,29 @@ import org.jspecify.annotations.Nullable;
  * Integers are varints. A start shares its prefix with the segment's start, and an end with the entry's start.
  */
 final class WriterEntryPacker {
+    static final int MAX_DIGEST_BYTES = 16;
+
+    /** About the most that the integers of an entry and of its session take. */
+    private static final int MAX_INTEGER_BYTES = 40;
+
     private static final int DIGEST_MARKER = -1;
 
     private final Object2IntMap<WriterSession> sessionIndexes = new Object2IntLinkedOpenHashMap<>();
     private final ByteBuf output = Unpooled.buffer();
+
+    /** Returns the size of an entry without its keys and digest, if no other entry of its page has {@code session}. */
+    static int estimateEntryBytes(WriterSession session) {
+        return MAX_INTEGER_BYTES + ByteBufUtil.utf8Bytes(session.writerId());
+    }
+
+    /** Returns the length of the key suffixes that an entry stores for {@code range}. */
+    static int countSuffixBytes(Bytes segmentStart, KeyRange range) {
+        Bytes start = range.start();
+        Bytes end = range.end();
+        return start.getLength()
+                - countSharedBytes(start, segmentStart)
+                + (end == null ? 0 : end.getLength() - countSharedBytes(end, start));
+    }
 
     /** Returns the sessions to which the entries that were packed so far refer. */
     List<WriterSession> getSessions() {
@@ -90,11 +109,15 @@ final class WriterEntryPacker {
             Varints.writeUnsigned(0, output);
             return;
         }
-        int mismatchIndex = Arrays.mismatch(key.getArray(), precedingKey.getArray());
-        int sharedLength = mismatchIndex < 0 ? key.getLength() : mismatchIndex;
+        int sharedLength = countSharedBytes(key, precedingKey);
         Varints.writeUnsigned(1L + sharedLength, output);
         Varints.writeUnsigned(key.getLength() - sharedLength, output);
         output.writeBytes(key.getArray(), sharedLength, key.getLength() - sharedLength);
+    }
+
+    private static int countSharedBytes(Bytes key, Bytes precedingKey) {
+        int mismatchIndex = Arrays.mismatch(key.getArray(), precedingKey.getArray());
+        return mismatchIndex < 0 ? key.getLength() : mismatchIndex;
     }
 
     private static @Nullable Bytes readKey(ByteBuf input, Bytes precedingKey) {

@@ -21,6 +21,7 @@ public final class WriterRegistry {
     private long nextSerialNumber;
     private long slotCount;
     private long byteCount;
+    private long encodedGrowthBytes;
     private int maxStamp;
 
     /** Returns the number of pairs of a writer id and a segment. */
@@ -36,6 +37,18 @@ public final class WriterRegistry {
     /** Charges heap that is kept for writers, or releases it if {@code byteCountChange} is negative. */
     public void addBytes(long byteCountChange) {
         byteCount += byteCountChange;
+    }
+
+    /**
+     * Returns about the most that appends have added to the encoded writer state so far. Only differences are meaningful. It does
+     * not fall when a slot is released, since that slot may have been encoded in far fewer bytes.
+     */
+    public long getEncodedGrowthBytes() {
+        return encodedGrowthBytes;
+    }
+
+    void addEncodedGrowth(long byteCountChange) {
+        encodedGrowthBytes += byteCountChange;
     }
 
     /** Returns the greatest stamp or expiry horizon in the state, which may come from another container's clock. */
@@ -107,6 +120,7 @@ public final class WriterRegistry {
         }
         ids.retainNumber(key.writerNumber);
         slotCount++;
+        encodedGrowthBytes += WriterEntryPacker.estimateEntryBytes(key.getSession()) + WriterSlots.MAX_BOUNDS_BYTES;
         return key.writerNumber;
     }
 

@@ -3,6 +3,7 @@ package io.tierstream.store.state;
 import static io.tierstream.store.state.WriterSlots.SLOT_BYTES;
 import static io.tierstream.store.state.WriterSlots.WRITER_NUMBER;
 
+import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.EventDigest;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.WriterEntry;
@@ -72,6 +73,19 @@ final class WriterShard {
                 byteCount += OVERFLOW_OBJECT_BYTES + estimateBytes(entry.range());
             }
             return byteCount;
+        }
+
+        long estimateEncodedBytes(Bytes segmentStart) {
+            long byteCount = longRange == null ? 0 : WriterEntryPacker.countSuffixBytes(segmentStart, longRange);
+            for (FrozenEntry entry : frozenEntries) {
+                byteCount += WriterEntryPacker.countSuffixBytes(segmentStart, entry.range());
+            }
+            if (!frozenEntries.isEmpty()) {
+                byteCount += (long) frozenEntries.size()
+                        * WriterEntryPacker.estimateEntryBytes(
+                                frozenEntries.getFirst().session());
+            }
+            return byteCount + (digest == null ? 0 : (1L + frozenEntries.size()) * WriterEntryPacker.MAX_DIGEST_BYTES);
         }
 
         private static int estimateBytes(@Nullable KeyRange range) {
@@ -222,7 +236,11 @@ final class WriterShard {
     }
 
     void setOverflow(int writerNumber, Overflow overflow) {
-        registry.addBytes(overflow.estimateBytes() - getOverflow(writerNumber).estimateBytes());
+        Overflow previous = getOverflow(writerNumber);
+        Bytes segmentStart = table.getSegment().getRange().start();
+        registry.addBytes(overflow.estimateBytes() - previous.estimateBytes());
+        registry.addEncodedGrowth(
+                overflow.estimateEncodedBytes(segmentStart) - previous.estimateEncodedBytes(segmentStart));
         if (!overflow.isEmpty()) {
             overflows = Objects.requireNonNullElseGet(overflows, () -> new Int2ObjectOpenHashMap<>(2));
             overflows.put(writerNumber, overflow);

@@ -39,7 +39,7 @@ final class WriterSlots {
     private static final int START_SUFFIX_LENGTH = 34;
     private static final int END_SUFFIX_LENGTH = 35;
     private static final int BOUNDS = 36;
-    private static final int MAX_BOUNDS_BYTES = SLOT_BYTES - BOUNDS;
+    static final int MAX_BOUNDS_BYTES = SLOT_BYTES - BOUNDS;
 
     /** Shorter suffixes would widen a range so much that successors inherit entries of other keys. */
     private static final int MIN_SUFFIX_BYTES = 4;
