@@ -4,7 +4,7 @@
 
 **Cause.** The listener checked for its client only after the lookup, and then repeated the scale until its own timeout. A scale names no version, so it could undo a later one.
 
-**Fix.** No attempt starts once the connection has closed or the node has paused. An attempt that is already on its way can start until its deadline, which is 2 s for a young request.
+**Fix.** No attempt starts once the connection has closed or the node has paused. The leader [refuses an attempt](abandoned-http-scale-undoes-split.md) that is already on its way if it would undo a later scale.
 
 **Test.** `AbandonedHttpRequestTest.repeatsNoScaleAfterItsClientHasLeft`.
 

@@ -43,7 +43,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -386,16 +385,16 @@ public final class Controller {
 
         @Override
         public void handleRequest(Message request, Consumer<Message> reply) {
-            handleRequest(request, () -> false, reply);
+            handleRequest(request, new RequestDeadline(loop, null), reply);
         }
 
         @Override
-        public void handleRequest(Message request, BooleanSupplier isExpired, Consumer<Message> reply) {
+        public void handleRequest(Message request, RequestDeadline deadline, Consumer<Message> reply) {
             Message answer = findLocalAnswer(request);
             if (answer != null) {
                 reply.accept(answer);
             } else if (leader != null) {
-                leader.handleRequest(request, isExpired, reply);
+                leader.handleRequest(request, deadline, reply);
             } else {
                 reply.accept(answerWithoutLeadership(request));
             }

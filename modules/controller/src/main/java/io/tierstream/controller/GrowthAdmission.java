@@ -72,17 +72,22 @@ final class GrowthAdmission {
 
     /**
      * Submits {@code command}, which is or contains {@code epoch}. A request can wait for pending segments and for estimates, and
-     * must not be proposed once {@code isExpired}, after which its client may have sent a later one.
+     * must not be proposed once {@code isExpired}, after which its client may have sent a later one. {@code onProposed} runs unless it is refused.
      */
-    void submitEpoch(StartEpoch epoch, Command command, BooleanSupplier isExpired, Consumer<Message> callback) {
+    void submitEpoch(
+            StartEpoch epoch,
+            Command command,
+            BooleanSupplier isExpired,
+            Runnable onProposed,
+            Consumer<Message> callback) {
         splits.admitEpoch(
                 epoch,
                 resultCallback -> {
                     if (isExpired.getAsBoolean()) {
                         resultCallback.accept(
                                 new Failure(ErrorCode.UNAVAILABLE, "the scale waited beyond its deadline"));
-                    } else {
-                        submitWithinLimits(epoch, command, resultCallback);
+                    } else if (submitWithinLimits(epoch, command, resultCallback)) {
+                        onProposed.run();
                     }
                 },
                 result -> callback.accept(
@@ -100,12 +105,13 @@ final class GrowthAdmission {
                 .anyMatch(parentId -> state.getStreams().findSegment(parentId) == null);
     }
 
-    private void submitWithinLimits(StartEpoch epoch, Command command, Consumer<Message> callback) {
+    /** Returns whether {@code command} was proposed. */
+    private boolean submitWithinLimits(StartEpoch epoch, Command command, Consumer<Message> callback) {
         long streamId = epoch.streamId();
         StreamState stream = state.getStreams().findStream(streamId);
         if (stream == null) {
             proposer.submitCommand(command, callback);
-            return;
+            return true;
         }
         StreamSize size = stream.getSize();
         List<NewSegment> successors = epoch.replacements().stream()
@@ -116,7 +122,7 @@ final class GrowthAdmission {
         if (growthBytes == 0 && nextSize.segmentCount() <= size.segmentCount()) {
             // Merges and moves are possible beyond the limits.
             proposer.submitCommand(command, callback);
-            return;
+            return true;
         }
         String name = stream.getInfo().name();
         long layoutBytes = nextSize.layoutBytes() + pendingLayoutBytesByStream.getOrDefault(streamId, 0L);
@@ -125,29 +131,31 @@ final class GrowthAdmission {
                     selectErrorCode(nextSize.layoutBytes(), Validation.MAX_LAYOUT_BYTES),
                     "stream name='%s' would have layoutBytes=%d, over the limit of %d; merge segments, or use shorter boundaries"
                             .formatted(name, layoutBytes, Validation.MAX_LAYOUT_BYTES)));
-            return;
+            return false;
         }
         pendingLayoutBytesByStream.merge(streamId, growthBytes, Long::sum);
         long checkpointGrowthBytes = nextSize.estimateCheckpointBytes(name) - size.estimateCheckpointBytes(name);
-        submitCommand(command, Math.max(0, checkpointGrowthBytes), successors, result -> {
+        return submitCommand(command, Math.max(0, checkpointGrowthBytes), successors, result -> {
             pendingLayoutBytesByStream.computeIfPresent(
                     streamId, (_, byteCount) -> byteCount == growthBytes ? null : byteCount - growthBytes);
             callback.accept(result);
         });
     }
 
-    private void submitCommand(
+    /** Returns whether {@code command} was proposed. */
+    private boolean submitCommand(
             Command command, long growthBytes, List<NewSegment> segments, Consumer<Message> callback) {
         Failure refusal = growthBytes > 0 ? findRefusal(growthBytes, segments) : null;
         if (refusal != null) {
             callback.accept(refusal);
-            return;
+            return false;
         }
         pendingCheckpointBytes += growthBytes;
         proposer.submitCommand(command, result -> {
             pendingCheckpointBytes -= growthBytes;
             callback.accept(result);
         });
+        return true;
     }
 
     private @Nullable Failure findRefusal(long growthBytes, List<NewSegment> segments) {

@@ -69,7 +69,6 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -128,7 +127,7 @@ final class Leader {
         this.stops = new StopPermits(state.getCluster(), detector, voters);
         var placement = new Placement(state);
         this.admission = new GrowthAdmission(state, proposer, new SplitAdmission(state.getStreams(), containers));
-        this.streamRequests = new StreamRequests(state.getStreams(), state.getRequests(), placement, admission);
+        this.streamRequests = new StreamRequests(loop, state.getStreams(), state.getRequests(), placement, admission);
         this.updates = new UpdateRounds(loop, state.getStreams(), proposer);
         this.clock = new ClusterClock(loop, config, state, proposer);
         this.retention = new RetentionManager(loop, state, clock, containers, proposer);
@@ -145,7 +144,7 @@ final class Leader {
     }
 
     /** Answers {@code request}, or throws a {@link TierstreamException} when it is invalid. */
-    void handleRequest(Message request, BooleanSupplier isExpired, Consumer<Message> reply) {
+    void handleRequest(Message request, RequestDeadline deadline, Consumer<Message> reply) {
         switch (request) {
             case GetClusterStatus _ -> answerWithStatus(reply);
             case ListStreams list -> answerAfterBarrier(reply, () -> listStreams(list.afterName()));
@@ -164,7 +163,7 @@ final class Leader {
             case CreateStream create -> streamRequests.createStream(create, reply);
             case ScaleStream scale -> {
                 Validation.checkStreamName(scale.name());
-                runAfterBarrier(reply, () -> streamRequests.scaleStream(scale, isExpired, reply));
+                runAfterBarrier(reply, () -> streamRequests.scaleStream(scale, deadline, reply));
             }
             case PrepareUpdate prepare -> updates.prepareUpdate(prepare, reply);
             case ConfigureStream update ->
@@ -300,7 +299,7 @@ final class Leader {
     /** A stopping leader could exit between a seal and the activation, and those keys would wait for the election. */
     private void submitAutomaticEpoch(Command.StartEpoch epoch, Consumer<Message> callback) {
         if (!streamRequests.hasBlockedRequest(epoch.streamId()) && !detector.isStopping(state.getView(), nodeId)) {
-            admission.submitEpoch(epoch, epoch, () -> false, callback);
+            admission.submitEpoch(epoch, epoch, () -> false, () -> {}, callback);
         }
     }
 

@@ -13,7 +13,6 @@ import io.tierstream.protocol.runtime.Service;
 import io.tierstream.protocol.runtime.ServiceRegistry;
 import java.util.LinkedHashSet;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,8 +30,8 @@ public final class RequestServer {
         /** Handles {@code request}, and calls {@code reply} at most once, on the loop, or throws a {@link TierstreamException}. */
         void handleRequest(Message request, Consumer<Message> reply);
 
-        /** Like the other overload. {@code isExpired} tells whether the request's deadline has passed since it arrived. */
-        default void handleRequest(Message request, BooleanSupplier isExpired, Consumer<Message> reply) {
+        /** Like the other overload. A request that finds {@code deadline} expired after a wait must fail retryably. */
+        default void handleRequest(Message request, RequestDeadline deadline, Consumer<Message> reply) {
             handleRequest(request, reply);
         }
 
@@ -62,15 +61,20 @@ public final class RequestServer {
     private void handleRequest(Message request, Consumer<Message> reply) {
         if (!(request instanceof ExpiringRequest expiring)) {
             handler.handleRequest(request, reply);
-        } else if (!isExpired(expiring)) {
-            handler.handleRequest(expiring.body(), () -> isExpired(expiring), reply);
+            return;
+        }
+        var deadline = new RequestDeadline(loop, expiring);
+        if (expiring.clockId() != clockId || deadline.isExpired()) {
+            reply.accept(readClock());
         } else {
-            reply.accept(new ClockReading(clockId, loop.getNanos()));
+            // Without a new reading, the client would repeat the request with the revoked deadline.
+            handler.handleRequest(
+                    expiring.body(), deadline, result -> reply.accept(deadline.isRevoked() ? readClock() : result));
         }
     }
 
-    private boolean isExpired(ExpiringRequest request) {
-        return request.clockId() != clockId || loop.getNanos() - request.deadlineNanos() >= 0;
+    private ClockReading readClock() {
+        return new ClockReading(clockId, loop.getNanos());
     }
 
     private ConnectionHandler acceptConnection(Connection accepted) {

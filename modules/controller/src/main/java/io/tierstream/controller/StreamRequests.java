@@ -20,6 +20,7 @@ import io.tierstream.protocol.message.Message.Success;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.Partitions;
 import io.tierstream.protocol.model.StreamInfo;
+import io.tierstream.protocol.runtime.EventLoop;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,17 +40,24 @@ final class StreamRequests {
     private final RequestHistory requests;
     private final Placement placement;
     private final GrowthAdmission admission;
+    private final BoundaryChangeTimes boundaryChanges;
 
     /** Waiting requests by stream id and request token. A repeat replaces the attempt that its client has abandoned. */
     private final Map<Long, Map<Long, Waiter>> waiters = new TreeMap<>();
 
     private record Waiter(Runnable continuation, Consumer<Message> reply, boolean blocked) {}
 
-    StreamRequests(StreamCatalog catalog, RequestHistory requests, Placement placement, GrowthAdmission admission) {
+    StreamRequests(
+            EventLoop loop,
+            StreamCatalog catalog,
+            RequestHistory requests,
+            Placement placement,
+            GrowthAdmission admission) {
         this.catalog = catalog;
         this.requests = requests;
         this.placement = placement;
         this.admission = admission;
+        this.boundaryChanges = new BoundaryChangeTimes(loop);
     }
 
     void createStream(CreateStream request, Consumer<Message> reply) {
@@ -73,9 +81,9 @@ final class StreamRequests {
     }
 
     /** Starts or continues a manual scale. The caller has confirmed that the state is current. */
-    void scaleStream(ScaleStream request, BooleanSupplier isExpired, Consumer<Message> reply) {
+    void scaleStream(ScaleStream request, RequestDeadline deadline, Consumer<Message> reply) {
         StreamState stream = catalog.getStream(request.name(), request.streamId());
-        Runnable continuation = () -> scaleStream(request, isExpired, reply);
+        Runnable continuation = () -> scaleStream(request, deadline, reply);
         ScaleRecord record = stream.findScaleRecord(request.requestToken());
         if (record != null && catalog.isComplete(record)) {
             reply.accept(stream.getLayout(false));
@@ -96,7 +104,11 @@ final class StreamRequests {
             admission.submitEpoch(
                     epoch,
                     new Command.ApplyOnce(request.requestToken(), epoch),
-                    isExpired,
+                    () -> {
+                        boundaryChanges.revokeIfSuperseded(request, deadline);
+                        return deadline.isExpired();
+                    },
+                    () -> boundaryChanges.recordProposal(request),
                     Replies.continueOnSuccess(reply, continuation));
         }
     }

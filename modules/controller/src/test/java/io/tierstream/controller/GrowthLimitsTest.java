@@ -236,16 +236,61 @@ class GrowthLimitsTest {
             cluster.world.runFor(Duration.ofMillis(100));
         }
         ScaleStream request = cluster.createScaleRequest("fleet", toKeys("c"), toKeys("m"));
-        var reading = (ClockReading) cluster.callNode(cluster.getLeader(), new ExpiringRequest(0, 0, request));
+        var reading = (ClockReading) cluster.callNode(cluster.getLeader(), new ExpiringRequest(0, 0, 0, request));
         long deadlineNanos = reading.nanos() + Duration.ofMillis(200).toNanos();
         CompletableFuture<Message> attempt = cluster.sendAttempt(
-                cluster.getLeader(), new ExpiringRequest(reading.clockId(), deadlineNanos, request));
+                cluster.getLeader(), new ExpiringRequest(reading.clockId(), reading.nanos(), deadlineNanos, request));
         cluster.world.runFor(Duration.ofMillis(400));
 
         cluster.containers.refusedRequests = _ -> false;
 
         assertThat(cluster.awaitResult(attempt).toString()).contains("UNAVAILABLE", "deadline");
         assertThat(TestCluster.getStarts(cluster.getLayout("fleet"))).contains("m");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void proposesNoWaitingMergeAfterALaterSplitAtItsBoundary(boolean segmentPending) {
+        cluster.createStream("fleet", "m");
+        cluster.containers.refusedRequests =
+                segmentPending ? CreateSegments.class::isInstance : EstimateSplit.class::isInstance;
+        if (segmentPending) {
+            var _ = cluster.sendRequest(cluster.createScaleRequest("fleet", toKeys("b"), List.of()));
+            cluster.world.runFor(Duration.ofMillis(100));
+        }
+        ScaleStream merge = cluster.createScaleRequest("fleet", toKeys("c"), toKeys("m"));
+        CompletableFuture<Message> attempt = cluster.sendAttempt(cluster.getLeader(), addDeadline(merge));
+        cluster.world.runFor(Duration.ofMillis(100));
+        assertThat(cluster.callController(cluster.createScaleRequest("fleet", toKeys("m"), List.of())))
+                .isInstanceOf(Layout.class);
+
+        cluster.containers.refusedRequests = _ -> false;
+
+        assertThat(cluster.awaitResult(attempt)).isInstanceOf(ClockReading.class);
+        assertThat(TestCluster.getStarts(cluster.getLayout("fleet"))).contains("m");
+        assertThat(cluster.callNode(cluster.getLeader(), addDeadline(merge))).isInstanceOf(Layout.class);
+        assertThat(TestCluster.getStarts(cluster.getLayout("fleet"))).doesNotContain("m");
+    }
+
+    @Test
+    void refusesOnlyTheDelayedSplitAtTheBoundaryOfALaterMerge() {
+        cluster.createStream("fleet", "m");
+        ExpiringRequest conflicting = addDeadline(cluster.createScaleRequest("fleet", toKeys("m"), List.of()));
+        ExpiringRequest independent = addDeadline(cluster.createScaleRequest("fleet", toKeys("c"), List.of()));
+        cluster.callController(cluster.createScaleRequest("fleet", List.of(), toKeys("m")));
+
+        assertThat(cluster.callNode(cluster.getLeader(), conflicting)).isInstanceOf(ClockReading.class);
+        assertThat(cluster.callNode(cluster.getLeader(), independent)).isInstanceOf(Layout.class);
+        assertThat(TestCluster.getStarts(cluster.getLayout("fleet"))).containsExactly("", "c");
+    }
+
+    private ExpiringRequest addDeadline(Message request) {
+        var reading = (ClockReading) cluster.callNode(cluster.getLeader(), new ExpiringRequest(0, 0, 0, request));
+        return new ExpiringRequest(
+                reading.clockId(),
+                reading.nanos(),
+                reading.nanos() + Duration.ofMinutes(1).toNanos(),
+                request);
     }
 
     private void overloadStreams() {

@@ -297,7 +297,10 @@ public final class AccessRules {
                             .formatted(request.body().getClass().getSimpleName()));
         }
         return new DeadlineMessage.ExpiringRequest(
-                request.clockId(), request.deadlineNanos(), authorizeMessage(request.body(), access));
+                request.clockId(),
+                request.readingNanos(),
+                request.deadlineNanos(),
+                authorizeMessage(request.body(), access));
     }
 
     /** Replaces and releases {@code message}, so that it is decompressed only once. On failure, the caller releases it. */

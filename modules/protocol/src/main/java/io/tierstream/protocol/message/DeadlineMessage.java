@@ -11,9 +11,12 @@ public sealed interface DeadlineMessage extends Message {
     /**
      * A request that the node handles only if it has {@code clockId}, and that clock is before {@code deadlineNanos}. Otherwise
      * the result is {@link ClockReading}, from which a client that still waits derives a new deadline.
+     *
+     * @param readingNanos the reading from which the deadline was derived. The client still waited after that time.
      */
     @TypeId(6)
-    record ExpiringRequest(long clockId, long deadlineNanos, Message body) implements DeadlineMessage {
+    record ExpiringRequest(long clockId, long readingNanos, long deadlineNanos, Message body)
+            implements DeadlineMessage {
         private static final Set<Class<?>> BODY_TYPES = Set.of(
                 ControllerMessage.CreateStream.class,
                 ControllerMessage.ConfigureStream.class,

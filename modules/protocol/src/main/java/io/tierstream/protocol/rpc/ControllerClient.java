@@ -48,7 +48,7 @@ public final class ControllerClient {
     /** How long the attempts of a young change may start after a reading of the node's clock. An older one gets its age. */
     private static final long MIN_VALIDITY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-    private static final ClockReading NO_DEADLINE = new ClockReading(0, 0);
+    private static final Deadline NO_DEADLINE = new Deadline(new ClockReading(0, 0), 0);
 
     private final EventLoop loop;
     private final List<Address> candidates = new ArrayList<>();
@@ -58,6 +58,8 @@ public final class ControllerClient {
     private String clusterId = "";
     private boolean redirected;
     private boolean closed;
+
+    private record Deadline(ClockReading reading, long nanos) {}
 
     /** Creates a client that starts from {@code endpoints}, which may be any nodes of the cluster. */
     public ControllerClient(EventLoop loop, List<Address> endpoints) {
@@ -117,7 +119,7 @@ public final class ControllerClient {
 
     private final class Call extends RetryingCall {
         private final Set<Address> leaderlessVoters = new HashSet<>();
-        private final Map<Address, ClockReading> deadlines = new HashMap<>();
+        private final Map<Address, Deadline> deadlines = new HashMap<>();
         private @Nullable Message leaderlessAnswer;
         private Message lastFailure =
                 new Failure(ErrorCode.UNAVAILABLE, "it did not reach the node before its deadline");
@@ -171,9 +173,9 @@ public final class ControllerClient {
         }
 
         private Message addDeadline(Address address, Message body) {
-            ClockReading deadline = deadlines.getOrDefault(address, NO_DEADLINE);
+            Deadline deadline = deadlines.getOrDefault(address, NO_DEADLINE);
             return ExpiringRequest.needsDeadline(body)
-                    ? new ExpiringRequest(deadline.clockId(), deadline.nanos(), body)
+                    ? new ExpiringRequest(deadline.reading.clockId(), deadline.reading.nanos(), deadline.nanos, body)
                     : body;
         }
 
@@ -181,7 +183,7 @@ public final class ControllerClient {
         private void renewDeadline(Address address, ClockReading reading) {
             long elapsedNanos = getElapsedNanos();
             long validityNanos = Math.min(Math.max(MIN_VALIDITY_NANOS, elapsedNanos), timeoutNanos - elapsedNanos);
-            deadlines.put(address, new ClockReading(reading.clockId(), reading.nanos() + validityNanos));
+            deadlines.put(address, new Deadline(reading, reading.nanos() + validityNanos));
         }
 
         /** The call has already continued with another attempt, so only a final answer counts. */
