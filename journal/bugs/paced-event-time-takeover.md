@@ -11,4 +11,4 @@ A model tester of that fix found that a successor whose first event was an hour 
 
 **Test.** `MemberAssignmentTest.pacesAnOlderSegmentFromItsAssignmentWithoutDelayingTheOthers`, by event time, and `lateFirstEventOfAnAssignedSegmentDoesNotDelayTheNext`.
 
-**Cost.** If a segment starts with a late event, and the next also precedes the member's origin, it waits out the gap to the next, as a new reader does.
+**Cost.** Two late events at the start of a segment stalled it: see [late-events-stall-successor](late-events-stall-successor.md).

@@ -141,7 +141,10 @@ final class ReadCommand implements Callable<Integer> {
         if (untiered && (groupName != null || savedCutFile != null)) {
             throw Converters.createUsageError("--untiered excludes --group and --save-cut");
         }
-        Converters.checkTimeOrder("--event-from", eventFromTime, "--event-to", eventToTime, connection);
+        // A member replaces a relative bound with its group's, and checks the order itself.
+        if (groupName == null || !(eventFromTime instanceof TimeArgument.Relative)) {
+            Converters.checkTimeOrder("--event-from", eventFromTime, "--event-to", eventToTime, connection);
+        }
         GroupStart start = resolveStart();
         var output = new StandardOutput();
         connection.progressCounter = output::getWriteCount;
@@ -168,11 +171,20 @@ final class ReadCommand implements Callable<Integer> {
         GroupStart start = cutFile != null
                 ? CutFile.readCut(cutFile)
                 : Converters.convertStart("--from", Objects.requireNonNullElse(startPosition, "start"), connection);
-        Converters.checkTimeOrder(
-                start instanceof GroupStart.Time(Instant time) ? new TimeArgument.Absolute(time) : null,
-                toTime,
-                connection);
+        if (start instanceof GroupStart.Time(Instant time)
+                && toTime != null
+                && time.isAfter(toTime.resolveTime(connection::getClusterTime))
+                && !hasExistingGroup()) {
+            Converters.checkTimeOrder(new TimeArgument.Absolute(time), toTime, connection);
+        }
         return start;
+    }
+
+    /** Returns whether {@code --group} names an existing group, which ignores {@code --from}. */
+    private boolean hasExistingGroup() {
+        return groupName != null
+                && connection.callAdmin(admin -> admin.listGroups(streamName)).stream()
+                        .anyMatch(group -> group.name().equals(groupName));
     }
 
     private void readStream(GroupStart start, EventPrinter printer) throws IOException {

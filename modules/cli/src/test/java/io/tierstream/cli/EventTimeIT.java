@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tierstream.client.EventWriter;
+import io.tierstream.client.GroupOptions;
+import io.tierstream.client.ReaderOptions;
 import io.tierstream.client.TierstreamClient;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.s3emulator.S3EmulatorClient;
@@ -142,6 +144,31 @@ class EventTimeIT {
             assertThat(commands.runFailingCommand(2, "read recent --group g" + filter))
                     .contains("(a duration of 3600000 ms), but this member");
         }
+    }
+
+    @Test
+    void resumesAGroupWhoseRelativeStartHasPassedItsEnd() throws IOException {
+        client.getAdmin().createStream("passed");
+        for (String bounds : List.of("--from 1h --to 2020-01-01", "--event-from 1h --event-to 2020-01-01")) {
+            assertThat(commands.runFailingCommand(2, "read passed --group g " + bounds))
+                    .contains("must not be after");
+        }
+        assertThat(client.getAdmin().listGroups("passed")).isEmpty();
+
+        assertThat(readLines("passed --group g --from 1h")).isEmpty();
+        assertThat(readLines("passed --group g --from 1h --to 2020-01-01")).isEmpty();
+
+        Instant toTime = Instant.now().minus(Duration.ofHours(2));
+        ReaderOptions selection = ReaderOptions.DEFAULT
+                .withEventTimes(toTime.minusSeconds(60), toTime)
+                .withEventFromAge(Duration.ofHours(1));
+        client.joinReaderGroup("passed", "earlier", GroupOptions.DEFAULT.withSelection(selection))
+                .close();
+        String late = "{\"t\":\"%s\"}".formatted(toTime.minusSeconds(1));
+        commands.runWithInput("append passed --key a --event-time-field t", late)
+                .assertStatus(0);
+        assertThat(readLines("passed --group earlier --event-from 1h --event-to " + toTime))
+                .containsExactly(late);
     }
 
     /** Returns the values whose event time is in [{@code from}, {@code to}). Each batch fills a tiering window. */

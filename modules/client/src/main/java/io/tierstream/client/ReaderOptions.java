@@ -2,6 +2,7 @@ package io.tierstream.client;
 
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.Limits;
+import io.tierstream.protocol.model.TierstreamException;
 import java.time.Duration;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
@@ -48,9 +49,6 @@ public record ReaderOptions(
         public static final EventTimes ALL = new EventTimes(null, null);
 
         public EventTimes {
-            if (from != null && to != null && from.isAfter(to)) {
-                throw OptionChecks.createError("event time from=%s must not be after to=%s".formatted(from, to));
-            }
             if (fromAge != null && from == null) {
                 throw OptionChecks.createError("event time fromAge=%s needs a bound from".formatted(fromAge));
             }
@@ -58,6 +56,13 @@ public record ReaderOptions(
 
         public EventTimes(@Nullable Instant from, @Nullable Instant to) {
             this(from, to, null);
+        }
+
+        /** Returns the error of a reader with these bounds, or null if {@code from} is not after {@code to}. */
+        public @Nullable TierstreamException findOrderError() {
+            return from != null && to != null && from.isAfter(to)
+                    ? OptionChecks.createError("event time from=%s must not be after to=%s".formatted(from, to))
+                    : null;
         }
     }
 
@@ -103,6 +108,7 @@ public record ReaderOptions(
     /**
      * Selects the events whose event time is in [{@code from}, {@code to}). A null bound is open, and any other excludes the
      * events that have no event time. {@code to} does not end a follower, since an event can arrive late.
+     * Creating a reader fails if {@code from} is after {@code to}, unless {@link #withEventFromAge} replaces {@code from}.
      */
     public ReaderOptions withEventTimes(@Nullable Instant from, @Nullable Instant to) {
         return replaceEventTimes(new EventTimes(from, to));

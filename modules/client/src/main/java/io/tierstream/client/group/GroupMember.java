@@ -9,6 +9,7 @@ import io.tierstream.client.cluster.Failures;
 import io.tierstream.client.cluster.Futures;
 import io.tierstream.client.cluster.StreamStarts;
 import io.tierstream.client.cluster.TimeBounds;
+import io.tierstream.client.reader.EventFilter;
 import io.tierstream.protocol.message.GroupMessage.GroupFilter;
 import io.tierstream.protocol.message.GroupMessage.GroupKey;
 import io.tierstream.protocol.message.GroupMessage.LeaveGroup;
@@ -87,6 +88,25 @@ public final class GroupMember {
     /** Creates the group if it does not exist, and joins it. {@code workers} decode slices. */
     public static CompletableFuture<GroupMember> join(
             ClusterClient cluster, Executor workers, String streamName, String groupName, GroupOptions options) {
+        ReaderOptions.EventTimes times = options.selection().eventTimes();
+        TierstreamException orderError = times.findOrderError();
+        if (orderError == null) {
+            return ensureGroupAndJoin(cluster, workers, streamName, groupName, options);
+        }
+        if (times.fromAge() == null) {
+            return CompletableFuture.failedFuture(orderError);
+        }
+        // The relative bound has passed the upper one, so only the bound of an existing group is valid.
+        GroupOptions emptySelection = replaceEventFrom(options, Objects.requireNonNull(times.to()));
+        return StreamGroups.locateGroup(cluster, streamName, groupName)
+                .thenCompose(stream -> adoptGroupBound(stream, groupName, emptySelection, orderError))
+                .exceptionallyCompose(error -> CompletableFuture.failedFuture(
+                        Failures.unwrapError(error).getCode() == ErrorCode.GROUP_NOT_FOUND ? orderError : error))
+                .thenCompose(adopted -> ensureGroupAndJoin(cluster, workers, streamName, groupName, adopted));
+    }
+
+    private static CompletableFuture<GroupMember> ensureGroupAndJoin(
+            ClusterClient cluster, Executor workers, String streamName, String groupName, GroupOptions options) {
         return new GroupOperations(cluster, workers)
                 .ensureGroup(streamName, groupName, options.start())
                 .thenCompose(stream -> options.follow()
@@ -103,25 +123,38 @@ public final class GroupMember {
     private static CompletableFuture<GroupMember> startMember(
             StreamGroups stream, Executor workers, String groupName, GroupOptions options, @Nullable GroupEnd end) {
         var member = new GroupMember(stream, workers, groupName, options, end);
-        ReaderOptions selection = options.selection();
-        Duration age = selection.eventTimes().fromAge();
+        Duration age = options.selection().eventTimes().fromAge();
         return member.start().exceptionallyCompose(error -> {
             if (age == null || Failures.unwrapError(error).getCode() != ErrorCode.INVALID_ARGUMENT) {
                 return CompletableFuture.failedFuture(error);
             }
-            return stream.fetchSnapshot(groupName).thenCompose(group -> {
-                GroupFilter filter = group.filter();
-                if (filter == null || !filter.differsOnlyInResolvedBound(member.assignment.getFilter())) {
-                    return CompletableFuture.failedFuture(error);
-                }
-                Instant from = Instant.EPOCH.plus(
-                        Objects.requireNonNull(filter.eventTimes()).minMicros(), ChronoUnit.MICROS);
-                ReaderOptions groupSelection = selection
-                        .withEventTimes(from, selection.eventTimes().to())
-                        .withEventFromAge(age);
-                return startMember(stream, workers, groupName, options.withSelection(groupSelection), end);
-            });
+            return adoptGroupBound(stream, groupName, options, error)
+                    .thenCompose(adopted -> startMember(stream, workers, groupName, adopted, end));
         });
+    }
+
+    /** Returns {@code options} with the group's lower bound, or fails with {@code error} unless only that bound differs. */
+    private static CompletableFuture<GroupOptions> adoptGroupBound(
+            StreamGroups stream, String groupName, GroupOptions options, Throwable error) {
+        GroupFilter memberFilter =
+                new EventFilter(options.selection(), stream.getStream().config().routing()).createGroupFilter();
+        return stream.fetchSnapshot(groupName).thenCompose(group -> {
+            GroupFilter filter = group.filter();
+            if (filter == null || !filter.differsOnlyInResolvedBound(memberFilter)) {
+                return CompletableFuture.failedFuture(error);
+            }
+            long fromMicros = Objects.requireNonNull(filter.eventTimes()).minMicros();
+            return CompletableFuture.completedFuture(
+                    replaceEventFrom(options, Instant.EPOCH.plus(fromMicros, ChronoUnit.MICROS)));
+        });
+    }
+
+    /** Keeps the age of {@code options}, which must have one. */
+    private static GroupOptions replaceEventFrom(GroupOptions options, Instant from) {
+        ReaderOptions.EventTimes times = options.selection().eventTimes();
+        return options.withSelection(options.selection()
+                .withEventTimes(from, times.to())
+                .withEventFromAge(Objects.requireNonNull(times.fromAge())));
     }
 
     public CompletableFuture<List<Event>> poll(long timeoutNanos) {

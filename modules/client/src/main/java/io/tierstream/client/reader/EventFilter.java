@@ -11,6 +11,7 @@ import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.Routing;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.Slice;
+import io.tierstream.protocol.model.TierstreamException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
@@ -53,6 +54,10 @@ public final class EventFilter {
     private static EventTimeRanges.@Nullable Range convertEventTimes(ReaderOptions options) {
         if (options.eventTimes().equals(ReaderOptions.EventTimes.ALL)) {
             return null;
+        }
+        TierstreamException orderError = options.eventTimes().findOrderError();
+        if (orderError != null) {
+            throw orderError;
         }
         TimeBounds bounds =
                 TimeBounds.of(options.eventTimes().from(), options.eventTimes().to());

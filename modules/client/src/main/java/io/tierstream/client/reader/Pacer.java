@@ -1,6 +1,7 @@
 package io.tierstream.client.reader;
 
 import io.tierstream.client.Event;
+import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -30,6 +31,9 @@ final class Pacer {
     /** How long before its time a slice is urgent, which covers its fetch. */
     private static final long URGENCY_LEAD_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** Events of different segments whose append times are closer may have been sent in either order. */
+    private static final long CONCURRENT_APPEND_MICROS = TimeUnit.SECONDS.toMicros(1);
+
     private final EventLoop loop;
     private final double speed;
     private final boolean byEventTime;
@@ -41,11 +45,20 @@ final class Pacer {
     /** The segments that were assigned after the start, until their first event. */
     private final Set<Long> newSegmentIds = new HashSet<>();
 
-    /** For those of them whose first event preceded the origin, the time by which they trail the others. */
+    /**
+     * For those of them whose first event preceded the origin, the time by which they trail the others. By event time, every
+     * other segment has the value 0 from its first event on.
+     */
     private final Map<Long, Double> lagMicrosBySegment = new HashMap<>();
+
+    /** By event time, the lag of a segment's finished predecessor. An event that would need a longer one is late. */
+    private final Map<Long, Double> maxLagMicrosBySegment = new HashMap<>();
 
     /** The segments with a lag in event time that have not reached the origin. Their first events may only be late ones. */
     private final Set<Long> earlySegmentIds = new HashSet<>();
+
+    /** Those of them whose first event was appended after the origin's event, although its event time is older. */
+    private final Set<Long> lateSegmentIds = new HashSet<>();
 
     private boolean tickScheduled;
     private boolean started;
@@ -55,6 +68,9 @@ final class Pacer {
 
     /** The time that is due at {@code startNanos}. */
     private long startTimeMicros = Long.MAX_VALUE;
+
+    /** The append time of the event that has set {@code startTimeMicros}. */
+    private long startAppendTimeMicros;
 
     private sealed interface Entry {}
 
@@ -107,17 +123,45 @@ final class Pacer {
             long timeMicros = getTimeMicros(events.element());
             boolean precedesOrigin = timeMicros < startTimeMicros;
             if (newSegmentIds.remove(segmentId) && precedesOrigin) {
-                lagMicrosBySegment.put(segmentId, computeElapsedMicros(0) + (double) (startTimeMicros - timeMicros));
-                if (byEventTime) {
-                    earlySegmentIds.add(segmentId);
-                }
+                initializeLag(events.element());
             } else if (precedesOrigin && !(started && byEventTime) && !lagMicrosBySegment.containsKey(segmentId)) {
                 startTimeMicros = timeMicros;
+                startAppendTimeMicros = events.element().appendTimeMicros();
                 startNanos = started ? loop.getNanos() : startNanos;
+            }
+            if (byEventTime) {
+                lagMicrosBySegment.putIfAbsent(segmentId, 0.0);
+            }
+            if (lateSegmentIds.contains(segmentId)) {
+                double elapsedMicros = computeElapsedMicros(0);
+                events.forEach(event -> skipGapToOrigin(segmentId, getTimeMicros(event), elapsedMicros));
             }
             queuesBySegment.computeIfAbsent(segmentId, id -> new ArrayDeque<>()).add(new Events(events, source));
         });
         scheduleTick();
+    }
+
+    /** Makes {@code firstEvent} of an assigned segment, which precedes the origin, due no later than now. */
+    private void initializeLag(Event firstEvent) {
+        long segmentId = firstEvent.segmentId();
+        double lagMicros = computeElapsedMicros(0) + ((double) startTimeMicros - (double) getTimeMicros(firstEvent));
+        lagMicrosBySegment.put(
+                segmentId, Math.min(lagMicros, maxLagMicrosBySegment.getOrDefault(segmentId, lagMicros)));
+        if (byEventTime) {
+            earlySegmentIds.add(segmentId);
+            if (firstEvent.appendTimeMicros() - startAppendTimeMicros > CONCURRENT_APPEND_MICROS) {
+                lateSegmentIds.add(segmentId);
+            }
+        }
+    }
+
+    /** Limits the lag of {@code successors} to that of a segment whose events have all been delivered. */
+    void finishSegment(long segmentId, List<SegmentInfo> successors) {
+        Double lagMicros = lagMicrosBySegment.getOrDefault(segmentId, maxLagMicrosBySegment.get(segmentId));
+        if (byEventTime && lagMicros != null) {
+            successors.forEach(successor -> maxLagMicrosBySegment.merge(successor.segmentId(), lagMicros, Math::min));
+        }
+        discardSegment(segmentId);
     }
 
     /** After the start, paces a segment from its own first event if that precedes the origin, until it is discarded. */
@@ -130,6 +174,7 @@ final class Pacer {
     /** Forgets the origin. */
     void restart() {
         started = false;
+        maxLagMicrosBySegment.clear();
     }
 
     /** Returns whether the events of a segment from {@code appendTimeMicros} on may be due before they can be fetched. */
@@ -178,7 +223,9 @@ final class Pacer {
     void discardSegment(long segmentId) {
         newSegmentIds.remove(segmentId);
         lagMicrosBySegment.remove(segmentId);
+        maxLagMicrosBySegment.remove(segmentId);
         earlySegmentIds.remove(segmentId);
+        lateSegmentIds.remove(segmentId);
         Deque<Entry> queue = queuesBySegment.remove(segmentId);
         while (queue != null && !queue.isEmpty()) {
             if (queue.remove() instanceof Events entry) {
@@ -251,6 +298,7 @@ final class Pacer {
     /** Shortens a segment's lag once, so that its first event from the origin on is due no later than now or its own time. */
     private void skipGapToOrigin(long segmentId, long timeMicros, double elapsedMicros) {
         if (timeMicros >= startTimeMicros && earlySegmentIds.remove(segmentId)) {
+            lateSegmentIds.remove(segmentId);
             double overdueMicros = elapsedMicros - ((double) timeMicros - (double) startTimeMicros);
             lagMicrosBySegment.merge(segmentId, Math.max(overdueMicros, 0), Math::min);
         }

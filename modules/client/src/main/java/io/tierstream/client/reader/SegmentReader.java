@@ -293,6 +293,9 @@ public final class SegmentReader {
             }
             runAfterEvents(cursor, () -> {
                 endingSegmentIds.remove(cursor.getSegmentId());
+                if (pacer != null) {
+                    pacer.finishSegment(cursor.getSegmentId(), successors);
+                }
                 if (!closed) {
                     listener.onSegmentEnd(cursor.getSegment(), successors);
                 }

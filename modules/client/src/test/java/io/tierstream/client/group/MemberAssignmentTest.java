@@ -22,15 +22,20 @@ import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.SegmentPosition;
 import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.testkit.ExpectedFailure;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class MemberAssignmentTest implements MemberAssignment.Listener {
+    private static final ReaderOptions EVENT_TIME_REPLAY =
+            ReaderOptions.DEFAULT.withSpeed(1).withEventTimes(Instant.EPOCH, null);
+
     private final ClientFixture fixture = new ClientFixture(1);
     private final FakeSegment segment = fixture.cluster.createStream().get(0);
     private final SegmentInfo info = fixture.awaitResult(fixture.client.fetchLayout(FakeCluster.STREAM_NAME, true))
@@ -170,6 +175,96 @@ class MemberAssignmentTest implements MemberAssignment.Listener {
     }
 
     @Test
+    void lateEventsOfASuccessorDoNotDelayTheMemberThatReadItsPredecessor() {
+        storeTimedEvent("a", 3600);
+        FakeSegment successor =
+                fixture.cluster.scaleSegments(List.of(segment), "m").get(0);
+        storeTimedEvents("a", 0, 1800, 3603);
+        assignment = createAssignment(EVENT_TIME_REPLAY);
+
+        addGrant(segment);
+        assertThat(takeEventsAfterOneSecond()).containsExactly("a=3600");
+        assignment.markProcessed();
+        assignment.finishReport(assignment.startReport(), true);
+        addGrant(successor);
+
+        assertThat(takeEventsAfterOneSecond()).containsExactly("a=0", "a=1800");
+        assertThat(takeEventsAfterOneSecond()).isEmpty();
+        assertThat(takeEventsAfterOneSecond()).containsExactly("a=3603");
+    }
+
+    @Test
+    void successorWithALateEventKeepsTheLagOfItsPredecessor() {
+        List<FakeSegment> segments = fixture.cluster.scaleSegments(List.of(segment), "m");
+        storeTimedEvent("z", 7200);
+        storeTimedEvent("a", 3600);
+        FakeSegment successor =
+                fixture.cluster.scaleSegments(List.of(segments.get(0)), "f").get(0);
+        storeTimedEvents("a", 0, 1800, 3603);
+        startReplayAndTakeOver(segments, "z=7200");
+        assertThat(takeEventsAfterOneSecond()).containsExactly("a=3600");
+
+        addGrant(successor);
+
+        assertThat(takeEventsAfterOneSecond()).containsExactly("a=0", "a=1800");
+        assertThat(takeEventsAfterOneSecond()).isEmpty();
+        fixture.runForMillis(500);
+        assertThat(takeEventsAfterOneSecond()).containsExactly("a=3603");
+    }
+
+    @Test
+    void lateEventsOfATakenOverSegmentDoNotDelayTheNext() {
+        List<FakeSegment> segments = fixture.cluster.scaleSegments(List.of(segment), "m");
+        storeTimedEvent("z", 3600);
+        fixture.cluster.appendTimeMicros += 2_000_000;
+        storeTimedEvents("a", 0, 1800, 3603);
+        startReplayAndTakeOver(segments, "z=3600");
+
+        assertThat(takeEventsAfterOneSecond()).containsExactly("a=0", "a=1800");
+        assertThat(takeEventsAfterOneSecond()).isEmpty();
+        assertThat(takeEventsAfterOneSecond()).containsExactly("a=3603");
+    }
+
+    @Test
+    @ExpectedFailure(bug = "late-events-stall-takeover", message = "a=1800")
+    void lateEventsAtTheTailOfATakenOverSegmentDoNotDelayEachOther() {
+        storeTimedEvent("a", 3600);
+        List<FakeSegment> segments = fixture.cluster.scaleSegments(List.of(segment), "m");
+        storeTimedEvent("z", 3601);
+        fixture.cluster.appendTimeMicros += 2_000_000;
+        storeTimedEvents("a", 0, 1800);
+        startReplayAndTakeOver(segments, "z=3601");
+
+        assertThat(takeEventsAfterOneSecond()).containsExactly("a=0", "a=1800");
+    }
+
+    /** The older segment was appended concurrently and reaches the origin, or was appended later and ends before it. */
+    @ParameterizedTest
+    @CsvSource({"10000, 101", "2000000, 50"})
+    void pacesATakenOverSegmentOfAnImport(long appendDelayMicros, long lastTimeSeconds) {
+        List<FakeSegment> segments = fixture.cluster.scaleSegments(List.of(segment), "m");
+        storeTimedEvent("z", 100);
+        fixture.cluster.appendTimeMicros += appendDelayMicros;
+        storeTimedEvents("a", 0, 3, 40, lastTimeSeconds);
+        startReplayAndTakeOver(segments, "z=100");
+
+        assertThat(takeEventsAfterOneSecond()).containsExactly("a=0");
+        assertThat(takeEventsAfterOneSecond()).isEmpty();
+        fixture.runForMillis(500);
+        assertThat(takeEventsAfterOneSecond()).containsExactly("a=3");
+    }
+
+    @Test
+    void lateEventInASecondBatchDoesNotMoveTheOriginBeforeTheStart() {
+        storeTimedEvent("a", 3600);
+        assignment = createAssignment(EVENT_TIME_REPLAY);
+        grantSegment(0, 1);
+        storeTimedEvent("a", 0);
+
+        assertThat(takeEventsAfterOneSecond()).containsExactly("a=3600", "a=0");
+    }
+
+    @Test
     void encodesACutAsTextAndRefusesOtherText() {
         var cut = new GroupStart.Cut(1, List.of(new SegmentPosition(info, 7)));
         String text = cut.encodeText();
@@ -205,6 +300,20 @@ class MemberAssignmentTest implements MemberAssignment.Listener {
                 fixture.clientProcess.getWorkers(),
                 GroupOptions.DEFAULT.withSelection(selection).withBufferBytes(1 << 20),
                 this);
+    }
+
+    /** Reads the second of {@code segments} for one second, and then assigns the first. */
+    private void startReplayAndTakeOver(List<FakeSegment> segments, String expectedEvent) {
+        assignment = createAssignment(EVENT_TIME_REPLAY);
+        addGrant(segments.get(1));
+        assertThat(takeEventsAfterOneSecond()).containsExactly(expectedEvent);
+        addGrant(segments.get(0));
+    }
+
+    private void storeTimedEvents(String key, long... timesSeconds) {
+        for (long timeSeconds : timesSeconds) {
+            storeTimedEvent(key, timeSeconds);
+        }
     }
 
     private void storeTimedEvent(String key, long timeSeconds) {

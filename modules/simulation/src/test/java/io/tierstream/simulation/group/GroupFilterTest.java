@@ -83,6 +83,34 @@ class GroupFilterTest extends GroupFixture {
     }
 
     @Test
+    void resumesAfterTheRelativeBoundHasPassedTheUpperBound() {
+        createStream(List.of());
+        Instant toTime = getTime();
+        long eventTimeMicros = client.getLoop().getWallTimeMicros() - 1_000_000;
+        awaitResult(new Member(createRelativeOptions(toTime)).member.close());
+        appendKeys(List.of("late"), eventTimeMicros);
+        world.runFor(EVENT_AGE.multipliedBy(2));
+
+        ReaderOptions selection = createRelativeOptions(toTime).selection();
+        assertRefused(selection.withKeyPrefix("a"), "must not be after");
+        assertRefused(selection.withEventTimes(getTime(), toTime), "must not be after");
+        new Member(createRelativeOptions(toTime)).pollContinuously();
+        awaitNoLag();
+
+        assertThat(delivered).containsExactly("late=1");
+    }
+
+    @Test
+    void createsNoGroupIfTheRelativeBoundIsAfterTheUpperBound() {
+        createStream(List.of());
+        Instant toTime = getTime().minus(EVENT_AGE.multipliedBy(2));
+
+        assertRefused(createRelativeOptions(toTime).selection(), "must not be after");
+
+        assertThat(awaitResult(groups.listGroups(STREAM))).isEmpty();
+    }
+
+    @Test
     void passesExpiredSegmentsWithoutSelectedKeys() {
         createStream(List.of("m", "p"));
         awaitResult(new Member(FILTERED).member.close());
@@ -149,8 +177,12 @@ class GroupFilterTest extends GroupFixture {
     }
 
     private GroupOptions createRelativeOptions() {
+        return createRelativeOptions(null);
+    }
+
+    private GroupOptions createRelativeOptions(Instant toTime) {
         return GroupOptions.DEFAULT.withSelection(ReaderOptions.DEFAULT
-                .withEventTimes(getTime().minus(EVENT_AGE), null)
+                .withEventTimes(getTime().minus(EVENT_AGE), toTime)
                 .withEventFromAge(EVENT_AGE));
     }
 
