@@ -19,6 +19,8 @@ import java.util.stream.IntStream;
  * bucket has none. Markers are created only while all buckets are unused.
  */
 final class BucketLayout {
+    static final String FIRST_OWNER_KEY = "owner/0";
+
     private static final String MARKER_KEY = "bucket-layout";
     private static final String ID_FIELD = " id=";
     private static final String NO_MARKER = "none";
@@ -60,8 +62,8 @@ final class BucketLayout {
         return readMarker(index)
                 .thenCompose(marker -> !marker.equals(NO_MARKER)
                         ? CompletableFuture.completedFuture(marker)
-                        : CompletableFuture.allOf(buckets.stream()
-                                        .map(BucketLayout::checkUnused)
+                        : CompletableFuture.allOf(IntStream.range(0, buckets.size())
+                                        .mapToObj(bucketIndex -> checkUnused(bucketIndex, ""))
                                         .toArray(CompletableFuture<?>[]::new))
                                 .thenCompose(_ -> buckets.get(index)
                                         .createObject(
@@ -69,17 +71,15 @@ final class BucketLayout {
                                 .thenCompose(_ -> readMarker(index)));
     }
 
-    private static CompletableFuture<Void> checkUnused(ObjectStore bucket) {
-        // A page may end right after the marker.
-        return bucket.listKeys("", "")
-                .thenCompose(keys -> keys.equals(List.of(MARKER_KEY))
-                        ? bucket.listKeys("", MARKER_KEY)
-                        : CompletableFuture.completedFuture(keys))
-                .thenAccept(keys -> {
-                    if (!keys.isEmpty()) {
-                        throw createMismatch(bucket.getUrl("") + " already has objects");
-                    }
-                });
+    /** The first bucket may have the owner record that an operator stores for an upgrade. A page may end at any key. */
+    private CompletableFuture<Void> checkUnused(int index, String startAfter) {
+        ObjectStore bucket = buckets.get(index);
+        return bucket.listKeys("", startAfter).thenCompose(keys -> {
+            if (!keys.stream().allMatch(key -> key.equals(MARKER_KEY) || (index == 0 && key.equals(FIRST_OWNER_KEY)))) {
+                throw createMismatch(bucket.getUrl("") + " already has objects");
+            }
+            return keys.isEmpty() ? CompletableFuture.completedFuture(null) : checkUnused(index, keys.getLast());
+        });
     }
 
     private CompletableFuture<String> readMarker(int index) {

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ObjectStoreMonitor extends ForwardingObjectStore {
     /** Any key would do, since "not found" is an answer too. */
-    private static final String PROBE_KEY = "owner/0";
+    private static final String PROBE_KEY = BucketLayout.FIRST_OWNER_KEY;
 
     private static final long TICK_MILLIS = 250;
     private static final long PROBE_INTERVAL_MILLIS = 1000;

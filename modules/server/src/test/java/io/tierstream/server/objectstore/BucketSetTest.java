@@ -94,6 +94,22 @@ class BucketSetTest {
     }
 
     @Test
+    void usesBucketsOfWhichTheFirstHasOnlyTheOwnerRecordOfAnUpgrade() {
+        putObject(openBuckets(0), "owner/0");
+
+        putObject(openBuckets(0, 1), "index/1");
+
+        assertThat(buckets.get(0).getKeys()).containsExactlyInAnyOrder("bucket-layout", "index/1", "owner/0");
+    }
+
+    @Test
+    void refusesAnExtraBucketWithAnOwnerRecord() {
+        putObject(openBuckets(1), "owner/0");
+
+        assertThatThrownBy(() -> putObject(openBuckets(0, 1), "index/1")).hasMessageContaining("already has objects");
+    }
+
+    @Test
     void failsAnUploadToAnExtraBucketThatHasLostItsObjects() {
         ObjectStore store = openBuckets(0, 1);
         putObject(store, "index/1");
