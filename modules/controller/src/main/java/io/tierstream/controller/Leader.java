@@ -126,7 +126,7 @@ final class Leader {
                 loop.getRandom());
         this.voters = new VoterManager(state.getCluster(), detector, proposer, log);
         this.stops = new StopPermits(state.getCluster(), detector, voters);
-        var placement = new Placement(state);
+        var placement = new Placement(state, detector::isContainerReady);
         this.admission = new GrowthAdmission(state, proposer, new SplitAdmission(state.getStreams(), containers));
         this.streamRequests = new StreamRequests(state.getStreams(), state.getRequests(), placement, admission);
         this.updates = new UpdateRounds(loop, state.getStreams(), proposer);

@@ -42,6 +42,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
@@ -63,6 +64,9 @@ final class FakeContainers {
     SegmentMessage.SplitEstimate splitEstimate = new SegmentMessage.SplitEstimate(0, 0, 0, CheckpointSpace.UNKNOWN);
     final Set<Integer> unavailableContainerIds = new HashSet<>();
     CheckpointSpace checkpointSpace = new CheckpointSpace(16L << 30, 0, 1);
+
+    /** Selects the containers whose recovery does not end: they are not ready, and serve no request. */
+    IntPredicate isRecoveryBlocked = _ -> false;
 
     /** Requests for which containers answer with a retryable failure. */
     Predicate<Message> refusedRequests = _ -> false;
@@ -128,7 +132,9 @@ final class FakeContainers {
     }
 
     Message handleRequest(int containerId, Message request) {
-        if (unavailableContainerIds.contains(containerId) || refusedRequests.test(request)) {
+        if (unavailableContainerIds.contains(containerId)
+                || isRecoveryBlocked.test(containerId)
+                || refusedRequests.test(request)) {
             return new Failure(ErrorCode.UNAVAILABLE, "refused by the test");
         }
         switch (request) {

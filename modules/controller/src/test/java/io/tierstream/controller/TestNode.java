@@ -108,13 +108,15 @@ final class TestNode implements NodeAgent.Listener {
 
     @Override
     public List<ContainerStatus> getContainerStatuses() {
-        if (!cluster.backlogsChange) {
-            return List.copyOf(statuses.values());
-        }
-        long untieredBytes = cluster.world.getNanos() % (64 << 20);
+        long untieredBytes = cluster.backlogsChange ? cluster.world.getNanos() % (64 << 20) : 0;
         return statuses.values().stream()
-                .map(status ->
-                        new ContainerStatus(status.containerId(), status.epoch(), status.ready(), 0, untieredBytes, ""))
+                .map(status -> new ContainerStatus(
+                        status.containerId(),
+                        status.epoch(),
+                        status.ready() && !containers.isRecoveryBlocked.test(status.containerId()),
+                        0,
+                        untieredBytes,
+                        ""))
                 .toList();
     }
 

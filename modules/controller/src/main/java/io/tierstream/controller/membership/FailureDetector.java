@@ -186,7 +186,7 @@ public final class FailureDetector {
     }
 
     /** Returns whether the owner has reported that it recovered the container in this epoch. */
-    boolean isContainerReady(Ownership ownership) {
+    public boolean isContainerReady(Ownership ownership) {
         return sessions.values().stream()
                 .filter(session -> session.getNode().nodeId() == ownership.nodeId())
                 .flatMap(session -> session.statuses.stream())

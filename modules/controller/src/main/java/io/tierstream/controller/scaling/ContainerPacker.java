@@ -48,7 +48,7 @@ final class ContainerPacker {
         this.segmentCounts = segmentCounts;
     }
 
-    /** Sets the containers that the store owns. After a change, all that have segments are active. */
+    /** Sets the ready containers that the store owns. After a change, all that have segments are active. */
     void setContainers(List<Integer> ownedIds) {
         if (ownedIds.size() != containerIds.size() || !containerIds.containsAll(ownedIds)) {
             containerIds = new ArrayList<>(ownedIds);

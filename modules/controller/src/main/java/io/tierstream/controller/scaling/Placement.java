@@ -22,18 +22,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
  * Chooses containers for new segments: the least loaded store for its capacity, then its least loaded
- * {@linkplain ContainerPacker active} container. Load
- * that was assigned since a container's last report is counted too. Loads are in cost bytes per second. Not thread-safe.
+ * {@linkplain ContainerPacker active} container. Only ready containers are chosen, since the requests for a segment's keys
+ * wait for its container, whose recovery has no time limit. Load that was assigned since a container's last report is
+ * counted too. Loads are in cost bytes per second. Not thread-safe.
  */
 public final class Placement {
     /** The load that each segment counts for even when idle, so that idle segments are spread as well. */
     private static final double SEGMENT_BASE_LOAD = 1000;
 
     private final MetadataState state;
+    private final Predicate<Ownership> isReady;
     private final Map<Integer, Double> loadsByContainer = new HashMap<>();
     private final Map<Integer, ContainerPacker> packersByNode = new HashMap<>();
 
@@ -50,24 +53,30 @@ public final class Placement {
     private List<Store> stores = List.of();
     private long storesViewVersion;
 
-    /** A store that is up, and owns at least one container. */
+    /** The containers that {@link #stores} excludes until they are ready, which changes no view version. */
+    private List<Ownership> unreadyContainers = List.of();
+
+    /** A store that is up, and owns at least one ready container. {@code packer} has only the ready ones. */
     record Store(double capacity, List<Integer> containerIds, ContainerPacker packer) {}
 
     private record Candidate(int storeIndex, double utilization) {}
 
-    public Placement(MetadataState state) {
+    /** {@code isReady} tests whether the owner has recovered the container in the given epoch. */
+    public Placement(MetadataState state, Predicate<Ownership> isReady) {
         this.state = state;
+        this.isReady = isReady;
     }
 
     /**
      * Places one segment at each of {@code starts}, and adds {@code segmentLoad} to the chosen container each time. A store
      * whose journal has no space for more segments is chosen only if all are alike.
      *
-     * @throws TierstreamException of code {@code UNAVAILABLE} when no store is up
+     * @throws TierstreamException of code {@code UNAVAILABLE} when no store is up and has a ready container
      */
     public List<NewSegment> placeSegments(Collection<Bytes> starts, double segmentLoad) {
         if (getStores().isEmpty()) {
-            throw new TierstreamException(ErrorCode.UNAVAILABLE, "no node with the store role is up");
+            throw new TierstreamException(
+                    ErrorCode.UNAVAILABLE, "no node with the store role is up and has a ready container");
         }
         var candidates = new PriorityQueue<>(
                 Comparator.comparingDouble(Candidate::utilization).thenComparingInt(Candidate::storeIndex));
@@ -140,7 +149,8 @@ public final class Placement {
     }
 
     List<Store> getStores() {
-        if (state.getView().version() != storesViewVersion) {
+        if (state.getView().version() != storesViewVersion
+                || unreadyContainers.stream().anyMatch(isReady)) {
             rebuildStores();
         }
         return stores;
@@ -151,16 +161,22 @@ public final class Placement {
         Map<Integer, List<Integer>> containersByNode = view.containers().stream()
                 .collect(Collectors.groupingBy(
                         Ownership::nodeId, Collectors.mapping(Ownership::containerId, Collectors.toList())));
+        unreadyContainers = view.containers().stream().filter(isReady.negate()).toList();
+        Set<Integer> unreadyIds =
+                unreadyContainers.stream().map(Ownership::containerId).collect(Collectors.toSet());
         stores = new ArrayList<>();
         for (Member member : view.members()) {
-            List<Integer> containerIds = containersByNode.get(member.node().nodeId());
-            if (containerIds != null
+            List<Integer> containerIds =
+                    containersByNode.getOrDefault(member.node().nodeId(), List.of());
+            List<Integer> readyIds =
+                    containerIds.stream().filter(id -> !unreadyIds.contains(id)).toList();
+            if (!readyIds.isEmpty()
                     && member.state() == NodeState.UP
                     && member.node().roles().contains(Role.STORE)) {
                 double factor = congestion.getCapacityFactor(member.node().nodeId());
                 ContainerPacker packer = packersByNode.computeIfAbsent(
                         member.node().nodeId(), _ -> new ContainerPacker(this::getLoad, this::countSegments));
-                packer.setContainers(containerIds);
+                packer.setContainers(readyIds);
                 stores.add(new Store(member.node().containerCapacity() * factor, containerIds, packer));
             }
         }
