@@ -17,5 +17,4 @@ leader can place segments at once. Without a ready container, a creation or scal
 **Cost.** A stream that is created while some containers recover starts on the others only, until its load moves it. After a start of all nodes, a creation
 waits for the first ready container, which includes up to 10 s for an object store that does not answer.
 
-**What remains.** The added container still waits, and with it the balancing of containers and the end of a drain. `InitProducerId` still
-assigns Kafka producers to all containers in turn, and an idempotent producer needs its container for a stream that is not partitioned.
+**What remains.** The added container still waits, and with it the balancing of containers and the end of a drain.

@@ -67,24 +67,24 @@ record ProduceRequests(Backend backend, ProducePipeline pipeline, Runnable unava
         }
         return backend.getCluster()
                 .callController(new AllocateSessionEpoch(), SessionEpoch.class)
-                .handle((unique, error) -> {
-                    if (error != null || backend.getLoop().getBrokers().nodes().isEmpty()) {
-                        boolean retryable =
-                                error == null || Failures.unwrapError(error).isRetryable();
-                        return response.setErrorCode(
-                                (retryable ? Errors.COORDINATOR_LOAD_IN_PROGRESS : Errors.CLUSTER_AUTHORIZATION_FAILED)
-                                        .code());
-                    }
-                    ClusterView view = backend.getLoop().getBrokers().view();
-                    int containerCount = Math.clamp(view.containers().size(), 1, 1 << CONTAINER_BITS);
-                    // A restored cluster counts from 0 again, and must not repeat the ids whose progress it has
-                    // inherited.
-                    long number = unique.epoch()
-                            + UUID.nameUUIDFromBytes(view.clusterId().getBytes(UTF_8))
-                                    .getMostSignificantBits();
-                    return response.setProducerId(
-                            (number << CONTAINER_BITS & Long.MAX_VALUE) | unique.epoch() % containerCount);
-                });
+                .thenCompose(unique -> backend.getLoop().getBrokers().nodes().isEmpty()
+                        ? completedFuture(response.setErrorCode(Errors.COORDINATOR_LOAD_IN_PROGRESS.code()))
+                        : createProducerId(unique.epoch()).thenApply(response::setProducerId))
+                .exceptionally(error ->
+                        response.setErrorCode((Failures.unwrapError(error).isRetryable()
+                                        ? Errors.COORDINATOR_LOAD_IN_PROGRESS
+                                        : Errors.CLUSTER_AUTHORIZATION_FAILED)
+                                .code()));
+    }
+
+    private CompletableFuture<Long> createProducerId(long epoch) {
+        ClusterView view = backend.getLoop().getBrokers().view();
+        int containerCount = Math.clamp(view.containers().size(), 1, 1 << CONTAINER_BITS);
+        // A restored cluster counts from 0 again, and must not repeat the ids whose progress it has inherited.
+        long number =
+                epoch + UUID.nameUUIDFromBytes(view.clusterId().getBytes(UTF_8)).getMostSignificantBits();
+        return ContainerProbe.findReadyContainer(backend.getCluster(), (int) (epoch % containerCount), containerCount)
+                .thenApply(containerId -> (number << CONTAINER_BITS & Long.MAX_VALUE) | containerId);
     }
 
     /**

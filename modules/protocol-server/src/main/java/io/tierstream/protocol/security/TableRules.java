@@ -28,6 +28,10 @@ final class TableRules {
     private TableRules() {}
 
     static Message authorizeGet(GetTable request, Authorizer access) {
+        if (request.name().equals(TableMessage.PROBE_TABLE_NAME)) {
+            access.checkAnyStream(Right.APPEND);
+            return new GetTable(access.qualifyTable(request.name()));
+        }
         return new GetTable(qualifyName(request.name(), access));
     }
 

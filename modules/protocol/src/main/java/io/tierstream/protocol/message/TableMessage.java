@@ -19,6 +19,9 @@ public sealed interface TableMessage extends Message {
     /** Precedes {@code STREAM_ID/} in the name of a table of producer progress. */
     String PRODUCER_TABLE_PREFIX = "kafka-producer/";
 
+    /** An empty table that any writer may read, to find whether a container answers. */
+    String PROBE_TABLE_NAME = PRODUCER_TABLE_PREFIX + "probe";
+
     /** Returns the topic of a key in a group's table, or null if the key is not that of an offset. */
     static @Nullable String findTopic(String key) {
         int separatorIndex = key.indexOf('/');
