@@ -13,6 +13,7 @@ import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.Message.Request;
 import io.tierstream.protocol.message.SegmentMessage.CreateSegments;
+import io.tierstream.protocol.message.TableMessage;
 import io.tierstream.protocol.message.TableMessage.FindTables;
 import io.tierstream.protocol.message.TableMessage.FoundTables;
 import io.tierstream.protocol.message.TableMessage.GetTable;
@@ -119,6 +120,14 @@ class ContainerRightsTest extends StoreFixture {
         assertDenied(FLEET_READER, update);
         assertDenied(OTHER_WRITER, update);
         assertThat(connect(FLEET_WRITER).sendRequest(update)).isInstanceOf(TableUpdated.class);
+    }
+
+    @Test
+    void allowsEveryWriterToReadTheProbeTableButNotToChangeIt() {
+        var probe = new GetTable(TableMessage.PROBE_TABLE_NAME);
+        assertThat(connect(OTHER_WRITER).sendRequest(probe)).isInstanceOf(Table.class);
+        assertDenied(FLEET_READER, probe);
+        assertDenied(FLEET_WRITER, new UpdateTable(probe.name(), 0, 60_000, List.of(new TableEntry("key", VALUE))));
     }
 
     private TestConnection connect(Token token) {
