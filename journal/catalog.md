@@ -192,7 +192,7 @@ reads those logs and writes a version of each changed Iceberg table, on threads 
 4. It acknowledges the changes, which starts the deletion delay of the removed chunks.
 
 After an upgrade, a restore, a copy to another bucket or the loss of one of a table's manifests, it lists all chunks of the stream instead,
-which takes memory and time in proportion to their number.
+which takes time in proportion to their number, and 10 bytes of heap for each. [sql.md](../docs/sql.md#memory) has the limits.
 
 A file belongs to one partition, but a chunk can span any boundary in time. A table therefore has partition specs by hour, day, month and
 year of `append_time`, and an unpartitioned one. Each chunk uses the finest that contains it.

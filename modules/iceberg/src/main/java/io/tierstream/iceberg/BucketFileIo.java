@@ -53,7 +53,7 @@ final class BucketFileIo implements FileIO {
         };
     }
 
-    /** Leaves the file to {@link TableCleaner}, which alone deletes. */
+    /** Leaves the file to {@link TableCleaner}, or to {@link StoredTable} if it is staged. */
     @Override
     public void deleteFile(String url) {}
 

@@ -1,27 +1,29 @@
 package io.tierstream.iceberg;
 
 import io.tierstream.chunk.ChunkMetadata;
-import io.tierstream.client.admin.AdminOperations;
 import io.tierstream.client.admin.TieredCut;
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.cluster.Futures;
 import io.tierstream.client.cluster.StreamStarts;
-import io.tierstream.client.cluster.TimeBounds;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.message.IcebergMessage.ChunkChanges;
 import io.tierstream.protocol.message.IcebergMessage.GetChunkChanges;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.RestoreMessage.GetDiscardedSegments;
 import io.tierstream.protocol.message.RestoreMessage.SegmentIds;
+import io.tierstream.protocol.message.SegmentMessage.ChunkCursor;
+import io.tierstream.protocol.message.SegmentMessage.ChunkUrls;
+import io.tierstream.protocol.message.SegmentMessage.ListChunks;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.TierstreamException;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -30,9 +32,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /** Blocking questions to the controller and the containers. Thread-safe. */
 final class ClusterSource {
+    /** The heap for an entry of a change log, and for what an update derives from it. */
+    private static final int CHANGE_BYTES = 512;
+
+    private static final int MAX_CONCURRENT_PAGES = 16;
+
     private final ClusterClient cluster;
 
     ClusterSource(ClusterClient cluster) {
@@ -51,33 +59,47 @@ final class ClusterSource {
     /** Sends each container its request, concurrently, and returns the results by container id. */
     <T extends Message> Map<Integer, T> callContainers(
             Collection<Integer> containerIds, IntFunction<Message> requestFactory, Class<T> resultType) {
+        return callContainers(containerIds, requestFactory, resultType, result -> result);
+    }
+
+    /** Retains only what {@code resultMapper}, which runs on the loop, returns for each result. */
+    private <T extends Message> Map<Integer, T> callContainers(
+            Collection<Integer> containerIds,
+            IntFunction<Message> requestFactory,
+            Class<T> resultType,
+            UnaryOperator<T> resultMapper) {
         Map<Integer, T> results = new TreeMap<>();
         runOnLoop(() -> Futures.collectResults(containerIds.stream()
                 .map(id -> cluster.callContainer(id, requestFactory.apply(id), resultType)
-                        .thenAccept(result -> results.put(id, result)))
+                        .thenAccept(result -> results.put(id, resultMapper.apply(result))))
                 .toList()));
         return results;
     }
 
     /**
      * Returns the changes since {@code progress}. The cut is resolved first, so that its events are in the chunks, and the
-     * start last, so that it covers every slice that the containers have dropped.
+     * start last, so that it covers every slice that the containers have dropped. It lists the chunks if the logs do not
+     * continue at {@code progress}, or do not fit in {@code memory}, which must be empty.
      */
-    StreamChanges fetchChanges(Layout layout, String clusterId, TableProgress progress) {
+    StreamChanges fetchChanges(
+            Layout layout, String clusterId, TableProgress progress, TableMemory.Reservation memory) {
         StreamInfo stream = layout.stream();
         SortedMap<Long, Long> endOffsets = runOnLoop(() -> TieredCut.resolveUnsharedEndOffsets(cluster, layout));
-        Map<Integer, ChunkChanges> logs = fetchLogs(layout, progress.sequences());
+        Map<Integer, ChunkChanges> logs = fetchLogs(layout, progress.sequences(), memory);
         boolean complete = !progress.clusterId().equals(clusterId) || !continuesAt(logs, progress.sequences());
-        Set<String> addedKeys = new HashSet<>();
+        Set<String> addedKeys = new ChunkKeySet(memory);
         if (complete) {
             // Whatever changes during the listing is in the logs that are read after it.
             Map<Integer, Long> sequences = getEndSequences(logs);
-            addedKeys.addAll(listChunkKeys(layout));
-            logs = fetchLogs(layout, sequences);
+            logs.clear();
+            memory.releaseAllBytes();
+            listChunkKeys(layout, addedKeys);
+            logs = fetchLogs(layout, sequences, memory);
             if (!continuesAt(logs, sequences)) {
                 throw new TierstreamException(
                         ErrorCode.UNAVAILABLE,
-                        "changes of stream='%s' were discarded during its listing".formatted(stream.name()));
+                        "changes of stream='%s' during its listing were discarded or exceed the memory for tables"
+                                .formatted(stream.name()));
             }
         }
         Map<String, Long> removedChunks = new HashMap<>();
@@ -88,7 +110,7 @@ final class ClusterSource {
                 case SELECTION_CHANGED -> {}
             }
         });
-        addedKeys.removeAll(removedChunks.keySet());
+        removedChunks.keySet().forEach(addedKeys::remove);
         List<Long> discardedIds = callContainer(
                         layout.homeContainerId(), new GetDiscardedSegments(stream.streamId()), SegmentIds.class)
                 .segmentIds();
@@ -98,20 +120,46 @@ final class ClusterSource {
         return new StreamChanges(clusterId, selection, complete, addedKeys, removedChunks, getEndSequences(logs));
     }
 
-    private Map<Integer, ChunkChanges> fetchLogs(Layout layout, Map<Integer, Long> sequences) {
+    /** A log that does not fit in {@code memory} is returned like one that its container cannot continue. */
+    private Map<Integer, ChunkChanges> fetchLogs(
+            Layout layout, Map<Integer, Long> sequences, TableMemory.Reservation memory) {
         return callContainers(
                 layout.containerIds(),
                 id -> new GetChunkChanges(layout.stream().streamId(), sequences.getOrDefault(id, 0L)),
-                ChunkChanges.class);
+                ChunkChanges.class,
+                log -> memory.tryReserveBytes((long) log.changes().size() * CHANGE_BYTES)
+                        ? log
+                        : new ChunkChanges(log.getEndSequence(), List.of()));
     }
 
-    private List<String> listChunkKeys(Layout layout) {
-        return runOnLoop(() ->
-                        new AdminOperations(cluster).listChunkUrls(layout, Bytes.EMPTY, TimeBounds.of(null, null)))
-                .stream()
-                .map(BlockingBucket::getKey)
-                .filter(key -> !ChunkMetadata.isShared(key))
-                .toList();
+    /**
+     * Adds the stream's own chunks to {@code keys}, a page at a time. A compaction between two pages needs no restart, since the
+     * logs name its inputs and its output.
+     */
+    private void listChunkKeys(Layout layout, Set<String> keys) {
+        Map<Integer, ChunkCursor> cursors = new TreeMap<>();
+        layout.containerIds().forEach(id -> cursors.put(id, ChunkCursor.START));
+        KeyRange range = layout.stream().config().routing().getPrefixRange(Bytes.EMPTY);
+        while (!cursors.isEmpty()) {
+            callContainers(
+                            cursors.keySet().stream()
+                                    .limit(MAX_CONCURRENT_PAGES)
+                                    .toList(),
+                            id -> new ListChunks(
+                                    layout.stream().streamId(),
+                                    range,
+                                    layout.startTimeMicros(),
+                                    Long.MAX_VALUE,
+                                    Objects.requireNonNull(cursors.get(id))),
+                            ChunkUrls.class)
+                    .forEach((id, page) -> {
+                        page.urls().stream()
+                                .map(BlockingBucket::getKey)
+                                .filter(key -> !ChunkMetadata.isShared(key))
+                                .forEach(keys::add);
+                        cursors.compute(id, (_, _) -> page.nextCursor());
+                    });
+        }
     }
 
     private static boolean continuesAt(Map<Integer, ChunkChanges> logs, Map<Integer, Long> sequences) {

@@ -7,11 +7,21 @@ import io.tierstream.protocol.message.IcebergMessage.TableVersion;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.LocationProviders;
+import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.SortOrder;
@@ -32,7 +42,16 @@ final class StoredTable implements TableOperations {
     private final int version;
     private final TableMetadata metadata;
 
+    /** The manifests and manifest lists that were written for the next version, and that no stored version names. */
+    private final Set<String> stagedKeys;
+
     private StoredTable(BlockingBucket bucket, TableKeys keys, int version, TableMetadata metadata) {
+        this(bucket, keys, version, metadata, ConcurrentHashMap.newKeySet());
+    }
+
+    private StoredTable(
+            BlockingBucket bucket, TableKeys keys, int version, TableMetadata metadata, Set<String> stagedKeys) {
+        this.stagedKeys = stagedKeys;
         this.bucket = bucket;
         this.keys = keys;
         this.version = version;
@@ -93,20 +112,47 @@ final class StoredTable implements TableOperations {
         return TableSchema.describeDeletes(bucket.getUrl(key), content.length, hiddenRows.getRowCount(), chunk);
     }
 
+    /** Passes on the delete files of the snapshot, which must exist. */
+    void visitDeleteFiles(Consumer<DeleteFile> visitor) {
+        for (ManifestFile manifest : metadata.currentSnapshot().deleteManifests(io())) {
+            try (var deleteFiles = ManifestFiles.readDeleteManifest(manifest, io(), metadata.specsById())) {
+                deleteFiles.forEach(visitor);
+            } catch (IOException exception) {
+                throw new UncheckedIOException(exception);
+            }
+        }
+    }
+
+    /** Returns the keys of the manifest list and the manifests of the snapshot, which must exist. */
+    Set<String> collectManifestKeys() {
+        Snapshot snapshot = metadata.currentSnapshot();
+        return Stream.concat(
+                        Stream.of(snapshot.manifestListLocation()),
+                        snapshot.allManifests(io()).stream().map(ManifestFile::path))
+                .map(BlockingBucket::getKey)
+                .collect(Collectors.toSet());
+    }
+
+    /** Returns this version with {@code snapshot}, in memory only. Deletes the files that only earlier staged ones need. */
+    StoredTable stageSnapshot(Snapshot snapshot) {
+        var staged = new StoredTable(bucket, keys, version, createMetadata(snapshot, TableProgress.NONE), stagedKeys);
+        deleteStagedFilesExcept(staged.collectManifestKeys());
+        return staged;
+    }
+
+    /** Deletes the manifests of a failed update, which every retry would otherwise add to the bucket again. */
+    void deleteStagedFiles() {
+        deleteStagedFilesExcept(Set.of());
+    }
+
     /**
      * Stores the next version and points the version hint at it.
      *
      * @throws TierstreamException with {@code UNAVAILABLE} if this is no longer the newest version
      */
     StoredTable commitSnapshot(Snapshot snapshot, TableProgress progress) {
-        var next = new StoredTable(
-                bucket,
-                keys,
-                version + 1,
-                startMetadata(bucket, keys, metadata.uuid())
-                        .setProperties(progress.formatProperties())
-                        .setBranchSnapshot(snapshot, SnapshotRef.MAIN_BRANCH)
-                        .build());
+        stagedKeys.clear();
+        var next = new StoredTable(bucket, keys, version + 1, createMetadata(snapshot, progress));
         String key = keys.getMetadataKey(next.version);
         // A writer that has paused can create a version that was deleted meanwhile. A later one then exists.
         if (!bucket.createObject(key, next.encodeMetadata())
@@ -144,12 +190,32 @@ final class StoredTable implements TableOperations {
 
     @Override
     public String metadataFileLocation(String fileName) {
-        return bucket.getUrl(keys.getManifestKey(version + 1, fileName));
+        String key = keys.getManifestKey(version + 1, fileName);
+        stagedKeys.add(key);
+        return bucket.getUrl(key);
     }
 
     @Override
     public LocationProvider locationProvider() {
         return LocationProviders.locationsFor(metadata.location(), metadata.properties());
+    }
+
+    private void deleteStagedFilesExcept(Set<String> usedKeys) {
+        List<String> unusedKeys =
+                stagedKeys.stream().filter(key -> !usedKeys.contains(key)).toList();
+        stagedKeys.retainAll(usedKeys);
+        try {
+            bucket.deleteObjects(unusedKeys);
+        } catch (TierstreamException _) {
+            // TableCleaner deletes them after the next commit.
+        }
+    }
+
+    private TableMetadata createMetadata(Snapshot snapshot, TableProgress progress) {
+        return startMetadata(bucket, keys, metadata.uuid())
+                .setProperties(progress.formatProperties())
+                .setBranchSnapshot(snapshot, SnapshotRef.MAIN_BRANCH)
+                .build();
     }
 
     private byte[] encodeMetadata() {

@@ -1,18 +1,12 @@
 package io.tierstream.iceberg;
 
 import io.tierstream.protocol.model.TierstreamException;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
-import org.apache.iceberg.ManifestFile;
-import org.apache.iceberg.ManifestFiles;
-import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.exceptions.NotFoundException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -100,17 +94,8 @@ final class TableCleaner {
     }
 
     private static Set<String> collectUsedKeys(StoredTable table) {
-        Snapshot snapshot = table.current().currentSnapshot();
-        List<String> urls = new ArrayList<>(List.of(snapshot.manifestListLocation()));
-        snapshot.allManifests(table.io()).forEach(manifest -> urls.add(manifest.path()));
-        for (ManifestFile manifest : snapshot.deleteManifests(table.io())) {
-            try (var deleteFiles = ManifestFiles.readDeleteManifest(
-                    manifest, table.io(), table.current().specsById())) {
-                deleteFiles.forEach(file -> urls.add(file.location()));
-            } catch (IOException exception) {
-                throw new UncheckedIOException(exception);
-            }
-        }
-        return urls.stream().map(BlockingBucket::getKey).collect(Collectors.toSet());
+        Set<String> usedKeys = new HashSet<>(table.collectManifestKeys());
+        table.visitDeleteFiles(file -> usedKeys.add(BlockingBucket.getKey(file.location())));
+        return usedKeys;
     }
 }

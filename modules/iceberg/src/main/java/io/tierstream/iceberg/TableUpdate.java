@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,21 +18,27 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ExecutorService;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
-import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.ManifestFiles;
+import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.RowDelta;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expressions;
-import org.apache.iceberg.io.CloseableIterable;
+import org.apache.iceberg.expressions.ManifestEvaluator;
+import org.apache.iceberg.util.ContentFileUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the next version of a table. It reads the footers of the new chunks and of those at the two ends of the selection,
- * and only the manifests of the times that have changed.
+ * and only the manifests of the times that have changed. It applies the changes in batches, each of which makes a staged
+ * snapshot. Only the last snapshot is committed, so no reader sees an incomplete one.
  */
 final class TableUpdate {
     /** The snapshot properties that record the selection. */
@@ -42,15 +49,30 @@ final class TableUpdate {
     /** Covers the footer of about 80 slices. */
     private static final int TAIL_BYTES = 64 << 10;
 
+    /** The heap for a delete file or a pending chunk, including the copies in the table's properties. */
+    private static final int RETAINED_FILE_BYTES = 2 << 10;
+
     private final BlockingBucket bucket;
     private final ExecutorService executor;
     private final StoredTable base;
     private final TableProgress progress;
     private final StreamChanges changes;
     private final RowSelection selection;
+    private final TableMemory.Reservation memory;
+    private final Map<String, Long> pendingChunks = new TreeMap<>();
+
+    private final List<QueuedFile> queuedFiles = new ArrayList<>();
+
+    /** The changes that {@link #staged} lacks. */
+    private final List<FileChange> unstagedChanges = new ArrayList<>();
+
+    private StoredTable staged;
 
     /** A chunk, and the file that hides some of its rows. */
     private record TableFile(DataFile data, @Nullable DeleteFile deletes) {}
+
+    /** A chunk that is still to be examined. {@code added} says whether the added keys have it. */
+    private record QueuedFile(String key, @Nullable TableFile stored, boolean added) {}
 
     /**
      * What a chunk is in the base and in the next version; null where it is absent.
@@ -63,33 +85,51 @@ final class TableUpdate {
             @Nullable TableFile after,
             @Nullable Long pendingTimeMicros) {}
 
-    /** {@code executor} runs the reads and writes of single files. */
-    TableUpdate(BlockingBucket bucket, ExecutorService executor, StoredTable base, StreamChanges changes) {
+    /** {@code executor} runs the reads and writes of single files. The update consumes the added keys of {@code changes}. */
+    TableUpdate(
+            BlockingBucket bucket,
+            ExecutorService executor,
+            StoredTable base,
+            StreamChanges changes,
+            TableMemory.Reservation memory) {
         this.bucket = bucket;
         this.executor = executor;
         this.base = base;
         this.progress = base.getProgress();
         this.changes = changes;
         this.selection = changes.selection();
+        this.memory = memory;
+        this.staged = base;
     }
 
     StoredTable commitVersion() {
-        Table table = base.openTable();
-        Map<String, TableFile> storedFiles = findAffectedFiles(table);
-        Set<String> keys = new TreeSet<>(changes.addedKeys());
-        keys.addAll(storedFiles.keySet());
-        keys.addAll(progress.pendingChunks().keySet());
-        RowDelta delta = table.newRowDelta().scanManifestsWith(executor);
-        Map<String, Long> pendingChunks = new TreeMap<>();
-        for (FileChange change : Blocking.mapInParallel(executor, keys, key -> updateFile(key, storedFiles.get(key)))) {
-            applyChange(change.before, change.after, delta);
-            if (change.pendingTimeMicros != null) {
-                pendingChunks.put(change.key, change.pendingTimeMicros);
-            }
+        Snapshot snapshot;
+        try {
+            snapshot = createSnapshot();
+        } catch (RuntimeException exception) {
+            base.deleteStagedFiles();
+            throw exception;
         }
-        if (base.hasSnapshot()) {
-            delta.validateFromSnapshot(table.currentSnapshot().snapshotId());
-        }
+        return base.commitSnapshot(
+                snapshot,
+                new TableProgress(changes.clusterId(), selection.startMicros(), changes.sequences(), pendingChunks));
+    }
+
+    private Snapshot createSnapshot() {
+        Set<String> unvisitedPendingKeys =
+                new TreeSet<>(progress.pendingChunks().keySet());
+        Consumer<QueuedFile> visitor = file -> {
+            unvisitedPendingKeys.remove(file.key);
+            enqueueFile(file);
+        };
+        visitAffectedFiles(file -> {
+            String key = BlockingBucket.getKey(file.data.location());
+            visitor.accept(new QueuedFile(key, file, changes.addedKeys().remove(key)));
+        });
+        changes.addedKeys().stream().map(key -> new QueuedFile(key, null, true)).forEach(visitor);
+        unvisitedPendingKeys.forEach(key -> enqueueFile(new QueuedFile(key, null, false)));
+        updateQueuedFiles();
+        RowDelta delta = drainChanges();
         if (selection.startMicros() != Long.MIN_VALUE) {
             delta.set(
                     START_TIME,
@@ -98,28 +138,70 @@ final class TableUpdate {
                             .toString());
         }
         delta.set(END_OFFSETS, TableProgress.formatPairs(selection.endOffsets()));
-        return base.commitSnapshot(
-                delta.apply(),
-                new TableProgress(changes.clusterId(), selection.startMicros(), changes.sequences(), pendingChunks));
+        return delta.apply();
     }
 
-    /** Returns, by key, the files of the base that may change, and some others. */
-    private Map<String, TableFile> findAffectedFiles(Table table) {
-        Map<String, TableFile> files = new HashMap<>();
-        try (CloseableIterable<FileScanTask> tasks = table.newScan()
-                .filter(changes.complete() ? Expressions.alwaysTrue() : createAffectedFilter())
-                .includeColumnStats()
-                .planWith(executor)
-                .planFiles()) {
-            tasks.forEach(task -> files.put(
-                    BlockingBucket.getKey(task.file().location()),
-                    new TableFile(
-                            task.file(),
-                            task.deletes().isEmpty() ? null : task.deletes().getFirst())));
-        } catch (IOException exception) {
-            throw new UncheckedIOException(exception);
+    private void enqueueFile(QueuedFile file) {
+        queuedFiles.add(file);
+        if (queuedFiles.size() + unstagedChanges.size() >= memory.getBatchSize()) {
+            updateQueuedFiles();
+            if (unstagedChanges.size() >= memory.getBatchSize() / 2) {
+                staged = staged.stageSnapshot(drainChanges().apply());
+            }
         }
-        return files;
+    }
+
+    private void updateQueuedFiles() {
+        for (FileChange change : Blocking.mapInParallel(executor, queuedFiles, this::updateFile)) {
+            if (!Objects.equals(change.before, change.after)) {
+                unstagedChanges.add(change);
+            }
+            if (change.pendingTimeMicros != null) {
+                memory.reserveBytes(RETAINED_FILE_BYTES, "the chunks that follow the cut");
+                pendingChunks.put(change.key, change.pendingTimeMicros);
+            }
+        }
+        queuedFiles.clear();
+    }
+
+    private RowDelta drainChanges() {
+        Table table = staged.openTable();
+        RowDelta delta = table.newRowDelta().scanManifestsWith(executor);
+        unstagedChanges.forEach(change -> applyChange(change.before, change.after, delta));
+        unstagedChanges.clear();
+        if (staged.hasSnapshot()) {
+            delta.validateFromSnapshot(table.currentSnapshot().snapshotId());
+        }
+        return delta;
+    }
+
+    /**
+     * Passes on the files of the base that may change, and some others. It reads one manifest at a time, whereas a table scan
+     * would queue tens of thousands of files.
+     */
+    private void visitAffectedFiles(Consumer<TableFile> visitor) {
+        if (!base.hasSnapshot()) {
+            return;
+        }
+        Map<String, DeleteFile> deletesByLocation = new HashMap<>();
+        base.visitDeleteFiles(deletes -> {
+            memory.reserveBytes(RETAINED_FILE_BYTES, "the delete files");
+            deletesByLocation.put(ContentFileUtil.referencedDataFileLocation(deletes), deletes);
+        });
+        Expression filter = changes.complete() ? Expressions.alwaysTrue() : createAffectedFilter();
+        Map<Integer, PartitionSpec> specs = base.current().specsById();
+        Map<Integer, ManifestEvaluator> evaluators = new HashMap<>();
+        for (ManifestFile manifest : base.current().currentSnapshot().dataManifests(base.io())) {
+            ManifestEvaluator evaluator = evaluators.computeIfAbsent(
+                    manifest.partitionSpecId(), id -> ManifestEvaluator.forRowFilter(filter, specs.get(id), true));
+            if ((manifest.hasAddedFiles() || manifest.hasExistingFiles()) && evaluator.eval(manifest)) {
+                try (var files = ManifestFiles.read(manifest, base.io(), specs).filterRows(filter)) {
+                    files.forEach(data -> visitor.accept(new TableFile(data, deletesByLocation.get(data.location()))));
+                } catch (IOException exception) {
+                    throw new UncheckedIOException(exception);
+                }
+            }
+        }
     }
 
     private Expression createAffectedFilter() {
@@ -133,10 +215,11 @@ final class TableUpdate {
                 : filter;
     }
 
-    private FileChange updateFile(String key, @Nullable TableFile stored) {
-        boolean removed = changes.complete()
-                ? !changes.addedKeys().contains(key)
-                : changes.removedChunks().containsKey(key);
+    private FileChange updateFile(QueuedFile file) {
+        String key = file.key;
+        TableFile stored = file.stored;
+        boolean removed =
+                changes.complete() ? !file.added : changes.removedChunks().containsKey(key);
         if (removed
                 || (stored != null && TableSchema.getAppendTimes(stored.data).max() < selection.startMicros())) {
             return new FileChange(key, stored, null, null);
@@ -193,9 +276,6 @@ final class TableUpdate {
     }
 
     private static void applyChange(@Nullable TableFile before, @Nullable TableFile after, RowDelta delta) {
-        if (Objects.equals(before, after)) {
-            return;
-        }
         if (before != null && before.deletes != null) {
             delta.removeDeletes(before.deletes);
         }

@@ -29,6 +29,7 @@ final class TableWriter {
     private final BlockingBucket bucket;
     private final TableLocks locks;
     private final ExecutorService fileExecutor;
+    private final TableMemory tableMemory = new TableMemory(Runtime.getRuntime().maxMemory());
 
     TableWriter(
             ClusterSource cluster,
@@ -65,6 +66,10 @@ final class TableWriter {
                 compactSharedSlices(cluster.fetchLayout(keys.streamName()));
             }
         } catch (TierstreamException exception) {
+            if (exception.getCode() == ErrorCode.THROTTLED) {
+                // The chunks that follow the cut may exceed the memory, and this advances the cut.
+                compactSharedSlices(cluster.fetchLayout(keys.streamName()));
+            }
             if (exception.getCode() != ErrorCode.STREAM_NOT_FOUND) {
                 throw exception;
             }
@@ -112,11 +117,14 @@ final class TableWriter {
                     ErrorCode.STREAM_NOT_FOUND,
                     "stream='%s' with streamId=%d has been deleted".formatted(keys.streamName(), keys.streamId()));
         }
-        StreamChanges changes = cluster.fetchChanges(layout, clusterId, base.getProgress());
-        StoredTable table =
-                required || base.hasSnapshot() || !changes.addedKeys().isEmpty()
-                        ? new TableUpdate(bucket, fileExecutor, base, changes).commitVersion()
-                        : base;
+        StreamChanges changes;
+        StoredTable table;
+        try (TableMemory.Reservation memory = tableMemory.openReservation()) {
+            changes = cluster.fetchChanges(layout, clusterId, base.getProgress(), memory);
+            table = required || base.hasSnapshot() || !changes.addedKeys().isEmpty()
+                    ? new TableUpdate(bucket, fileExecutor, base, changes, memory).commitVersion()
+                    : base;
+        }
         boolean incomplete = !table.getProgress().pendingChunks().isEmpty();
         cluster.callContainers(
                 layout.containerIds(),

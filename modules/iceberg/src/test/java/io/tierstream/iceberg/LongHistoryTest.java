@@ -105,10 +105,21 @@ class LongHistoryTest {
                 ChunkWriter.writeChunk(ByteBufAllocator.DEFAULT, key, slices).content());
         var selection = new RowSelection(Long.MIN_VALUE, new TreeMap<>(Map.of(2L, 0L)), new TreeSet<>());
         var changes = new StreamChanges(
-                "", selection, false, Set.of(key), Map.of("new-" + (index - 1), END_MICROS + index), Map.of());
+                "",
+                selection,
+                false,
+                new HashSet<>(Set.of(key)),
+                Map.of("new-" + (index - 1), END_MICROS + index),
+                Map.of());
         long startNanos = System.nanoTime();
         try (ExecutorService executor = Executors.newFixedThreadPool(8)) {
-            new TableUpdate(bucket, executor, StoredTable.loadNewest(bucket, KEYS), changes).commitVersion();
+            new TableUpdate(
+                            bucket,
+                            executor,
+                            StoredTable.loadNewest(bucket, KEYS),
+                            changes,
+                            new TableMemory(2L << 30).openReservation())
+                    .commitVersion();
         }
         return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
     }

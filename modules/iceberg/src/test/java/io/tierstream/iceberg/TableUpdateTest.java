@@ -330,8 +330,11 @@ class TableUpdateTest {
             Set<String> addedKeys,
             Map<String, Long> removedChunks) {
         var selection = new RowSelection(startMicros, new TreeMap<>(endOffsets), discardedIds);
-        var changes = new StreamChanges("cluster", selection, complete, addedKeys, removedChunks, Map.of());
-        new TableUpdate(bucket, executor, base, changes).commitVersion();
+        var changes =
+                new StreamChanges("cluster", selection, complete, new TreeSet<>(addedKeys), removedChunks, Map.of());
+        try (var memory = new TableMemory(2L << 30).openReservation()) {
+            new TableUpdate(bucket, executor, base, changes, memory).commitVersion();
+        }
     }
 
     private List<String> planChunkKeys(Expression filter) throws IOException {
