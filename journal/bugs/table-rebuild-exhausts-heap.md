@@ -16,3 +16,5 @@ do not fit are replaced by a listing, and anything else fails the update with `t
 **Cost.** With the default heap, a busy stream of more than about 20 million chunks cannot be listed. Each batch of up to 4,096 changes writes a manifest list
 and rewrites the manifests that it touches. Manifests are searched one after another. A snapshot's `added-*` and `deleted-*` summary fields count
 only its last batch. No format changed.
+
+With a heap of 96 MiB, and so batches of under 200, a table of 30,296 chunks was ready 40 s after the start, and dropping 24,827 of them took 35 s.
