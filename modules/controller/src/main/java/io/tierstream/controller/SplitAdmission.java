@@ -131,6 +131,7 @@ final class SplitAdmission {
         });
     }
 
+    /** The refusal is retryable unless the copies alone exceed the limit, since a failover or an expiry changes the rest. */
     private @Nullable Failure findHeapRefusal(long growthBytes, List<SplitEstimate> estimates) {
         long availableBytes = estimates.stream()
                 .mapToLong(SplitEstimate::availableBytes)
@@ -140,7 +141,9 @@ final class SplitAdmission {
         return growthBytes + reservedBytes <= availableBytes
                 ? null
                 : new Failure(
-                        growthBytes > availableBytes ? ErrorCode.INVALID_ARGUMENT : ErrorCode.THROTTLED,
+                        estimates.stream().anyMatch(estimate -> growthBytes > estimate.limitBytes())
+                                ? ErrorCode.INVALID_ARGUMENT
+                                : ErrorCode.THROTTLED,
                         ("the split would copy writerStateBytes=%d to its segments, but a node has availableBytes=%d and other splits"
                                         + " have reservedBytes=%d; add fewer boundaries, or raise memory.budget and the heap")
                                 .formatted(growthBytes, availableBytes, reservedBytes));

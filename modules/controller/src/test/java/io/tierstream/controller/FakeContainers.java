@@ -61,7 +61,7 @@ final class FakeContainers {
     IntToLongFunction commitLatencyNanos = _ -> 0;
     IntUnaryOperator cpuPercent = _ -> 0;
     boolean acceptsSplits = true;
-    SegmentMessage.SplitEstimate splitEstimate = new SegmentMessage.SplitEstimate(0, 0, 0, CheckpointSpace.UNKNOWN);
+    SegmentMessage.SplitEstimate splitEstimate = new SegmentMessage.SplitEstimate(0, 0, 0, 0, CheckpointSpace.UNKNOWN);
     final Set<Integer> unavailableContainerIds = new HashSet<>();
     CheckpointSpace checkpointSpace = new CheckpointSpace(16L << 30, 0, 1);
 

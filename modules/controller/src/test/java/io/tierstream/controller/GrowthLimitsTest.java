@@ -21,6 +21,7 @@ import io.tierstream.protocol.message.SegmentMessage.SplitEstimate;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.CheckpointSpace;
 import io.tierstream.protocol.model.ClusterView.Ownership;
+import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Problem;
 import io.tierstream.protocol.model.ProblemCode;
 import io.tierstream.protocol.model.StreamConfig;
@@ -33,6 +34,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The leader refuses segments that a message or the journal could not hold, and deletions proceed meanwhile. */
@@ -218,10 +220,22 @@ class GrowthLimitsTest {
         cluster.runUntil(() -> !delayedEstimates.isEmpty());
         assertThat(cluster.callController(request)).isInstanceOf(Layout.class);
 
-        cluster.containers.splitEstimate = new SplitEstimate(writerLimit ? 1 : 0, 0, 0, CheckpointSpace.UNKNOWN);
+        cluster.containers.splitEstimate = new SplitEstimate(writerLimit ? 1 : 0, 0, 0, 0, CheckpointSpace.UNKNOWN);
         delayedEstimates.getFirst().run();
 
         assertThat(cluster.awaitResult(delayedAttempt).toString()).contains("UNAVAILABLE", "replaced");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1000, THROTTLED", "1001, INVALID_ARGUMENT"})
+    void refusesASplitPermanentlyOnlyIfItsCopiesAloneExceedTheLimit(long growthBytes, ErrorCode expectedCode) {
+        cluster.createStream("fleet");
+        cluster.containers.splitEstimate = new SplitEstimate(growthBytes, 0, 1000, 0, CheckpointSpace.UNKNOWN);
+
+        Message result =
+                cluster.callNode(cluster.getLeader(), cluster.createScaleRequest("fleet", toKeys("m"), List.of()));
+
+        assertThat(result.toString()).contains(expectedCode.name(), "writerStateBytes=" + growthBytes);
     }
 
     @ParameterizedTest

@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.Errors;
 
@@ -86,6 +87,18 @@ final class Backend {
 
     LayoutCache getLayouts() {
         return layouts;
+    }
+
+    /** Takes a cached layout only if its segments still exist, so that no offset is checked against a deleted stream or stored for it. */
+    CompletableFuture<Layout> fetchLiveLayout(String topic) {
+        CompletableFuture<Layout> answer = layouts.fetchLayout(topic);
+        CompletableFuture<Layout> result = answer.copy();
+        var _ = layouts.getRecentLayout(topic)
+                .thenCompose(layout -> answer.isDone()
+                        ? answer
+                        : partitions.findLastLink(layout, 0).thenApply(_ -> layout))
+                .thenAccept(result::complete);
+        return result;
     }
 
     PartitionClient getPartitions() {

@@ -211,20 +211,7 @@ record CommittedOffsets(Backend backend, GroupCoordinator coordinator) {
     }
 
     private Map<String, CompletableFuture<Layout>> fetchLayouts(Stream<String> topics) {
-        return topics.distinct().collect(Collectors.toMap(Function.identity(), this::fetchLiveLayout));
-    }
-
-    /** Takes a cached layout only if its segments still exist, since a commit for a deleted stream would be discarded. */
-    private CompletableFuture<Layout> fetchLiveLayout(String topic) {
-        CompletableFuture<Layout> answer = backend.getLayouts().fetchLayout(topic);
-        CompletableFuture<Layout> result = answer.copy();
-        var _ = backend.getLayouts()
-                .getRecentLayout(topic)
-                .thenCompose(layout -> answer.isDone()
-                        ? answer
-                        : backend.getPartitions().findLastLink(layout, 0).thenApply(_ -> layout))
-                .thenAccept(result::complete);
-        return result;
+        return topics.distinct().collect(Collectors.toMap(Function.identity(), backend::fetchLiveLayout));
     }
 
     /** Fails only if a layout is temporarily unknown. */

@@ -65,7 +65,7 @@ final class LeaderEpochs {
 
     private static CompletableFuture<OffsetForLeaderTopicResult> findEndOffsets(
             Backend backend, OffsetForLeaderTopic topic) {
-        return backend.getLayouts().getRecentLayout(topic.topic()).handle((layout, error) -> {
+        return backend.fetchLiveLayout(topic.topic()).handle((layout, error) -> {
             var result = new OffsetForLeaderTopicResult().setTopic(topic.topic());
             for (OffsetForLeaderPartition partition : topic.partitions()) {
                 EpochEndOffset end = error == null

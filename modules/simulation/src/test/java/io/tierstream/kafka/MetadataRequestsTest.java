@@ -7,6 +7,8 @@ import io.tierstream.client.cluster.Futures;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ClusterView.Member;
 import io.tierstream.protocol.model.NodeInfo;
+import io.tierstream.protocol.model.StreamConfig;
+import io.tierstream.protocol.runtime.Service;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -117,6 +119,32 @@ class MetadataRequestsTest {
 
         assertThat(response.topics().find(TOPIC).partitions().getFirst().endOffset())
                 .isEqualTo(expectedEndOffset);
+    }
+
+    @Test
+    void validatesNoPositionWithTheLayoutOfADeletedStream() {
+        var topic = new OffsetForLeaderTopic().setTopic(TOPIC);
+        topic.partitions().add(new OffsetForLeaderPartition().setLeaderEpoch(fetchLeaderEpoch()));
+        var request = new OffsetForLeaderEpochRequestData();
+        request.topics().add(topic);
+        listeners.awaitResult(listeners.admin.deleteStream(TOPIC));
+        listeners.awaitResult(listeners.admin.createStream(TOPIC, StreamConfig.DEFAULT.withPartitions(1), List.of()));
+        listeners.world.runFor(Duration.ofSeconds(2));
+        var network = listeners.world.getNetwork();
+        listeners.cluster.getAddresses().forEach(address -> network.blockService(address, Service.CONTROLLER));
+
+        var response = listeners.callListener(0, backend -> LeaderEpochs.findEndOffsets(backend, request));
+        listeners.world.runFor(Duration.ofSeconds(5));
+        listeners.cluster.getAddresses().forEach(address -> network.unblockService(address, Service.CONTROLLER));
+
+        assertThat(listeners
+                        .awaitResult(response)
+                        .topics()
+                        .find(TOPIC)
+                        .partitions()
+                        .getFirst()
+                        .endOffset())
+                .isZero();
     }
 
     @Test

@@ -214,6 +214,22 @@ class ClockFaultTest {
     }
 
     @Test
+    void provisionalTimeDoesNotFollowClocksThatAreYearsAhead() {
+        appendForSeconds(2);
+        Duration error = Duration.ofDays(3650);
+        restartNodes(nodes.subList(0, 1), Duration.ZERO);
+        restartNodes(nodes.subList(1, 2), error);
+        nodes.get(2).getProcess().losePower();
+        script.world.runFor(Duration.ofSeconds(60));
+        nodes.get(2).setClockOffset(error);
+        nodes.get(2).start();
+        appendForSeconds(15);
+
+        assertAllEventsHaveCorrectTimes();
+        assertThat(listProblemCodes()).contains(CLUSTER_TIME_SUSPECT);
+    }
+
+    @Test
     void operatorConfirmsADowntimeOfYears() {
         appendForSeconds(2);
         Duration downtime = Duration.ofDays(1000);

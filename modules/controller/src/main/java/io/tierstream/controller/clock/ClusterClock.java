@@ -217,7 +217,9 @@ public final class ClusterClock {
         long nowMicros = getTimeMicros();
         ClockState logged = getLoggedState();
         Long agreedMicros = logged.provisional() ? reports.findAgreedTime(MAX_PLAUSIBLE_OFFSET_MICROS) : null;
-        if (agreedMicros != null) {
+        // The time of a first start may be that of a clock that has never been set.
+        if (agreedMicros != null
+                && (logged.version() == 1 || agreedMicros - nowMicros <= MAX_UNCONFIRMED_DOWNTIME_MICROS)) {
             long gapMicros = agreedMicros - nowMicros;
             if (gapMicros > MAX_PLAUSIBLE_OFFSET_MICROS) {
                 assumeDowntime(nowMicros, agreedMicros, false);

@@ -55,11 +55,16 @@ public sealed interface SegmentMessage extends Message {
     /**
      * The heap of the writer entries that a split would copy, and how much the answering node may still add.
      *
+     * @param limitBytes how much it could add if it had no writer state
      * @param checkpointGrowthBytes the size of those copies in the journal
      */
     @TypeId(641)
     record SplitEstimate(
-            long growthBytes, long availableBytes, long checkpointGrowthBytes, CheckpointSpace checkpointSpace)
+            long growthBytes,
+            long availableBytes,
+            long limitBytes,
+            long checkpointGrowthBytes,
+            CheckpointSpace checkpointSpace)
             implements SegmentMessage {}
 
     /**

@@ -540,4 +540,8 @@ public final class AppendService {
     public long getInheritableBytes() {
         return admission.getInheritableBytes();
     }
+
+    public long getInheritanceLimitBytes() {
+        return admission.getInheritanceLimitBytes();
+    }
 }

@@ -65,9 +65,13 @@ final class WriterAdmission {
         return new Failure(ErrorCode.THROTTLED, message);
     }
 
-    /** Splits may exceed the limit by a quarter, since they can move writers away from a node that has reached it. */
     long getInheritableBytes() {
-        return Math.max(0, memory.getLimitBytes() + memory.getLimitBytes() / 4 - updateUsedBytes());
+        return Math.max(0, getInheritanceLimitBytes() - updateUsedBytes());
+    }
+
+    /** Splits may exceed the limit by a quarter, since they can move writers away from a node that has reached it. */
+    long getInheritanceLimitBytes() {
+        return memory.getLimitBytes() + memory.getLimitBytes() / 4;
     }
 
     void close() {

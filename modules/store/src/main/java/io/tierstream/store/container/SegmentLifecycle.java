@@ -190,6 +190,7 @@ final class SegmentLifecycle {
         return new SegmentMessage.SplitEstimate(
                 growth.heapBytes(),
                 appendService.getInheritableBytes(),
+                appendService.getInheritanceLimitBytes(),
                 growth.checkpointBytes(),
                 context.budget().getCheckpointSpace());
     }
