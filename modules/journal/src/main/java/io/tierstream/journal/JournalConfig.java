@@ -17,6 +17,7 @@ import java.util.concurrent.TimeUnit;
  * @param replicaTimeoutNanos the time after which a silent replica is dropped
  * @param repairIntervalNanos the interval at which sealed extents are checked for missing copies
  * @param maxFileAgeNanos the age at which a full file is reclaimed even though space is not short
+ * @param maxIndexBytes the heap of the index of entries at which the replica reports no free space
  */
 public record JournalConfig(
         int replicationFactor,
@@ -30,13 +31,15 @@ public record JournalConfig(
         long tickNanos,
         long replicaTimeoutNanos,
         long repairIntervalNanos,
-        long maxFileAgeNanos) {
+        long maxFileAgeNanos,
+        long maxIndexBytes) {
     /** The smallest capacity that holds entries of the maximum size beside the reserve. */
     public static final long MIN_CAPACITY_BYTES = 64 << 20;
 
     private static final int MIN_FILE_BYTES = 2048;
     private static final int MIN_FILE_COUNT = 8;
     private static final int DEFAULT_FILE_COUNT = 32;
+    private static final int INDEX_HEAP_DIVISOR = 4;
 
     public JournalConfig {
         if (replicationFactor != 1 && replicationFactor != 3 && replicationFactor != 5) {
@@ -51,6 +54,37 @@ public record JournalConfig(
         checkRange("tickNanos", tickNanos, 1, replicaTimeoutNanos / 4);
         checkRange("repairIntervalNanos", repairIntervalNanos, 1, Long.MAX_VALUE);
         checkRange("maxFileAgeNanos", maxFileAgeNanos, 1, Long.MAX_VALUE);
+        checkRange("maxIndexBytes", maxIndexBytes, 1, Long.MAX_VALUE);
+    }
+
+    /** Limits the index of entries to a quarter of the heap. */
+    public JournalConfig(
+            int replicationFactor,
+            long capacityBytes,
+            int fileBytes,
+            long reserveBytes,
+            int batchBytes,
+            long extentBytes,
+            long maxReplicaLagBytes,
+            long repairBytesPerSecond,
+            long tickNanos,
+            long replicaTimeoutNanos,
+            long repairIntervalNanos,
+            long maxFileAgeNanos) {
+        this(
+                replicationFactor,
+                capacityBytes,
+                fileBytes,
+                reserveBytes,
+                batchBytes,
+                extentBytes,
+                maxReplicaLagBytes,
+                repairBytesPerSecond,
+                tickNanos,
+                replicaTimeoutNanos,
+                repairIntervalNanos,
+                maxFileAgeNanos,
+                Runtime.getRuntime().maxMemory() / INDEX_HEAP_DIVISOR);
     }
 
     /** Returns the production settings for {@code capacityBytes}, which is at least {@link #MIN_CAPACITY_BYTES}. */

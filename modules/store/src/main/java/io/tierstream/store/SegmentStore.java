@@ -17,6 +17,7 @@ import io.tierstream.store.group.GroupMemory;
 import io.tierstream.store.log.AppendClock;
 import io.tierstream.store.log.LoadShares;
 import io.tierstream.store.read.SubscriptionLimit;
+import io.tierstream.store.throttle.BacklogMemory;
 import io.tierstream.store.throttle.SteadyRates;
 import java.util.Collections;
 import java.util.Comparator;
@@ -75,6 +76,7 @@ public final class SegmentStore {
                 new SubscriptionLimit(config.memoryBytes()),
                 new LoadShares(),
                 new SteadyRates(),
+                new BacklogMemory(config.memoryBytes()),
                 registry,
                 logFactory,
                 bucketAccess,

@@ -5,6 +5,7 @@ import io.tierstream.protocol.message.JournalMessage.LogStart;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** What a replica knows of one container's log. */
@@ -23,9 +24,12 @@ final class ContainerEntries {
     long commitIndex;
 
     private final NavigableMap<Long, EpochEntries> epochs = new TreeMap<>();
+    private final LongConsumer heapListener;
     private LogStart start = LogStart.INITIAL;
 
-    ContainerEntries(int containerId) {
+    /** {@code heapListener} gets each change of the heap of the entries, in bytes. */
+    ContainerEntries(int containerId, LongConsumer heapListener) {
+        this.heapListener = heapListener;
         this.containerId = containerId;
     }
 
@@ -37,13 +41,15 @@ final class ContainerEntries {
     boolean advanceStart(LogStart newStart) {
         LogStart previous = start;
         start = start.advanceTo(newStart);
+        epochs.headMap(start.writerEpoch()).values().forEach(entries -> entries.discardBelow(Long.MAX_VALUE));
         epochs.headMap(start.writerEpoch()).clear();
         epochs.values().forEach(entries -> entries.discardBelow(start.index()));
         return !start.equals(previous);
     }
 
     void putEntry(long writerEpoch, long index, StoredEntry entry) {
-        epochs.computeIfAbsent(writerEpoch, key -> new EpochEntries()).putEntry(index, entry);
+        epochs.computeIfAbsent(writerEpoch, key -> new EpochEntries(heapListener))
+                .putEntry(index, entry);
     }
 
     @Nullable

@@ -4,16 +4,25 @@ import io.tierstream.journal.replica.Manifest.ContainerState;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The in-memory index of all durable entries. Start-up and live writes both build it through {@link #addFragment}. */
 final class EntryIndex {
     private final Map<Integer, ContainerEntries> containers = new TreeMap<>();
+    private final Function<Integer, ContainerEntries> containerFactory =
+            containerId -> new ContainerEntries(containerId, this::addHeapBytes);
     private @Nullable Fragment lastFragment;
     private @Nullable StoredEntry partialEntry;
+    private long heapBytes;
+
+    /** Returns the approximate heap of the entries. */
+    long getHeapBytes() {
+        return heapBytes;
+    }
 
     ContainerEntries getContainer(int containerId) {
-        return containers.computeIfAbsent(containerId, ContainerEntries::new);
+        return containers.computeIfAbsent(containerId, containerFactory);
     }
 
     List<ContainerState> getContainerStates() {
@@ -41,5 +50,9 @@ final class EntryIndex {
         } else {
             partialEntry = entry;
         }
+    }
+
+    private void addHeapBytes(long byteCountChange) {
+        heapBytes += byteCountChange;
     }
 }

@@ -11,9 +11,11 @@ import io.tierstream.protocol.message.JournalMessage.ReadEntries;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.ProblemCode;
 import io.tierstream.protocol.runtime.Disk;
 import io.tierstream.protocol.runtime.Disk.Span;
 import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.protocol.runtime.ProblemRegistry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +37,12 @@ final class EntryStore {
     /** Bounds the I/O operations of one read, which cannot be cancelled once it has started. */
     private static final int MAX_READ_SEEK_COUNT = 128;
 
+    /** An index that is less full does not affect the free space, since no priority is paced at that level. */
+    private static final double MIN_REPORTED_INDEX_FRACTION = 0.25;
+
+    /** The level at which owners pace appends of normal priority. */
+    private static final int INDEX_PROBLEM_FREE_PERCENT = 35;
+
     /** The reason for a write, which decides how much free space it must leave. */
     enum Purpose {
         APPEND,
@@ -51,8 +59,11 @@ final class EntryStore {
     private final FilePool pool;
     private final BatchWriter batchWriter;
     private final List<Long> incarnations = new ArrayList<>();
+    private final ProblemRegistry.Reporter indexReporter;
+    private boolean indexProblemRaised;
     private String clusterId = "";
     private boolean manifestOutdated;
+    private boolean closed;
     private long reservedBytes;
 
     /** The greatest free space, with the reserve, since the start. */
@@ -65,6 +76,7 @@ final class EntryStore {
         this.onProgress = onProgress;
         this.manifestWriter = new ManifestWriter(disk, this::createManifest);
         this.loop = loop;
+        this.indexReporter = loop.getProblemRegistry().createReporter(ProblemCode.APPENDS_THROTTLED);
         this.pool = new FilePool(loop, config, disk, manifestWriter, this::resumeWrites);
         this.batchWriter = new BatchWriter(loop, config, disk, pool, entryIndex, this::handleProgress);
     }
@@ -90,6 +102,7 @@ final class EntryStore {
             loaded.files().forEach(this::resumeFile);
             maxFreeBytes = getFreeBytesWithReserve();
             pool.prepareStandby();
+            updateIndexProblem();
             onReady.run();
         });
     }
@@ -111,9 +124,12 @@ final class EntryStore {
         return config.capacityBytes() - config.reserveBytes();
     }
 
-    /** Returns the free space without the reserve. */
+    /**
+     * Returns the free space without the reserve. Small entries fill the index before the disk, so it is at most the part of the
+     * capacity that is free in the index. Owners then throttle appends, while {@link #hasSpace} admits what frees the journal.
+     */
     long getFreeBytes() {
-        return Math.max(0, getFreeBytesWithReserve() - config.reserveBytes());
+        return Math.max(0, Math.min(getFreeBytesWithReserve() - config.reserveBytes(), computeIndexFreeBytes()));
     }
 
     /** Returns the part of the free space that owners need in order to truncate their logs. */
@@ -227,6 +243,8 @@ final class EntryStore {
     }
 
     void close() {
+        closed = true;
+        updateIndexProblem();
         manifestWriter.close();
         batchWriter.close();
     }
@@ -268,6 +286,32 @@ final class EntryStore {
                                 .formatted(index, container.containerId));
     }
 
+    private long computeIndexFreeBytes() {
+        double usedFraction = (double) entryIndex.getHeapBytes() / (double) config.maxIndexBytes();
+        return usedFraction < MIN_REPORTED_INDEX_FRACTION
+                ? Long.MAX_VALUE
+                : (long) ((1 - usedFraction) * (double) getCapacityBytes());
+    }
+
+    /** Owners report only a lack of space, which the use of the disk would not explain. */
+    private void updateIndexProblem() {
+        boolean limiting = !closed
+                && computeIndexFreeBytes()
+                        < Math.min(
+                                getFreeBytesWithReserve() - config.reserveBytes(),
+                                getCapacityBytes() / 100 * INDEX_PROBLEM_FREE_PERCENT);
+        if (limiting && !indexProblemRaised) {
+            indexReporter.raiseProblem(
+                    ("appends are delayed or refused until tiering frees the heap: the journal's index"
+                                    + " of entries is near its limitBytes=%d, and reduces the free space that the journal"
+                                    + " reports; for a longer backlog, add nodes or raise the heap")
+                            .formatted(config.maxIndexBytes()));
+        } else if (!limiting && indexProblemRaised) {
+            indexReporter.clearProblem();
+        }
+        indexProblemRaised = limiting;
+    }
+
     private long getFreeBytesWithReserve() {
         return pool.getFreeBytes() + batchWriter.getFreeBytes();
     }
@@ -302,6 +346,7 @@ final class EntryStore {
         manifestOutdated = true;
         maxFreeBytes = Math.max(maxFreeBytes, getFreeBytesWithReserve());
         pool.prepareStandby();
+        updateIndexProblem();
         onProgress.run();
     }
 

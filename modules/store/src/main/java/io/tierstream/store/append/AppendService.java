@@ -26,6 +26,7 @@ import io.tierstream.store.state.SegmentWriter;
 import io.tierstream.store.state.SegmentWriter.StoredBy;
 import io.tierstream.store.state.StoreRecord.AppendTimeAdvanced;
 import io.tierstream.store.throttle.AppendThrottle;
+import io.tierstream.store.throttle.BacklogMemory;
 import io.tierstream.store.throttle.InputGate;
 import io.tierstream.store.throttle.SteadyRates;
 import java.util.LinkedHashSet;
@@ -90,6 +91,7 @@ public final class AppendService {
             LoadMeter loadMeter,
             WriterMemory writerMemory,
             SteadyRates steadyRates,
+            BacklogMemory backlogMemory,
             Executor workers,
             LongConsumer hourListener) {
         this.hourListener = hourListener;
@@ -99,7 +101,7 @@ public final class AppendService {
         this.loadMeter = loadMeter;
         this.unpackQueue = new UnpackQueue(context.loop(), this, dictionaries);
         this.clock = context.clock();
-        this.throttle = new AppendThrottle(context);
+        this.throttle = new AppendThrottle(context, backlogMemory);
         this.batchingLevel = new BatchingLevel(context.loop().getNanos());
         this.admission =
                 new WriterAdmission(context.loop(), context.state().getWriters(), writerMemory, context.budget());
@@ -108,6 +110,7 @@ public final class AppendService {
 
     public void close() {
         admission.close();
+        throttle.close();
         unpackQueue.close();
     }
 
@@ -131,6 +134,10 @@ public final class AppendService {
     /** A loop that the gate keeps below saturation counts as full, or the controller would never activate another. */
     public int getCpuDemandPercent() {
         return gate.isLimitedByCpu() ? 100 : context.loop().getCpuPercent();
+    }
+
+    public AppendThrottle getThrottle() {
+        return throttle;
     }
 
     public boolean isPacing() {
@@ -404,10 +411,7 @@ public final class AppendService {
                             .formatted(session.writerId(), digest.sequence()));
         }
         if (!throttle.hasSpaceFor(segment.getStream(), AppendBatch.getEndIndex(batches, index) - index)) {
-            return new Failure(
-                    ErrorCode.THROTTLED,
-                    "the journal has no space, or the quota is used up, for stream="
-                            + segment.getStream().name());
+            return new Failure(ErrorCode.THROTTLED, throttle.describeRefusal(segment.getStream()));
         }
         if (ageSeconds > 0) {
             loadMeter.recordBacklog(

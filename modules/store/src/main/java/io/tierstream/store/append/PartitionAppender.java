@@ -141,10 +141,7 @@ public final class PartitionAppender {
                             .formatted(session.writerId(), firstSequence, ended ? "a new epoch" : nextSequence));
         }
         if (!appendService.admitUnpacedBatch(segment, records.readableBytes())) {
-            return refuseBatch(
-                    ErrorCode.THROTTLED,
-                    "the journal has no space, or the quota is used up, for stream="
-                            + segment.getStream().name());
+            return refuseBatch(ErrorCode.THROTTLED, appendService.getThrottle().describeRefusal(segment.getStream()));
         }
         if (firstSequence > nextSequence) {
             session = createStoredSession(batch, firstSequence);

@@ -28,6 +28,7 @@ import io.tierstream.store.log.LogWriter;
 import io.tierstream.store.read.SubscriptionLimit;
 import io.tierstream.store.restore.ManifestLoader;
 import io.tierstream.store.state.ContainerState;
+import io.tierstream.store.throttle.BacklogMemory;
 import io.tierstream.store.throttle.SteadyRates;
 import io.tierstream.store.tiering.TieringTarget;
 import java.util.LinkedHashSet;
@@ -56,6 +57,7 @@ public final class Container implements ContainerLog.Listener {
     private final GroupMemory groupMemory;
     private final SubscriptionLimit subscriptionLimit;
     private final SteadyRates steadyRates;
+    private final BacklogMemory backlogMemory;
     private final String clusterId;
     private final Ownership ownership;
     private final boolean handedOver;
@@ -104,6 +106,7 @@ public final class Container implements ContainerLog.Listener {
         this.groupMemory = environment.groupMemory();
         this.subscriptionLimit = environment.subscriptionLimit();
         this.steadyRates = environment.steadyRates();
+        this.backlogMemory = environment.backlogMemory();
         this.clusterId = view.clusterId();
         this.ownership = ownership;
         this.handedOver = handedOver;
@@ -234,6 +237,7 @@ public final class Container implements ContainerLog.Listener {
                 groupMemory,
                 subscriptionLimit,
                 steadyRates,
+                backlogMemory,
                 () -> restorePending);
         services = recoveredServices;
         servingWriter = writer;

@@ -57,6 +57,8 @@ import io.tierstream.store.retention.RetentionService;
 import io.tierstream.store.state.Segment;
 import io.tierstream.store.state.StoredStream;
 import io.tierstream.store.table.TableService;
+import io.tierstream.store.throttle.AppendThrottle;
+import io.tierstream.store.throttle.BacklogMemory;
 import io.tierstream.store.throttle.SteadyRates;
 import io.tierstream.store.tiering.Tierer;
 import io.tierstream.store.tiering.TieringTarget;
@@ -104,6 +106,7 @@ final class ContainerServices {
             GroupMemory groupMemory,
             SubscriptionLimit subscriptionLimit,
             SteadyRates steadyRates,
+            BacklogMemory backlogMemory,
             BooleanSupplier restorePending) {
         this.context = context;
         this.restorePending = restorePending;
@@ -113,8 +116,8 @@ final class ContainerServices {
         this.loadMeter = new LoadMeter(context.loop());
         this.throttleMonitor = new ThrottleMonitor(context, containerId);
         this.tierer = new Tierer(context, target, catalog);
-        this.appendService =
-                new AppendService(context, loadMeter, writerMemory, steadyRates, target.workers(), tierer::startHour);
+        this.appendService = new AppendService(
+                context, loadMeter, writerMemory, steadyRates, backlogMemory, target.workers(), tierer::startHour);
         this.partitionAppender = new PartitionAppender(context, appendService);
         this.readService = new ReadService(context, catalog, subscriptionLimit);
         this.truncator = new LogTruncator(context, catalog.getBucket());
@@ -148,7 +151,9 @@ final class ContainerServices {
     }
 
     void reportThrottling() {
-        throttleMonitor.updateProblem(appendService.isPacing());
+        AppendThrottle throttle = appendService.getThrottle();
+        throttle.updateBacklogHeap();
+        throttleMonitor.updateProblem(throttle.isPacing(), throttle.describeBacklogExcess());
         truncator.checkpointAfterShrinking(); // An excess reservation throttles too, and no commit may follow.
     }
 

@@ -8,6 +8,7 @@ import io.tierstream.store.config.StoreConfig;
 import io.tierstream.store.group.GroupMemory;
 import io.tierstream.store.log.LoadShares;
 import io.tierstream.store.read.SubscriptionLimit;
+import io.tierstream.store.throttle.BacklogMemory;
 import io.tierstream.store.throttle.SteadyRates;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
@@ -21,6 +22,7 @@ public record StoreEnvironment(
         SubscriptionLimit subscriptionLimit,
         LoadShares loadShares,
         SteadyRates steadyRates,
+        BacklogMemory backlogMemory,
         ServiceRegistry registry,
         ContainerLog.Factory logFactory,
         BucketAccess bucketAccess,

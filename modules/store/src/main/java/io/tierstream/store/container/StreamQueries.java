@@ -74,8 +74,9 @@ final class StreamQueries {
     long getUntieredEndIndex(long streamId) {
         return Stream.ofNullable(state.findStream(streamId))
                 .flatMap(stream -> stream.getUnfinishedSegments().stream())
-                .flatMap(segment -> segment.getRuns().stream())
-                .mapToLong(run -> run.getWindow().getEndIndex())
+                .map(Segment::getRuns)
+                .filter(runs -> !runs.isEmpty())
+                .mapToLong(runs -> runs.getLast().getWindow().getEndIndex())
                 .max()
                 .orElse(0);
     }

@@ -140,7 +140,7 @@ public final class LogTruncator {
     private long estimateReleaseBytes() {
         long sliceCount = 0;
         for (Window window : state.getWindows()) {
-            sliceCount += window.getRuns().size() + window.getByteCount() / minFullSliceBytes;
+            sliceCount += window.getRunCount() + window.getByteCount() / minFullSliceBytes;
         }
         return writer.estimateNextCheckpointBytes() + 2 * sliceCount * SLICE_RECORD_BYTES;
     }

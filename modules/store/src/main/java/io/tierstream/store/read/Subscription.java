@@ -117,11 +117,9 @@ final class Subscription {
     @Nullable
     ReadMessage findSegmentEnd(Segment segment) {
         offset = Math.max(offset, segment.getTieredPrefix().endOffset());
-        for (Run run : segment.getRuns()) {
-            if (run.getLastAppendTimeMicros() >= minAppendTimeMicros) {
-                break;
-            }
-            offset = Math.max(offset, run.getEndOffset());
+        Run skippedRun = segment.findLastRunBefore(minAppendTimeMicros);
+        if (skippedRun != null) {
+            offset = Math.max(offset, skippedRun.getEndOffset());
         }
         return isAtEnd(segment) ? new SegmentEnd(segmentId, segment.getEndOffset(), segment.getSuccessors()) : null;
     }
@@ -129,7 +127,7 @@ final class Subscription {
     /** Returns the message that ends the subscription if its next event's window starts after the end time, or null. */
     @Nullable
     ReadMessage findEndTime(Segment segment, long committedIndex) {
-        Run run = findRun(segment);
+        Run run = segment.findRun(offset);
         // An uncommitted event proves nothing: the next owner may replace it with an earlier one.
         return run != null
                         && run.getWindow().getMinAppendTimeMicros() >= endTimeMicros
@@ -140,16 +138,7 @@ final class Subscription {
 
     /** Returns the index of an entry at or before the one with the next event, which is not tiered, or {@link Long#MAX_VALUE} if it does not exist yet. */
     long findEntryIndex(Segment segment) {
-        Run run = findRun(segment);
+        Run run = segment.findRun(offset);
         return run == null ? Long.MAX_VALUE : run.findEntryIndex(offset);
-    }
-
-    private @Nullable Run findRun(Segment segment) {
-        for (Run run : segment.getRuns()) {
-            if (offset < run.getEndOffset()) {
-                return run;
-            }
-        }
-        return null;
     }
 }

@@ -33,6 +33,7 @@ import io.tierstream.store.state.StoreRecord.AppendTimeAdvanced;
 import io.tierstream.store.state.StoredStream;
 import io.tierstream.store.tiering.TieringTarget;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -180,9 +181,9 @@ public final class RetentionService {
                     ErrorCode.UNAVAILABLE, "segments of streamId=%d are being removed".formatted(streamId));
         }
         long lastUntieredMicros = stream.getUnfinishedSegments().stream()
-                .flatMap(segment -> segment.getRuns().stream())
+                .map(segment -> segment.findLastRunBefore(timeMicros))
+                .filter(Objects::nonNull)
                 .mapToLong(Run::getLastAppendTimeMicros)
-                .filter(lastMicros -> lastMicros < timeMicros)
                 .max()
                 .orElse(Long.MIN_VALUE);
         return catalog.partitionSlices(streamId, timeMicros)

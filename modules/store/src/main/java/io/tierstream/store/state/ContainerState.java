@@ -64,15 +64,23 @@ public final class ContainerState {
     /** The uncompressed size below which a chunk is compacted. Every owner must use the same value to replay the log. */
     private static final long SMALL_CHUNK_BYTES = 4 << 20;
 
+    /** The heap of the newest closed windows, which keep their sparse indexes for lagging readers. Older ones are packed. */
+    private static final long MAX_UNPACKED_HEAP_BYTES = 2 << 20;
+
     private final Long2ObjectMap<StoredStream> streams = new Long2ObjectLinkedOpenHashMap<>();
     private final Long2ObjectMap<Segment> segments = new Long2ObjectOpenHashMap<>();
     private final Deque<Window> windows = new ArrayDeque<>();
+
+    /** The closed windows that are not packed, in log order. They follow the packed ones. */
+    private final Deque<Window> unpackedWindows = new ArrayDeque<>();
+
     private final GroupCatalog groups = new GroupCatalog();
     private final RetentionState retention = new RetentionState();
     private final TableCatalog tables = new TableCatalog();
     private final CatalogState catalog = new CatalogState();
     private final WriterRegistry writers = new WriterRegistry();
     private final ChunkChangeLog changeLog = new ChunkChangeLog(this::getRecordCount);
+    private long unpackedHeapBytes;
     private int activeSegmentCount;
     private long minAppendTimeMicros;
     private long recordCount;
@@ -229,6 +237,11 @@ public final class ContainerState {
         return windows.stream().mapToLong(Window::getByteCount).sum();
     }
 
+    /** Returns the approximate heap of the closed windows, all of which tiering can release. */
+    public long getBacklogHeapBytes() {
+        return windows.stream().mapToLong(Window::getHeapBytes).sum();
+    }
+
     public @Nullable Window findOpenWindow() {
         Window window = windows.peekLast();
         return window == null || window.isClosed() ? null : window;
@@ -292,7 +305,7 @@ public final class ContainerState {
                 getSegmentForUpdate(segmentId).releaseWriters();
                 indexIfFinished(getSegment(segmentId));
             }
-            case WindowClosed _ -> windows.getLast().close();
+            case WindowClosed _ -> closeLastWindow();
             case WindowTiered tiered -> removeTieredWindow(tiered, entryIndex);
             case AppendTimeAdvanced advanced -> minAppendTimeMicros = advanced.minAppendTimeMicros();
             case WriterEntriesInherited(long segmentId, List<WriterEntry> writerEntries) ->
@@ -358,6 +371,8 @@ public final class ContainerState {
     /** Reduces a state that no container uses to its tiered events, as a restore from the bucket finds them. */
     public void discardUntieredState() {
         windows.clear();
+        unpackedWindows.clear();
+        unpackedHeapBytes = 0;
         for (StoredStream stream : streams.values()) {
             stream.invalidateEncoding();
             changeLog.markSelectionChanged(stream.getInfo());
@@ -437,11 +452,33 @@ public final class ContainerState {
         }
     }
 
+    private void closeLastWindow() {
+        Window window = windows.getLast();
+        if (window.isClosed()) {
+            return;
+        }
+        window.close();
+        unpackedWindows.addLast(window);
+        unpackedHeapBytes += window.getHeapBytes();
+        while (unpackedHeapBytes > MAX_UNPACKED_HEAP_BYTES) {
+            removeFirstUnpackedWindow().releaseRuns(this::getSegment);
+        }
+    }
+
+    private Window removeFirstUnpackedWindow() {
+        Window window = unpackedWindows.removeFirst();
+        unpackedHeapBytes -= window.getHeapBytes();
+        return window;
+    }
+
     private void removeTieredWindow(WindowTiered tiered, long entryIndex) {
         Window window = windows.removeFirst();
         if (window.getFirstIndex() != tiered.firstIndex() || !window.isClosed()) {
             throw new IllegalStateException(
                     "firstIndex=%d is not that of the oldest closed window".formatted(tiered.firstIndex()));
+        }
+        if (window.equals(unpackedWindows.peekFirst())) {
+            removeFirstUnpackedWindow();
         }
         addSlices(tiered.slices());
         for (Run run : window.getRuns()) {

@@ -10,6 +10,9 @@ public final class Run {
     /** The growth of the window after which the next block of a run is indexed. */
     private static final long INDEX_INTERVAL_BYTES = 1 << 20;
 
+    /** The heap of a run with one index element, including the references to it and its encoding. */
+    private static final int BASE_HEAP_BYTES = 192;
+
     private final Segment segment;
     private final Window window;
     private final LongArrayList indexedOffsets = new LongArrayList(1);
@@ -63,6 +66,10 @@ public final class Run {
     public long findEntryIndex(long offset) {
         int index = Arrays.binarySearch(indexedOffsets.elements(), 0, indexedOffsets.size(), offset);
         return entryIndexes.getLong(index >= 0 ? index : -index - 2);
+    }
+
+    long getHeapBytes() {
+        return BASE_HEAP_BYTES + 2L * Long.BYTES * (indexedOffsets.elements().length - 1);
     }
 
     void addBlock(long entryIndex, long firstOffset, int eventCount, int recordBytes, long appendTimeMicros) {

@@ -18,10 +18,11 @@ import io.tierstream.protocol.model.WriterSession;
 import io.tierstream.store.state.StoreRecord.SavedWriterEntries;
 import io.tierstream.store.state.StoreRecord.SegmentSnapshot;
 import io.tierstream.store.state.StoreRecord.TieredPrefix;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.AbstractList;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +37,13 @@ public final class Segment {
     private final SegmentInfo info;
     private final KeyRouter router;
     private final WriterTable writers;
-    private final Deque<Run> runs = new ArrayDeque<>(1);
+
+    /** The runs in windows that are not packed. They follow {@link #packedRuns}. */
+    private final List<Run> runs = new ArrayList<>(0);
+
+    /** Null instead of empty. */
+    private @Nullable PackedRuns packedRuns;
+
     private Status status = Status.PENDING;
     private List<SegmentInfo> successors = List.of();
     private @Nullable PartitionOffsets partition;
@@ -170,8 +177,59 @@ public final class Segment {
     }
 
     /** Returns the untiered runs in offset order. The caller must not modify them. */
-    public Deque<Run> getRuns() {
-        return runs;
+    public List<Run> getRuns() {
+        PackedRuns packed = packedRuns;
+        if (packed == null) {
+            return runs;
+        }
+        return new AbstractList<>() {
+            @Override
+            public Run get(int index) {
+                return index < packed.getRunCount()
+                        ? packed.decodeRun(Segment.this, index)
+                        : runs.get(index - packed.getRunCount());
+            }
+
+            @Override
+            public int size() {
+                return packed.getRunCount() + runs.size();
+            }
+        };
+    }
+
+    /** Returns the first untiered run that ends after {@code offset}, or null. */
+    public @Nullable Run findRun(long offset) {
+        List<Run> allRuns = getRuns();
+        int runIndex = countLeadingRuns(allRuns, run -> run.getEndOffset() <= offset);
+        return runIndex < allRuns.size() ? allRuns.get(runIndex) : null;
+    }
+
+    /** Returns the last untiered run whose events were all appended before {@code timeMicros}, or null. */
+    public @Nullable Run findLastRunBefore(long timeMicros) {
+        List<Run> allRuns = getRuns();
+        int runCount = countLeadingRuns(allRuns, run -> run.getLastAppendTimeMicros() < timeMicros);
+        return runCount > 0 ? allRuns.get(runCount - 1) : null;
+    }
+
+    /** A binary search, since each access can decode a run. {@code predicate} must hold for a prefix of {@code allRuns}. */
+    private static int countLeadingRuns(List<Run> allRuns, Predicate<Run> predicate) {
+        int lowIndex = 0;
+        int highIndex = allRuns.size();
+        while (lowIndex < highIndex) {
+            int middleIndex = (lowIndex + highIndex) >>> 1;
+            if (predicate.test(allRuns.get(middleIndex))) {
+                lowIndex = middleIndex + 1;
+            } else {
+                highIndex = middleIndex;
+            }
+        }
+        return lowIndex;
+    }
+
+    /** Returns the total length of the event records in the untiered runs. */
+    long getUntieredBytes() {
+        return (packedRuns == null ? 0 : packedRuns.getByteCount())
+                + runs.stream().mapToLong(Run::getByteCount).sum();
     }
 
     /** Returns the container's cursor at the state for the key's writer id, or null if there is none. */
@@ -267,6 +325,29 @@ public final class Segment {
         run.getWindow().addRun(run);
     }
 
+    /** Removes the oldest run that is not packed, which {@link #addPackedRun} then adds again. */
+    void removeUnpackedRun() {
+        runs.removeFirst();
+    }
+
+    void addPackedRun(Run run, int position) {
+        if (packedRuns == null) {
+            packedRuns = new PackedRuns();
+        }
+        packedRuns.addRun(run, position);
+    }
+
+    private Run removeFirstRun() {
+        if (packedRuns == null) {
+            return runs.removeFirst();
+        }
+        Run run = packedRuns.removeFirstRun(this);
+        if (packedRuns.getRunCount() == 0) {
+            packedRuns = null;
+        }
+        return run;
+    }
+
     StoredStream getStoredStream() {
         return stream;
     }
@@ -282,8 +363,9 @@ public final class Segment {
     /** Reduces the segment to its tiered events. A seal that followed untiered events is undone. */
     void discardUntieredState() {
         releaseWriters();
-        if (!runs.isEmpty()) {
-            appendedBytes -= runs.stream().mapToLong(Run::getByteCount).sum();
+        if (!getRuns().isEmpty()) {
+            appendedBytes -= getUntieredBytes();
+            packedRuns = null;
             runs.clear();
             endOffset = tiered.endOffset();
             if (endOffset > 0) { // Otherwise it must stay an upper bound on the append times of the ancestors.
@@ -296,7 +378,7 @@ public final class Segment {
 
     /** Replaces the oldest run by the slices that were just added to the index. */
     void removeTieredRun(long entryIndex) {
-        long runEndOffset = runs.removeFirst().getEndOffset();
+        long runEndOffset = removeFirstRun().getEndOffset();
         if (runEndOffset != tiered.endOffset()) {
             throw new IllegalStateException("the slices of segmentId=%d end at offset=%d, expected %d"
                     .formatted(getId(), tiered.endOffset(), runEndOffset));
@@ -324,7 +406,7 @@ public final class Segment {
 
     /** Returns whether the segment is sealed, tiered and without a handoff, after which nothing changes it. */
     boolean isFinished() {
-        return status == Status.SEALED && runs.isEmpty() && !handoffRetained;
+        return status == Status.SEALED && getRuns().isEmpty() && !handoffRetained;
     }
 
     private boolean hasWriter(String writerId) {

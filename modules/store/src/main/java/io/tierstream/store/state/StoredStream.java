@@ -100,8 +100,7 @@ public final class StoredStream {
         for (Segment segment : unfinishedSegments) {
             eventCount += segment.getEndOffset();
             appendedBytes += segment.getAppendedBytes();
-            untieredBytes +=
-                    segment.getRuns().stream().mapToLong(Run::getByteCount).sum();
+            untieredBytes += segment.getUntieredBytes();
         }
         return new StreamTotals(eventCount, appendedBytes, untieredBytes, sliceTotals.storedBytes());
     }

@@ -8,17 +8,32 @@ import io.tierstream.protocol.model.Bytes;
 import io.tierstream.store.state.StoreRecord.WindowSnapshot;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** A range of log entries whose events are tiered together. Its first and last entries hold events. */
+/**
+ * A range of log entries whose events are tiered together. Its first and last entries hold events.
+ *
+ * <p>Transitions: open, then closed, then optionally packed. A packed window keeps its runs only in the encoding of a
+ * checkpoint, without their sparse indexes, and decodes them on demand.
+ */
 public final class Window {
+    /** The heap of a window without runs, including the references to it and its snapshot. */
+    private static final int BASE_HEAP_BYTES = 192;
+
+    private static final int PACKED_RUN_BYTES = PackedRuns.ELEMENT_BYTES + Integer.BYTES;
+
     private final long firstIndex;
-    private final List<Run> runs = new ArrayList<>();
+    private List<Run> runs = new ArrayList<>();
     private long endIndex;
     private long byteCount;
     private long minAppendTimeMicros;
     private boolean closed;
+    private long heapBytes;
+
+    /** The segment of each run in {@link #closedRuns}, or null if the window is not packed. */
+    private Segment @Nullable [] packedSegments;
 
     /** The encoding of the runs, once they can no longer change. */
     private @Nullable Bytes closedRuns;
@@ -34,7 +49,10 @@ public final class Window {
     static Window restoreSnapshot(WindowSnapshot snapshot, LongFunction<Segment> segmentsById) {
         var window = new Window(
                 snapshot.firstIndex(), snapshot.endIndex(), snapshot.minAppendTimeMicros(), snapshot.closed());
-        window.closedRuns = snapshot.closed() ? snapshot.runs() : null;
+        if (snapshot.closed()) {
+            window.setPackedRuns(snapshot.runs(), segmentsById);
+            return window;
+        }
         ByteBuf input = Unpooled.wrappedBuffer(snapshot.runs().getArray());
         while (input.isReadable()) {
             Segment segment = segmentsById.apply(Varints.readUnsigned(input));
@@ -66,7 +84,30 @@ public final class Window {
 
     /** Returns one run for each segment with events in the window. The caller must not modify the list. */
     public List<Run> getRuns() {
-        return runs;
+        if (packedSegments == null) {
+            return runs;
+        }
+        List<Run> decodedRuns = new ArrayList<>(packedSegments.length);
+        ByteBuf input = wrapClosedRuns();
+        for (Segment segment : packedSegments) {
+            Varints.readUnsigned(input); // The segment id.
+            decodedRuns.add(new Run(segment, this, input));
+        }
+        return decodedRuns;
+    }
+
+    public int getRunCount() {
+        return packedSegments == null ? runs.size() : packedSegments.length;
+    }
+
+    /** Returns the approximate heap of a closed window, or 0 for an open one. */
+    long getHeapBytes() {
+        return heapBytes;
+    }
+
+    /** Decodes the run of {@code segment} whose fields start at {@code position} in this packed window. */
+    Run decodeRun(Segment segment, int position) {
+        return new Run(segment, this, wrapClosedRuns().readerIndex(position));
     }
 
     void addRun(Run run) {
@@ -82,6 +123,36 @@ public final class Window {
 
     void close() {
         closed = true;
+        heapBytes = BASE_HEAP_BYTES + runs.stream().mapToLong(Run::getHeapBytes).sum();
+    }
+
+    /** Packs this closed window. All earlier windows must be packed or tiered. */
+    void releaseRuns(LongFunction<Segment> segmentsById) {
+        Bytes encodedRuns = createSnapshot().runs();
+        runs.forEach(run -> run.getSegment().removeUnpackedRun());
+        setPackedRuns(encodedRuns, segmentsById);
+    }
+
+    private void setPackedRuns(Bytes encodedRuns, LongFunction<Segment> segmentsById) {
+        closedRuns = encodedRuns;
+        runs = List.of();
+        byteCount = 0;
+        List<Segment> segments = new ArrayList<>();
+        ByteBuf input = wrapClosedRuns();
+        while (input.isReadable()) {
+            Segment segment = segmentsById.apply(Varints.readUnsigned(input));
+            int position = input.readerIndex();
+            var run = new Run(segment, this, input);
+            segment.addPackedRun(run, position);
+            segments.add(segment);
+            byteCount += run.getByteCount();
+        }
+        packedSegments = segments.toArray(Segment[]::new);
+        heapBytes = BASE_HEAP_BYTES + encodedRuns.getLength() + (long) PACKED_RUN_BYTES * segments.size();
+    }
+
+    private ByteBuf wrapClosedRuns() {
+        return Unpooled.wrappedBuffer(Objects.requireNonNull(closedRuns).getArray());
     }
 
     WindowSnapshot createSnapshot() {

@@ -6,10 +6,11 @@ import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.store.log.ContainerContext;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The backpressure on one container's appends. As the journal fills, each priority is first paced and then refused. So is a stream beyond its quota.
- * Confined to the container's loop.
+ * Each priority is also refused at its limit in {@link BacklogMemory}. Confined to the container's loop.
  */
 public final class AppendThrottle {
     /** The result of {@link #chargeBatch} when the writer may send freely. */
@@ -18,28 +19,66 @@ public final class AppendThrottle {
     /** Paused connections can still deliver what was already read; this multiple of the limit bounds the sum. */
     private static final int MAX_UNCOMMITTED_OVERSHOOT = 4;
 
+    /** Each tiered window can end a refusal briefly, so the report of one lasts for this time. */
+    private static final long BACKLOG_REPORT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
     private final ContainerContext context;
+    private final BacklogMemory backlogMemory;
     private final OversizedBatchGate oversizedBatchGate;
     private final Level[] levels = new Level[Priority.values().length];
     private final StreamQuotas quotas = new StreamQuotas();
     private long requestNumber;
     private long nowNanos;
+    private long chargedBacklogBytes;
+    private long nodeBacklogBytes;
+    private long backlogReportEndNanos;
 
     /** The limits of one priority, as computed for the request {@code requestNumber}. */
     private static final class Level {
         final AppendPacer pacer;
         long requestNumber = -1;
         long admissibleBytes;
+        boolean backlogExcessive;
 
         Level(AppendPacer pacer) {
             this.pacer = pacer;
         }
     }
 
-    public AppendThrottle(ContainerContext context) {
+    public AppendThrottle(ContainerContext context, BacklogMemory backlogMemory) {
         this.context = context;
+        this.backlogMemory = backlogMemory;
+        this.backlogReportEndNanos = context.loop().getNanos();
         this.oversizedBatchGate = new OversizedBatchGate(context);
         Arrays.setAll(levels, _ -> new Level(new AppendPacer(context.loop().getNanos())));
+        updateBacklogHeap();
+    }
+
+    /** Charges the heap of this container's windows to the node, and reads the node's total. Called periodically. */
+    public void updateBacklogHeap() {
+        long heapBytes = context.state().getBacklogHeapBytes();
+        nodeBacklogBytes = backlogMemory.addBytes(heapBytes - chargedBacklogBytes);
+        chargedBacklogBytes = heapBytes;
+        if (isBacklogExcessive(Priority.NORMAL)) { // Also without a refusal, since the writers may have given up.
+            extendBacklogReport();
+        }
+    }
+
+    /** Returns why the heap of the node's windows has recently refused appends, or an empty string. */
+    public String describeBacklogExcess() {
+        return isBacklogReported() ? describeBacklogHeap() : "";
+    }
+
+    /** Returns why {@link #hasSpaceFor} has refused a batch of {@code stream}. */
+    public String describeRefusal(StreamInfo stream) {
+        return isBacklogExcessive(stream.config().priority())
+                ? describeBacklogHeap()
+                : "the journal has no space, or the quota is used up, for stream=" + stream.name();
+    }
+
+    public void close() {
+        backlogMemory.addBytes(-chargedBacklogBytes);
+        chargedBacklogBytes = 0;
     }
 
     /** Starts a request, whose batches share one reading of the clock and of the journal's space. */
@@ -51,6 +90,10 @@ public final class AppendThrottle {
     /** Returns whether a batch may be appended now. If not, its writer retries it. */
     public boolean hasSpaceFor(StreamInfo stream, int batchBytes) {
         Level level = getLevel(stream.config().priority());
+        if (level.backlogExcessive) {
+            extendBacklogReport();
+            return false;
+        }
         long uncommittedBytes = context.writer().getUncommittedBytes();
         if (uncommittedBytes > MAX_UNCOMMITTED_OVERSHOOT * context.config().maxUncommittedBytes()
                 || level.pacer.isOverLimit()
@@ -76,10 +119,30 @@ public final class AppendThrottle {
         quotas.setShares(shares, context.loop().getNanos());
     }
 
-    /** Returns whether any writers are paced, so that the measured load is not the offered load. */
+    /** Returns whether any writers are paced or refused, so that the measured load is not the offered load. */
     public boolean isPacing() {
-        return Arrays.stream(levels)
-                .anyMatch(level -> level.pacer.isPacing(context.loop().getNanos()));
+        return isBacklogReported()
+                || Arrays.stream(levels)
+                        .anyMatch(level -> level.pacer.isPacing(context.loop().getNanos()));
+    }
+
+    private boolean isBacklogExcessive(Priority priority) {
+        return nodeBacklogBytes >= backlogMemory.getLimitBytes(priority);
+    }
+
+    private boolean isBacklogReported() {
+        return context.loop().getNanos() - backlogReportEndNanos < 0;
+    }
+
+    private void extendBacklogReport() {
+        backlogReportEndNanos = context.loop().getNanos() + BACKLOG_REPORT_NANOS;
+    }
+
+    private String describeBacklogHeap() {
+        return ("appends are refused until tiering frees the heap: the node's index of untiered events takes"
+                        + " heapBytes=%d, and normal priority is refused at limitBytes=%d; for a longer backlog,"
+                        + " add nodes, or raise the heap and memory.budget")
+                .formatted(nodeBacklogBytes, backlogMemory.getLimitBytes(Priority.NORMAL));
     }
 
     @SuppressWarnings("EnumOrdinal") // An array, since this runs for every batch.
@@ -87,6 +150,7 @@ public final class AppendThrottle {
         Level level = levels[priority.ordinal()];
         if (level.requestNumber != requestNumber) {
             level.requestNumber = requestNumber;
+            level.backlogExcessive = isBacklogExcessive(priority);
             level.admissibleBytes = context.budget().getAdmissibleBytes(priority);
             level.pacer.updateRate(nowNanos, context.budget().isPaced(priority), level.admissibleBytes);
         }

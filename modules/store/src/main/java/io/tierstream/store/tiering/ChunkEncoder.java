@@ -49,7 +49,8 @@ final class ChunkEncoder {
     ChunkEncoder(Window window, ObjectKeys keys, int sliceBytes) {
         this.sliceBytes = sliceBytes;
         Map<Long, Long> bytesByStream = new HashMap<>();
-        for (Run run : window.getRuns()) {
+        List<Run> runs = window.getRuns();
+        for (Run run : runs) {
             bytesByStream.merge(run.getSegment().getStream().streamId(), run.getByteCount(), Long::sum);
         }
         long smallBytes = sliceBytes / SMALL_STREAMS_PER_SLICE;
@@ -57,7 +58,7 @@ final class ChunkEncoder {
                         .filter(bytes -> bytes < smallBytes)
                         .count()
                 > MAX_SMALL_CHUNKS;
-        for (Run run : window.getRuns()) {
+        for (Run run : runs) {
             StreamInfo stream = run.getSegment().getStream();
             String objectKey = shared && bytesByStream.getOrDefault(stream.streamId(), 0L) < smallBytes
                     ? keys.getSharedChunkKey(window.getFirstIndex())
