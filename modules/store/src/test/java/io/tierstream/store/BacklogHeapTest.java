@@ -92,6 +92,19 @@ class BacklogHeapTest extends StoreFixture {
         assertThat(appendWindow(windowCount)).isEmpty();
     }
 
+    /** The periodic flush of the index is days away. */
+    @Test
+    void flushesTheIndexWhileItTiersABacklog() {
+        for (int sequence = 0; sequence < 100; sequence++) {
+            assertThat(appendWindow(sequence)).isEmpty();
+        }
+
+        bucket.setOutage(false);
+        flushStream();
+
+        assertThat(bucket.getKeys()).anyMatch(key -> key.startsWith("index/"));
+    }
+
     /** Appends one event to each segment, closes the window, and returns the refusals. */
     private List<Refusal> appendWindow(int sequence) {
         TestConnection writer = connect().openWriter(SESSION);

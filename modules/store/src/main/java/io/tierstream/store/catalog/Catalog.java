@@ -240,6 +240,23 @@ public final class Catalog {
         return awaitWritable().thenCompose(_ -> changeLogService.executeRequest(request));
     }
 
+    /**
+     * Moves the recent entries to the tree without waiting for the periodic flush, and returns whether that succeeded. A failure
+     * is returned only after the catalog's interval. Requires an opened catalog, and {@link #canFlushIndex}.
+     */
+    public CompletableFuture<Boolean> flushIndex() {
+        return flushIfDue()
+                .thenApply(_ -> true)
+                .exceptionallyCompose(_ -> context.bucket()
+                        .awaitDelay(context.getConfig().intervalNanos())
+                        .thenApply(_ -> false));
+    }
+
+    /** Returns whether the recent entries are due for a flush, and the journal has space for its record. */
+    public boolean canFlushIndex() {
+        return updater.isFlushDue() && context.hasJournalSpace();
+    }
+
     /** Returns the client that is closed with this catalog. */
     public BucketClient getBucket() {
         return context.bucket();

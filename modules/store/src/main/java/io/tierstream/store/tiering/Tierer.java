@@ -32,6 +32,12 @@ public final class Tierer {
     /** Reading a recovered backlog back would compete with the writers' resends, and with the recovery of other containers. */
     private static final long BACKLOG_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /**
+     * The limit on the runs of the uploads, and on the entries that await a flush of the index. Each takes over ten times the heap
+     * of a packed run, so a backlog must not be tiered faster than it is indexed.
+     */
+    private static final int MAX_UNINDEXED_COUNT = 1 << 15;
+
     private final ContainerContext context;
     private final TieringTarget target;
     private final Catalog catalog;
@@ -55,6 +61,11 @@ public final class Tierer {
      */
     private int uploadLimit = MAX_UPLOADS;
 
+    /** The recent entries at the last failed flush. They do not count, so that a damaged index does not stop tiering. */
+    private int unflushableEntryCount;
+
+    private boolean flushingIndex;
+    private int uploadingRunCount;
     private long uploadingBytes;
     private boolean compressible;
     private @Nullable Timer ageTimer;
@@ -163,6 +174,10 @@ public final class Tierer {
                     && uploadingBytes + byteCount > context.budget().getMemoryBytes()) {
                 return;
             }
+            if (uploadingRunCount >= MAX_UNINDEXED_COUNT || flushIndexIfBehind()) {
+                return;
+            }
+            uploadingRunCount += queuedWindows.getFirst().getRunCount();
             var upload = new WindowUpload(context, target, catalog, queuedWindows.removeFirst(), this::commitUploads);
             uploads.addLast(upload);
             uploadingBytes += byteCount;
@@ -170,12 +185,36 @@ public final class Tierer {
         }
     }
 
+    /** Returns whether uploads must wait for a flush. They do not if only tiering can free the journal space that it needs. */
+    private boolean flushIndexIfBehind() {
+        unflushableEntryCount = Math.min(unflushableEntryCount, getRecentEntryCount());
+        if (getRecentEntryCount() - unflushableEntryCount < MAX_UNINDEXED_COUNT || !catalog.canFlushIndex()) {
+            return false;
+        }
+        if (!flushingIndex) {
+            flushingIndex = true;
+            var _ = catalog.flushIndex()
+                    .thenAccept(flushed -> context.loop().schedule(0, () -> {
+                        flushingIndex = false;
+                        unflushableEntryCount = flushed ? 0 : getRecentEntryCount();
+                        startUploads();
+                    }));
+        }
+        return true;
+    }
+
+    private int getRecentEntryCount() {
+        return context.state().getCatalog().getRecentEntries().size();
+    }
+
     /** A complete upload holds no memory, so one slow request does not stop the windows behind it from uploading. */
     private void commitUploads(WindowUpload completed) {
         uploadingBytes -= completed.getWindowBytes();
         compressible = completed.getStoredBytes() < completed.getWindowBytes() / 2;
         while (!uploads.isEmpty() && uploads.getFirst().isComplete()) {
-            context.writer().appendRecord(uploads.removeFirst().createRecord());
+            WindowUpload upload = uploads.removeFirst();
+            uploadingRunCount -= upload.getRunCount();
+            context.writer().appendRecord(upload.createRecord());
         }
         repeatOvertakenUpload();
         runSatisfiedWaiters();

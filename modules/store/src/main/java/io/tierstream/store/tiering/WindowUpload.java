@@ -68,6 +68,10 @@ final class WindowUpload {
         return window.getByteCount();
     }
 
+    int getRunCount() {
+        return window.getRunCount();
+    }
+
     /** Returns the size of the chunks, or 0 before they are encoded. */
     long getStoredBytes() {
         return storedBytes;
