@@ -4,14 +4,11 @@ import io.tierstream.journal.replica.Manifest.ContainerState;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The in-memory index of all durable entries. Start-up and live writes both build it through {@link #addFragment}. */
 final class EntryIndex {
     private final Map<Integer, ContainerEntries> containers = new TreeMap<>();
-    private final Function<Integer, ContainerEntries> containerFactory =
-            containerId -> new ContainerEntries(containerId, this::addHeapBytes);
     private @Nullable Fragment lastFragment;
     private @Nullable StoredEntry partialEntry;
     private long heapBytes;
@@ -22,7 +19,7 @@ final class EntryIndex {
     }
 
     ContainerEntries getContainer(int containerId) {
-        return containers.computeIfAbsent(containerId, containerFactory);
+        return containers.computeIfAbsent(containerId, key -> new ContainerEntries(key, this::addHeapBytes));
     }
 
     List<ContainerState> getContainerStates() {
