@@ -32,11 +32,10 @@ public final class Tierer {
     /** Reading a recovered backlog back would compete with the writers' resends, and with the recovery of other containers. */
     private static final long BACKLOG_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /**
-     * The limit on the runs of the uploads, and on the entries that await a flush of the index. Each takes over ten times the heap
-     * of a packed run, so a backlog must not be tiered faster than it is indexed.
-     */
-    private static final int MAX_UNINDEXED_COUNT = 1 << 15;
+    private static final int MIN_UNINDEXED_LIMIT = 1 << 15;
+
+    /** So many entries that await a flush of the index take about a thirtieth of the heap. */
+    private static final long MAX_UNINDEXED_LIMIT = Runtime.getRuntime().maxMemory() / (12 << 10);
 
     private final ContainerContext context;
     private final TieringTarget target;
@@ -174,7 +173,7 @@ public final class Tierer {
                     && uploadingBytes + byteCount > context.budget().getMemoryBytes()) {
                 return;
             }
-            if (uploadingRunCount >= MAX_UNINDEXED_COUNT || flushIndexIfBehind()) {
+            if (uploadingRunCount >= getUnindexedLimit() || flushIndexIfBehind()) {
                 return;
             }
             uploadingRunCount += queuedWindows.getFirst().getRunCount();
@@ -188,7 +187,7 @@ public final class Tierer {
     /** Returns whether uploads must wait for a flush. They do not if only tiering can free the journal space that it needs. */
     private boolean flushIndexIfBehind() {
         unflushableEntryCount = Math.min(unflushableEntryCount, getRecentEntryCount());
-        if (getRecentEntryCount() - unflushableEntryCount < MAX_UNINDEXED_COUNT || !catalog.canFlushIndex()) {
+        if (getRecentEntryCount() - unflushableEntryCount < getUnindexedLimit() || !catalog.canFlushIndex()) {
             return false;
         }
         if (!flushingIndex) {
@@ -201,6 +200,17 @@ public final class Tierer {
                     }));
         }
         return true;
+    }
+
+    /**
+     * Returns the limit on the runs of the uploads, and on the entries that await a flush of the index. Each takes over ten times
+     * the heap of a packed run, so a backlog must not be tiered faster than it is indexed. A flush rewrites a page for each
+     * segment, so with many segments it covers more entries, as far as the heap allows.
+     */
+    private long getUnindexedLimit() {
+        return Math.max(
+                MIN_UNINDEXED_LIMIT,
+                Math.min((long) MAX_UPLOADS * context.state().getSegmentCount(), MAX_UNINDEXED_LIMIT));
     }
 
     private int getRecentEntryCount() {
