@@ -17,14 +17,19 @@
    sixth of the heap, by priority. The open window does not count, since no upload would free it.
 2. The journal keeps its index in arrays, at 18 bytes for each entry, and reports no greater part of its capacity as free than is free of a quarter
    of the heap. Owners pace and refuse as for a full disk. The replica still accepts the records that free it.
-3. Uploads wait for an immediate flush once 32,768 entries are recent, or while as many runs are being uploaded. After a failed flush, they
-   continue with as many entries for each `catalog.interval`, so that a damaged index does not stop tiering.
+3. Uploads wait for an immediate flush once 32,768 entries are recent, or while as many runs are being uploaded. With over 1,024 segments,
+   that limit grows, to 175,000 with the default heap. After a failed flush, uploads continue with as many entries for each `catalog.interval`,
+   so that a damaged index does not stop tiering.
 
 `appends_throttled` names both limits. No stored format has changed.
 
 **Test.** `BacklogHeapTest` and `IndexHeapTest`.
 
-**Cost.** A reader in a packed window scans from its segment's first entry in that window, as after a recovery. A container with over 1,000 busy
+**Cost.** A reader in a packed window scans from its segment's first entry in that window, as after a recovery. A container with over 5,000 busy
 segments has fewer than 32 parallel uploads. The store's limit refuses without pacing first. A failover adds windows beyond that limit, so a
 store that inherits the full backlogs of several others at once can still need a larger heap. The sizing in `docs/operations.md`, which is
 calculated, needs 4 GiB of heap with more than two busy containers on each node.
+
+**Not fixed.** A flush of the index holds the last leaf of every busy segment on the heap at once (`TreeRewriter`), up to 128 entries each. That needs no
+backlog: before this fix and with the object store up, 10,000 busy segments in one container exhausted a heap of 384 MiB in 35 s. After it, they
+exhausted 384 MiB and 1 GiB partway through the tiering of a backlog.
