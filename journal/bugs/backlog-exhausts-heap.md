@@ -33,3 +33,4 @@ calculated, needs 4 GiB of heap with more than two busy containers on each node.
 **Not fixed.** A flush of the index holds the last leaf of every busy segment on the heap at once (`TreeRewriter`), up to 128 entries each. That needs no
 backlog: before this fix and with the object store up, 10,000 busy segments in one container exhausted a heap of 384 MiB in 35 s. After it, they
 exhausted 384 MiB and 1 GiB partway through the tiering of a backlog.
+With the default 2 GiB, a backlog of 1.9 million events in those segments was tiered completely.
