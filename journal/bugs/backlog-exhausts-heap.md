@@ -30,7 +30,7 @@ segments has fewer than 32 parallel uploads. The store's limit refuses without p
 store that inherits the full backlogs of several others at once can still need a larger heap. The sizing in `docs/operations.md`, which is
 calculated, needs 4 GiB of heap with more than two busy containers on each node.
 
-**Not fixed.** A flush of the index holds the last leaf of every busy segment on the heap at once (`TreeRewriter`), up to 128 entries each. That needs no
-backlog: before this fix and with the object store up, 10,000 busy segments in one container exhausted a heap of 384 MiB in 35 s. After it, they
-exhausted 384 MiB and 1 GiB partway through the tiering of a backlog.
-With the default 2 GiB, a backlog of 1.9 million events in those segments was tiered completely.
+**Not fixed.** A flush of the index holds the last leaf of every busy segment on the heap at once (`TreeRewriter`), up to 128 entries each, with or
+without a backlog. That is the likely reason why 10,000 busy segments in one container exhausted heaps of 384 MiB and 1 GiB partway through the
+tiering of a backlog: the packs grew with each flush, but no heap histogram was taken. With the default 2 GiB, a backlog of 1.9 million events in
+those segments was tiered completely.
