@@ -11,9 +11,15 @@ final class EntryIndex {
     private final Map<Integer, ContainerEntries> containers = new TreeMap<>();
     private @Nullable Fragment lastFragment;
     private @Nullable StoredEntry partialEntry;
+    private long heapBytes;
+
+    /** Returns the approximate heap of the entries. */
+    long getHeapBytes() {
+        return heapBytes;
+    }
 
     ContainerEntries getContainer(int containerId) {
-        return containers.computeIfAbsent(containerId, ContainerEntries::new);
+        return containers.computeIfAbsent(containerId, key -> new ContainerEntries(key, this::addHeapBytes));
     }
 
     List<ContainerState> getContainerStates() {
@@ -41,5 +47,9 @@ final class EntryIndex {
         } else {
             partialEntry = entry;
         }
+    }
+
+    private void addHeapBytes(long byteCountChange) {
+        heapBytes += byteCountChange;
     }
 }
