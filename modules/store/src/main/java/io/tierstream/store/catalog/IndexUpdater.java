@@ -7,6 +7,7 @@ import io.tierstream.store.index.PackCodec;
 import io.tierstream.store.index.PageReference;
 import io.tierstream.store.index.Tasks;
 import io.tierstream.store.index.TreeRewriter;
+import io.tierstream.store.index.TreeWriter;
 import io.tierstream.store.state.CatalogState;
 import io.tierstream.store.state.StoreRecord.IndexUpdated;
 import java.util.ArrayDeque;
@@ -24,7 +25,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Makes new versions of the index tree, one at a time: writes the changed pages as one pack, and then commits the new root
+ * Makes new versions of the index tree, one at a time: writes the changed pages as packs, and then commits the new root
  * in the container's log. Every update also moves all recent entries to the tree.
  */
 final class IndexUpdater {
@@ -95,7 +96,7 @@ final class IndexUpdater {
                 .thenCompose(tree -> oldCopyDetector
                         .checkWrittenObjects(Stream.concat(
                                         changes.getAddedChunkKeys().stream(),
-                                        tree.newPages().keySet().stream().map(PageReference::objectKey))
+                                        tree.newPages().stream().map(PageReference::objectKey))
                                 .distinct()
                                 .sorted()
                                 .toList())
@@ -103,28 +104,25 @@ final class IndexUpdater {
                 .thenCompose(tree -> commitTree(changes, flushedEntries.size(), tree));
     }
 
-    private CompletableFuture<TreeRewriter.Result> storeTree(NavigableMap<IndexKey, TreeRewriter.Change> treeChanges) {
-        String packKey = context.keys().createPackKey();
-        return new TreeRewriter(
-                        context.getCatalogState().getRoot(),
-                        packKey,
-                        context.getConfig().pageCapacity())
-                .rewriteTree(treeChanges, context.pages(), context.bucket())
-                .thenCompose(tree -> tree.newPages().isEmpty()
-                        ? CompletableFuture.completedFuture(tree)
-                        : context.bucket().writeObject(packKey, tree.pack()).thenApply(_ -> tree));
+    private CompletableFuture<TreeWriter.Result> storeTree(NavigableMap<IndexKey, TreeRewriter.Change> treeChanges) {
+        return new TreeWriter(
+                        context.keys()::createPackKey,
+                        context.getConfig().pageCapacity(),
+                        context.pages(),
+                        context.bucket())
+                .storeTree(context.getCatalogState().getRoot(), treeChanges);
     }
 
-    private CompletableFuture<Void> commitTree(IndexChanges changes, int flushedEntryCount, TreeRewriter.Result tree) {
+    private CompletableFuture<Void> commitTree(IndexChanges changes, int flushedEntryCount, TreeWriter.Result tree) {
         Map<String, ObjectEntry> packChanges = new TreeMap<>();
         for (PageReference page : tree.supersededPages()) {
             packChanges.merge(page.objectKey(), new ObjectEntry(page.objectKey(), -1, 0), ObjectEntry::addChange);
             context.pages().removePage(page);
         }
-        tree.newPages().forEach((page, content) -> {
+        for (PageReference page : tree.newPages()) {
             packChanges.merge(page.objectKey(), new ObjectEntry(page.objectKey(), 1, 1), ObjectEntry::addChange);
-            context.pages().addPage(page, content);
-        });
+        }
+        tree.lastPackPages().forEach(context.pages()::addPage);
         List<String> garbageKeys = new ArrayList<>();
         for (ObjectEntry object : changes.getReducedObjects()) {
             sparsePackKeys.remove(object.objectKey());

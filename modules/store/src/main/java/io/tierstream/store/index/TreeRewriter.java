@@ -6,7 +6,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -15,22 +14,33 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the next version of a tree by copying the paths to the changed keys into one new pack. Adjacent rewritten pages
- * are joined and cut evenly again, so pages that removals have emptied merge. Each instance is used once.
+ * are joined and cut evenly again, so pages that removals have emptied merge. Each instance is used once, and
+ * applies only the changes of the first {@link #MAX_LEAF_COUNT} changed leaves. {@link TreeWriter} applies all.
  */
 public final class TreeRewriter {
+    /** Bounds the decoded pages and the pack on the heap. 256 leaves of 128 slices occupy about 10 MiB. */
+    private static final int MAX_LEAF_COUNT = 256;
+
     private final @Nullable PageReference oldRoot;
     private final String packKey;
     private final int pageCapacity;
     private final Map<PageReference, PageChanges> oldPages = new LinkedHashMap<>();
     private final Map<PageReference, IndexPage> newPages = new LinkedHashMap<>();
     private final ByteArrayOutputStream pack = new ByteArrayOutputStream();
+    private int loadedLeafCount;
 
-    /** A new tree. {@code pack} holds {@code newPages}, and nothing refers to {@code supersededPages} any more. */
+    /**
+     * A new tree. {@code pack} holds {@code newPages}, and nothing refers to {@code supersededPages} any more.
+     * {@code remainingChanges} have not been applied.
+     */
     public record Result(
             @Nullable PageReference root,
             byte[] pack,
             Map<PageReference, IndexPage> newPages,
-            List<PageReference> supersededPages) {}
+            List<PageReference> supersededPages,
+            NavigableMap<IndexKey, Change> remainingChanges) {}
+
+    private record PendingPage(PageReference reference, NavigableMap<IndexKey, Change> changes) {}
 
     private record PageChanges(IndexPage page, NavigableMap<IndexKey, Change> changes) {}
 
@@ -50,37 +60,53 @@ public final class TreeRewriter {
     /** Loads the paths to the keys of {@code changes} on the loop, and then rewrites them on a worker. */
     public CompletableFuture<Result> rewriteTree(
             NavigableMap<IndexKey, Change> changes, PageCache cache, BucketClient bucket) {
-        Map<PageReference, NavigableMap<IndexKey, Change>> level = new LinkedHashMap<>();
+        // By their first changed key. The first ones are the deepest, so the leaves are loaded in key order.
+        NavigableMap<IndexKey, PendingPage> pendingPages = new TreeMap<>();
         if (oldRoot != null && !changes.isEmpty()) {
-            level.put(oldRoot, changes);
+            pendingPages.put(changes.firstKey(), new PendingPage(oldRoot, changes));
         }
-        return Tasks.repeatWhileTrue(() -> {
-                    List<PageReference> references = List.copyOf(level.keySet());
-                    return Tasks.mapInParallel(references, cache::loadPage).thenApply(pages -> {
-                        for (int index = 0; index < pages.size(); index++) {
-                            PageReference reference = references.get(index);
-                            var loaded =
-                                    new PageChanges(pages.get(index), Objects.requireNonNull(level.remove(reference)));
-                            oldPages.put(reference, loaded);
-                            divideChanges(loaded, level);
-                        }
-                        return !level.isEmpty();
-                    });
-                })
-                .thenCompose(_ -> bucket.runOnWorker(() -> buildTree(changes)));
+        return Tasks.repeatWhileTrue(() -> loadNextPages(pendingPages, cache)
+                        .thenApply(_ -> !pendingPages.isEmpty() && loadedLeafCount < MAX_LEAF_COUNT))
+                .thenCompose(_ -> {
+                    NavigableMap<IndexKey, Change> remainingChanges =
+                            pendingPages.isEmpty() ? new TreeMap<>() : changes.tailMap(pendingPages.firstKey(), true);
+                    // Inner pages that have been loaded only for the remaining changes stay as they are.
+                    oldPages.values().removeIf(loaded -> remainingChanges.containsKey(loaded.changes.firstKey()));
+                    return bucket.runOnWorker(() -> buildTree(changes, remainingChanges));
+                });
     }
 
-    private static void divideChanges(PageChanges parent, Map<PageReference, NavigableMap<IndexKey, Change>> output) {
+    /** Replaces the first of {@code pendingPages} with their changed children. */
+    private CompletableFuture<Void> loadNextPages(NavigableMap<IndexKey, PendingPage> pendingPages, PageCache cache) {
+        List<PendingPage> batch = pendingPages.values().stream()
+                .limit(Math.min(Tasks.MAX_PARALLEL_TASKS, MAX_LEAF_COUNT - loadedLeafCount))
+                .toList();
+        return Tasks.mapInParallel(batch, pending -> cache.loadPage(pending.reference))
+                .thenAccept(pages -> {
+                    for (int index = 0; index < pages.size(); index++) {
+                        PendingPage pending = batch.get(index);
+                        var loaded = new PageChanges(pages.get(index), pending.changes);
+                        pendingPages.remove(pending.changes.firstKey());
+                        oldPages.put(pending.reference, loaded);
+                        loadedLeafCount += pending.reference.level() == 0 ? 1 : 0;
+                        divideChanges(loaded, pendingPages);
+                    }
+                });
+    }
+
+    private static void divideChanges(PageChanges parent, Map<IndexKey, PendingPage> output) {
         NavigableMap<IndexKey, Change> remaining = parent.changes;
         while (!parent.page.children().isEmpty() && !remaining.isEmpty()) {
             int index = parent.page.findChildIndex(remaining.firstKey());
             PageReference child = parent.page.children().get(index);
             if (index == parent.page.children().size() - 1) {
-                output.put(child, remaining);
+                output.put(remaining.firstKey(), new PendingPage(child, remaining));
                 return;
             }
             boolean hasLaterKeys = remaining.lastKey().compareTo(child.lastKey()) > 0;
-            output.put(child, hasLaterKeys ? remaining.headMap(child.lastKey(), true) : remaining);
+            output.put(
+                    remaining.firstKey(),
+                    new PendingPage(child, hasLaterKeys ? remaining.headMap(child.lastKey(), true) : remaining));
             if (!hasLaterKeys) {
                 return;
             }
@@ -88,7 +114,7 @@ public final class TreeRewriter {
         }
     }
 
-    private Result buildTree(NavigableMap<IndexKey, Change> changes) {
+    private Result buildTree(NavigableMap<IndexKey, Change> changes, NavigableMap<IndexKey, Change> remainingChanges) {
         List<PageReference> level =
                 oldRoot == null ? writeLeaves(applyChanges(List.of(), changes)) : rewritePages(List.of(oldRoot), true);
         while (level.size() > 1) {
@@ -98,7 +124,8 @@ public final class TreeRewriter {
                 level.isEmpty() ? null : level.getFirst(),
                 PackCodec.encodePack(pack.toByteArray()),
                 newPages,
-                List.copyOf(oldPages.keySet()));
+                List.copyOf(oldPages.keySet()),
+                remainingChanges);
     }
 
     /** Returns the pages that replace {@code siblings}. A root is replaced by its children, so that the tree can shrink. */

@@ -8,15 +8,22 @@ import io.tierstream.store.index.TreeRewriter.Change;
 import io.tierstream.testkit.SimulatedObjectStore;
 import io.tierstream.testkit.SimulatedProcess;
 import io.tierstream.testkit.SimulatedWorld;
+import java.lang.ref.WeakReference;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -77,6 +84,86 @@ class IndexTreeTest implements IndexReader.Source {
         assertThat(root.level()).isLessThan(6);
     }
 
+    @Test
+    void holdsABoundedNumberOfLeavesWhileItRewritesAll() {
+        int pageCapacity = 8;
+        int leafCount = 2000;
+        NavigableMap<IndexKey, Change> insertions = new TreeMap<>();
+        for (long segmentId = 0; segmentId < leafCount * pageCapacity; segmentId++) {
+            var link = new IndexEntry.SegmentLink(1, segmentId);
+            insertions.put(link.getKey(), _ -> Optional.of(link));
+        }
+        updateTree("first-pack", pageCapacity, insertions);
+        // The cache is too small for the tree, so only the update can keep a decoded entry reachable.
+        List<WeakReference<IndexEntry>> sampledEntries = new ArrayList<>();
+        List<Long> reachableLeafCounts = new ArrayList<>();
+        NavigableMap<IndexKey, Change> changes = new TreeMap<>();
+        for (long leafIndex = 0; leafIndex < leafCount; leafIndex++) {
+            changes.put(IndexKey.ofSegmentLink(1, leafIndex * pageCapacity), entry -> {
+                sampledEntries.add(new WeakReference<>(entry.orElseThrow()));
+                if (sampledEntries.size() % 500 == 0) {
+                    System.gc();
+                    reachableLeafCounts.add(sampledEntries.stream()
+                            .filter(sample -> !sample.refersTo(null))
+                            .count());
+                }
+                return entry;
+            });
+        }
+
+        updateTree("second-pack", pageCapacity, changes);
+
+        assertThat(reachableLeafCounts).hasSize(4).allMatch(count -> count <= 300);
+        assertThat(livePages.stream().collect(Collectors.groupingBy(PageReference::objectKey, Collectors.counting())))
+                .allSatisfy((_, pageCount) -> assertThat(pageCount).isLessThan(600));
+        assertThat(listKeys()).isEqualTo(List.copyOf(insertions.keySet()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3, 8})
+    void agreesWithASortedSetWhenUpdatesChangeThousandsOfLeaves(int pageCapacity) {
+        var random = new Random(pageCapacity);
+        Set<IndexKey> expectedKeys = new TreeSet<>();
+        for (int removalPercent : new int[] {0, 0, 10, 50, 90, 30, 99, 0, 100}) {
+            NavigableMap<IndexKey, Change> changes = new TreeMap<>();
+            int changePercent = removalPercent > 50 ? 100 : random.nextInt(5, 60);
+            for (long segmentId = 0; segmentId < 10_000; segmentId++) {
+                var link = new IndexEntry.SegmentLink(1, segmentId);
+                if (random.nextInt(100) >= changePercent) {
+                    continue;
+                }
+                if (random.nextInt(100) < removalPercent) {
+                    changes.put(link.getKey(), _ -> Optional.empty());
+                    expectedKeys.remove(link.getKey());
+                } else {
+                    changes.put(link.getKey(), _ -> Optional.of(link));
+                    expectedKeys.add(link.getKey());
+                }
+            }
+
+            updateTree("pack-" + random.nextLong(), pageCapacity, changes);
+
+            assertThat(listKeys()).isEqualTo(List.copyOf(expectedKeys));
+        }
+        assertThat(root).isNull();
+    }
+
+    /** Reads the whole tree from the bucket, and asserts that it consists of exactly {@code livePages}. */
+    private List<IndexKey> listKeys() {
+        var emptyCache = new PageCache(bucket, () -> 0);
+        List<IndexKey> keys = new ArrayList<>();
+        Set<PageReference> reachablePages = new HashSet<>();
+        List<PageReference> level = root == null ? List.of() : List.of(root);
+        while (!level.isEmpty()) {
+            reachablePages.addAll(level);
+            List<IndexPage> pages = awaitResult(Tasks.mapInParallel(level, emptyCache::loadPage));
+            pages.forEach(page -> page.entries().forEach(entry -> keys.add(entry.getKey())));
+            level = pages.stream().flatMap(page -> page.children().stream()).toList();
+        }
+        assertThat(reachablePages).isEqualTo(livePages);
+        return keys;
+    }
+
     private void checkSearches(long streamId, long sinceMicros, int maxCount) {
         var expected = model.values().stream()
                 .filter(entry -> entry.streamId() == streamId && entry.slice().lastAppendTimeMicros() >= sinceMicros)
@@ -92,11 +179,12 @@ class IndexTreeTest implements IndexReader.Source {
     }
 
     private void updateTree(String packKey, int pageCapacity, NavigableMap<IndexKey, Change> changes) {
-        var tree = awaitResult(new TreeRewriter(root, packKey, pageCapacity).rewriteTree(changes, cache, bucket));
-        awaitResult(bucket.writeObject(packKey, tree.pack()));
+        var packCount = new AtomicInteger();
+        var writer = new TreeWriter(() -> packKey + "-" + packCount.incrementAndGet(), pageCapacity, cache, bucket);
+        var tree = awaitResult(writer.storeTree(root, changes));
+        tree.newPages().forEach(page -> assertThat(livePages.add(page)).isTrue());
         tree.supersededPages()
                 .forEach(page -> assertThat(livePages.remove(page)).isTrue());
-        livePages.addAll(tree.newPages().keySet());
         root = tree.root();
     }
 
