@@ -30,7 +30,5 @@ segments has fewer than 32 parallel uploads. The store's limit refuses without p
 store that inherits the full backlogs of several others at once can still need a larger heap. The sizing in `docs/operations.md`, which is
 calculated, needs 4 GiB of heap with more than two busy containers on each node.
 
-**Not fixed.** A flush of the index holds the last leaf of every busy segment on the heap at once (`TreeRewriter`), up to 128 entries each, with or
-without a backlog. That is the likely reason why 10,000 busy segments in one container exhausted heaps of 384 MiB and 1 GiB partway through the
-tiering of a backlog: the packs grew with each flush, but no heap histogram was taken. With the default 2 GiB, a backlog of 1.9 million events in
-those segments was tiered completely.
+**Related.** With 10,000 busy segments in one container, the flush of the index needed too much heap as well: see
+[index-flush-exhausts-heap](index-flush-exhausts-heap.md). Before that fix, the default 2 GiB tiered a backlog of 1.9 million events in those segments.

@@ -87,7 +87,7 @@ class IndexTreeTest implements IndexReader.Source {
     @Test
     void holdsABoundedNumberOfLeavesWhileItRewritesAll() {
         int pageCapacity = 8;
-        int leafCount = 2000;
+        long leafCount = 2000;
         NavigableMap<IndexKey, Change> insertions = new TreeMap<>();
         for (long segmentId = 0; segmentId < leafCount * pageCapacity; segmentId++) {
             var link = new IndexEntry.SegmentLink(1, segmentId);
