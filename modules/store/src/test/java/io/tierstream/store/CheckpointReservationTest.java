@@ -9,6 +9,7 @@ import io.tierstream.protocol.message.SegmentMessage.ActivateSegment;
 import io.tierstream.protocol.message.SegmentMessage.ReleaseHandoff;
 import io.tierstream.protocol.message.SegmentMessage.SealSegment;
 import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.CheckpointSpace;
 import io.tierstream.protocol.model.Handoff;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.SegmentInfo;
@@ -87,13 +88,18 @@ class CheckpointReservationTest extends StoreFixture {
         assertThat(journal.ownReservedBytes).isGreaterThan(400_000);
     }
 
-    /** A page states the session once, while the estimate counts it for each entry. */
-    @Test
-    void lowersTheReservationToTheMeasuredSizeOfNewWriterEntries() {
+    /**
+     * A page states the session once, while the estimate counts it for each entry. With the larger state, the new entries
+     * are less than an eighth of the checkpoint, but their estimate alone exceeds the limit.
+     */
+    @ParameterizedTest
+    @CsvSource({"400, false", "2000, true"})
+    void lowersTheReservationToTheMeasuredSizeOfNewWriterEntries(int otherSegmentCount, boolean nearLimit) {
         SegmentInfo[] segments = IntStream.range(100, 500)
                 .mapToObj(index -> new SegmentInfo(index, KeyRange.ALL, 0))
                 .toArray(SegmentInfo[]::new);
-        createSegmentsWithLongBoundaries(500, 900); // A large checkpoint defers the next periodic one.
+        // A large checkpoint defers the next periodic one.
+        createSegmentsWithLongBoundaries(500, 500 + otherSegmentCount);
         createSegments(STREAM, true, segments);
         TestConnection writer = connect().openWriter(new WriterSession("w".repeat(200), 1, true));
         for (SegmentInfo segment : segments) {
@@ -102,7 +108,8 @@ class CheckpointReservationTest extends StoreFixture {
         flushStream();
         long estimatedBytes = journal.ownReservedBytes;
 
-        journal.otherReservedBytes = journal.capacityBytes / 3;
+        long limitBytes = journal.capacityBytes / 100 * CheckpointSpace.MAX_PERCENT;
+        journal.otherReservedBytes = nearLimit ? limitBytes - estimatedBytes + 10_000 : journal.capacityBytes / 3;
         world.runFor(Duration.ofSeconds(5));
 
         assertThat(journal.ownReservedBytes).isLessThan(estimatedBytes - 50_000);

@@ -21,6 +21,9 @@ import java.util.List;
  * was attached, so its synced end covers all uncommitted entries below that end. Confined to the container's event loop.
  */
 final class QuorumWriter {
+    /** Reservations count against the limit on checkpoints, so their rounding must not grow with them. */
+    private static final long MAX_ROUNDING_BYTES = 64 << 10;
+
     private final int majority;
     private final Deque<PendingEntry> pendingEntries = new ArrayDeque<>();
     private final List<ReplicaStream> streams = new ArrayList<>();
@@ -115,8 +118,9 @@ final class QuorumWriter {
 
     /** Rounds the reservation up, so that small changes need no message. */
     void reserveSpace(long byteCount) {
-        if (byteCount > reservedBytes || byteCount < reservedBytes - reservedBytes / 4) {
-            reservedBytes = byteCount + byteCount / 8;
+        long maxExcessBytes = Math.min(reservedBytes / 4, 2 * MAX_ROUNDING_BYTES);
+        if (byteCount > reservedBytes || byteCount < reservedBytes - maxExcessBytes) {
+            reservedBytes = byteCount + Math.min(byteCount / 8, MAX_ROUNDING_BYTES);
             streams.forEach(stream -> stream.sendReservation(reservedBytes));
         }
     }

@@ -304,6 +304,19 @@ class ReplicationTest {
                 .isBetween(CONFIG.capacityBytes() / 4, CONFIG.capacityBytes() * 5 / 8);
     }
 
+    @Test
+    void aLargeReservationFollowsItsRequestWithinAFixedMargin() {
+        var largeCluster = new TestCluster(1, 3, JournalConfig.createSmall(3, 32 << 20));
+        TestOwner largeOwner = largeCluster.recoverOwner(0);
+        largeCluster.commitEntries(largeOwner, 1, 100);
+        for (long byteCount : new long[] {10 << 20, 9 << 20}) {
+            largeOwner.log.reserveSpace(byteCount);
+            largeCluster.world.runFor(Duration.ofSeconds(1));
+
+            assertThat(largeOwner.log.getSpace().reservedBytes()).isBetween(byteCount, byteCount + (128 << 10));
+        }
+    }
+
     private Duration measureSlowestCommit(int entryCount, int length) {
         long slowestNanos = 0;
         for (int count = 0; count < entryCount; count++) {

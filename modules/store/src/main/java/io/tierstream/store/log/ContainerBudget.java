@@ -145,6 +145,13 @@ public final class ContainerBudget {
         return describeExcess(usedBytes, 1, CheckpointSpace.MAX_PERCENT);
     }
 
+    /** Returns whether the reservations exceed their limit, but would not if each log reserved {@code byteCount} less. */
+    boolean canEndCheckpointOverflow(long byteCount) {
+        CheckpointSpace space = getCheckpointSpace();
+        long excessBytes = space.reservedBytes() - space.computeLimitBytes(CheckpointSpace.MAX_PERCENT);
+        return excessBytes >= 0 && excessBytes < byteCount * space.containerCount();
+    }
+
     private String describeExcess(long usedBytes, long growthBytes, int limitPercent) {
         CheckpointSpace space = getCheckpointSpace();
         return usedBytes + growthBytes <= space.capacityBytes() / GUARANTEED_STATE_DIVISOR / space.containerCount()

@@ -117,8 +117,9 @@ public final class LogTruncator {
         long growthBytes = writer.estimateWriterGrowthBytes();
         attemptedWriterGrowthBytes = growthBytes < attemptedWriterGrowthBytes ? 0 : attemptedWriterGrowthBytes;
         // New writer entries are reserved at their largest size, which only a checkpoint corrects.
-        boolean overestimated =
-                isSignificantChange(growthBytes - attemptedWriterGrowthBytes, writer.getCheckpointBytes());
+        long unmeasuredBytes = growthBytes - attemptedWriterGrowthBytes;
+        boolean overestimated = isSignificantChange(unmeasuredBytes, writer.getCheckpointBytes())
+                || (unmeasuredBytes > MIN_SHRINK_BYTES && budget.canEndCheckpointOverflow(unmeasuredBytes));
         if ((hasShrunk(peakStateBytes, stateBytes) || ((removed || overestimated) && isCheckpointReplaceable()))
                 && budget.isCheckpointSpaceLow()
                 && !checkpointer.isWriting()
