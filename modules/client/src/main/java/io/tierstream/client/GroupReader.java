@@ -45,7 +45,9 @@ public interface GroupReader extends EventReader {
     /**
      * Like {@link #commit()}, but only for the events that polls have returned up to and including {@code lastEvent}, in all
      * segments. Unless {@link GroupOptions#manualCommit} is set, the next poll still counts the later ones as processed.
-     * Pass the instance that the poll returned, which tells a repeated delivery from the first.
+     * Pass the instance that the poll returned, which tells a repeated delivery from the first. An instance from before a
+     * reset commits nothing. For one that an expiry left uncommitted, every call fails with {@code MEMBER_EXPIRED} until this
+     * member has passed its position again, so continue to poll instead of retrying.
      */
     void commit(Event lastEvent);
 

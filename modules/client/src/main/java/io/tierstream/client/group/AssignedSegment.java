@@ -17,6 +17,8 @@ final class AssignedSegment {
     final long generation;
     /** Queue entries with a smaller number belong to an earlier assignment. */
     final long firstEntryNumber;
+    /** An earlier assignment of this member may have delivered the events before this offset. */
+    final long redeliveryEndOffset;
 
     long polledOffset;
     /** The offset that follows the last polled event. The events from there to {@code polledOffset} were skipped. */
@@ -33,11 +35,12 @@ final class AssignedSegment {
     /** Empty until every event of the sealed segment has been polled. */
     List<SegmentInfo> successors = List.of();
 
-    AssignedSegment(Grant grant, long firstEntryNumber) {
+    AssignedSegment(Grant grant, long firstEntryNumber, long redeliveryEndOffset) {
         this.info = grant.position().segment();
         this.segmentId = info.segmentId();
         this.generation = grant.generation();
         this.firstEntryNumber = firstEntryNumber;
+        this.redeliveryEndOffset = redeliveryEndOffset;
         this.polledOffset = grant.position().offset();
         this.processedOffset = polledOffset;
         this.savedOffset = polledOffset;

@@ -28,6 +28,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -210,12 +211,15 @@ public final class GroupMember {
         return commitEvents(() -> assignment.markProcessed(lastEvent));
     }
 
-    private CompletableFuture<Void> commitEvents(Runnable markAction) {
+    /** {@code markAction} returns whether an expiry prevents the commit of its last event. */
+    private CompletableFuture<Void> commitEvents(BooleanSupplier markAction) {
         if (departure != null || termination.isDone()) {
             return CompletableFuture.failedFuture(Objects.requireNonNull(failure));
         }
         try {
-            markAction.run();
+            if (markAction.getAsBoolean()) {
+                unreportedExpiry = session.getLastExpiry();
+            }
         } catch (TierstreamException exception) {
             return CompletableFuture.failedFuture(exception);
         }
@@ -230,8 +234,9 @@ public final class GroupMember {
         if (departure == null && termination.isDone()) {
             departure = CompletableFuture.failedFuture(Objects.requireNonNull(failure));
         }
-        if (departure == null && !options.manualCommit()) {
-            assignment.markProcessed();
+        if (departure == null && !options.manualCommit() && assignment.markProcessed()) {
+            TierstreamException expiry = Objects.requireNonNull(session.getLastExpiry());
+            departure = leaveGroup().thenCompose(ignored -> CompletableFuture.failedFuture(expiry));
         }
         return close();
     }

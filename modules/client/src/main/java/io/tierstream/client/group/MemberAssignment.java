@@ -7,6 +7,7 @@ import io.tierstream.client.GroupOptions;
 import io.tierstream.client.ReaderOptions;
 import io.tierstream.client.cluster.TimeBounds;
 import io.tierstream.client.group.AssignmentChange.Kind;
+import io.tierstream.client.group.UnprocessedEvents.EventPosition;
 import io.tierstream.client.reader.EventBatch;
 import io.tierstream.client.reader.EventFilter;
 import io.tierstream.client.reader.SegmentReader;
@@ -57,6 +58,7 @@ final class MemberAssignment implements SegmentReader.Listener {
     private final LongObjectMap<AssignedSegment> segments = new LongObjectHashMap<>();
     private final Deque<Entry> queue = new ArrayDeque<>();
     private final UnprocessedEvents unprocessedEvents = new UnprocessedEvents();
+    private final UncommittedRanges uncommittedRanges = new UncommittedRanges();
     private final AssignmentChanges changes = new AssignmentChanges(this::reportIfReleasable);
     /** The segments whose first event from the group's start time on has not arrived. */
     private final LongObjectMap<AssignedSegment> seekingSegments = new LongObjectHashMap<>();
@@ -151,10 +153,11 @@ final class MemberAssignment implements SegmentReader.Listener {
         }
     }
 
-    /** Drops all segments, and returns whether a polled event of theirs may not have been saved. */
+    /** Drops all segments after an expiry, and returns whether a polled event of theirs may not have been saved. */
     boolean removeAllSegments() {
         List<AssignedSegment> lostSegments = List.copyOf(segments.values());
-        lostSegments.forEach(this::removeSegment);
+        lostSegments.forEach(uncommittedRanges::recordExpiry);
+        lostSegments.forEach(this::endAssignment);
         return lostSegments.stream().anyMatch(segment -> segment.polledOffset > segment.savedOffset);
     }
 
@@ -190,22 +193,35 @@ final class MemberAssignment implements SegmentReader.Listener {
         return changes.takeChange();
     }
 
-    /** Counts all polled events as processed. */
-    void markProcessed() {
+    /** Counts all polled events as processed. Returns whether an expiry prevents the commit of the last unprocessed one. */
+    boolean markProcessed() {
+        EventPosition lastPosition = unprocessedEvents.findLastPosition();
         unprocessedEvents.processAll(this::recordProgress);
+        return lastPosition != null && isLostByExpiry(lastPosition.segmentId(), lastPosition.offset());
     }
 
-    /** Counts the polled events up to and including {@code event} as processed, or throws if no poll has returned it. */
-    void markProcessed(Event event) {
+    /**
+     * Counts the polled events up to and including {@code event} as processed, or throws if no poll has returned it. Returns
+     * whether an expiry prevents its commit.
+     */
+    boolean markProcessed(Event event) {
         AssignedSegment segment = segments.get(event.segmentId());
         if (!unprocessedEvents.processThrough(event, this::recordProgress)
                 && segment != null
-                && event.offset() >= segment.polledOffset) {
+                && event.offset() >= Math.max(segment.polledOffset, segment.redeliveryEndOffset)) {
             throw new TierstreamException(
                     ErrorCode.INVALID_ARGUMENT,
                     "the event with offset=%d of segmentId=%d has not been polled by this member, whose next offset is %d"
                             .formatted(event.offset(), event.segmentId(), segment.polledOffset));
         }
+        return isLostByExpiry(event.segmentId(), event.offset());
+    }
+
+    /** Returns whether an expiry left {@code offset} uncommitted, and the current assignment has not passed it. */
+    private boolean isLostByExpiry(long segmentId, long offset) {
+        AssignedSegment segment = segments.get(segmentId);
+        return (segment == null || offset >= segment.processedOffset)
+                && uncommittedRanges.containsOffset(segmentId, offset);
     }
 
     /** Returns whether progress depends on the application. */
@@ -317,7 +333,10 @@ final class MemberAssignment implements SegmentReader.Listener {
         if (previous != null) {
             removeSegment(previous);
         }
-        var segment = new AssignedSegment(grant, nextEntryNumber);
+        var segment = new AssignedSegment(
+                grant,
+                nextEntryNumber,
+                unprocessedEvents.getDeliveredEndOffset(grant.position().getSegmentId()));
         segments.put(segment.segmentId, segment);
         if (stopped) {
             return;
@@ -335,7 +354,13 @@ final class MemberAssignment implements SegmentReader.Listener {
         recordChange(segment, Kind.ASSIGNED);
     }
 
+    /** Removes a segment whose polled events are committed, or whose position a reset has replaced. */
     private void removeSegment(AssignedSegment segment) {
+        uncommittedRanges.removeOffsetsBefore(segment.segmentId, segment.polledOffset);
+        endAssignment(segment);
+    }
+
+    private void endAssignment(AssignedSegment segment) {
         segments.remove(segment.segmentId);
         unprocessedEvents.recordLoss(segment);
         segment.revoked = true;

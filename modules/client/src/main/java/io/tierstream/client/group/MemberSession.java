@@ -52,6 +52,7 @@ final class MemberSession implements OwnerConnection.Listener {
     private boolean reportRequested;
     private boolean suspended;
     private @Nullable TierstreamException lostProgress;
+    private @Nullable TierstreamException lastExpiry;
 
     private enum State {
         DISCONNECTED,
@@ -144,6 +145,12 @@ final class MemberSession implements OwnerConnection.Listener {
         return expiry;
     }
 
+    /** Returns the last expiry that lost progress, even if a commit has reported it, or null. */
+    @Nullable
+    TierstreamException getLastExpiry() {
+        return lastExpiry;
+    }
+
     /** Closes the connection, and fails the pending commits with {@code error}. */
     void close(TierstreamException error) {
         connection.close();
@@ -204,6 +211,7 @@ final class MemberSession implements OwnerConnection.Listener {
         joined = false;
         if (assignment.removeAllSegments()) {
             lostProgress = error;
+            lastExpiry = error;
             failCommits(error);
         }
     }

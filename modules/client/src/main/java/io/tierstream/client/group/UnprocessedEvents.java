@@ -5,17 +5,33 @@ import java.lang.ref.WeakReference;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The positions of the events that are polled and not processed, in the order of their delivery. */
 final class UnprocessedEvents {
+    static final int MAX_ENDED_SEGMENT_COUNT = 16_384;
+
     private final Deque<Run> runs = new ArrayDeque<>();
 
-    /** By segment id, the offset that follows the unprocessed events of its lost assignments. */
-    private final Map<Long, Long> lostEndOffsets = new HashMap<>();
+    /** By segment id, the offset that follows the polled events of its ended assignments. */
+    private final NavigableMap<Long, Long> deliveredEndOffsets = new TreeMap<>();
+
+    /** The highest id evicted from {@code deliveredEndOffsets}. Any event of a segment up to it may be a redelivery. */
+    private long maxEvictedSegmentId = Long.MIN_VALUE;
+
+    record EventPosition(long segmentId, long offset) {}
+
+    private static final class EventReference extends WeakReference<Event> {
+        final long offset;
+
+        EventReference(Event event) {
+            super(event);
+            this.offset = event.offset();
+        }
+    }
 
     /** Events of one assignment that were polled in succession. */
     private static final class Run {
@@ -23,11 +39,11 @@ final class UnprocessedEvents {
         long firstOffset;
         long endOffset;
 
-        /** The events by offset, if a lost assignment may have delivered the same positions. Otherwise null. */
-        final @Nullable Map<Long, WeakReference<Event>> redeliveredEvents;
+        /** The events in offset order, if an ended assignment may have delivered the same positions. Otherwise null. */
+        final @Nullable Deque<EventReference> redeliveredEvents;
 
         Run(AssignedSegment segment, long firstOffset, boolean redelivered) {
-            this.redeliveredEvents = redelivered ? new HashMap<>() : null;
+            this.redeliveredEvents = redelivered ? new ArrayDeque<>() : null;
             this.segment = segment;
             this.firstOffset = firstOffset;
         }
@@ -40,8 +56,19 @@ final class UnprocessedEvents {
 
         @SuppressWarnings("ReferenceEquality") // The instance identifies the delivery.
         boolean hasRedelivered(Event event) {
-            WeakReference<Event> reference = redeliveredEvents == null ? null : redeliveredEvents.get(event.offset());
-            return reference != null && reference.get() == event;
+            return redeliveredEvents != null
+                    && redeliveredEvents.stream()
+                            .takeWhile(reference -> reference.offset <= event.offset())
+                            .anyMatch(reference -> reference.get() == event);
+        }
+
+        void removeEventsBefore(long offset) {
+            firstOffset = offset;
+            while (redeliveredEvents != null
+                    && !redeliveredEvents.isEmpty()
+                    && redeliveredEvents.element().offset < offset) {
+                redeliveredEvents.remove();
+            }
         }
     }
 
@@ -49,24 +76,43 @@ final class UnprocessedEvents {
         return runs.isEmpty();
     }
 
-    /** Records the end of an assignment, whose unprocessed events a later one may deliver again. */
+    /** Returns the position of the last polled event, or null if it is processed. */
+    @Nullable
+    EventPosition findLastPosition() {
+        Run run = runs.peekLast();
+        return run == null ? null : new EventPosition(run.segment.segmentId, run.endOffset - 1);
+    }
+
+    /** Returns the offset before which an ended assignment of {@code segmentId} may have delivered events. */
+    long getDeliveredEndOffset(long segmentId) {
+        return segmentId <= maxEvictedSegmentId ? Long.MAX_VALUE : deliveredEndOffsets.getOrDefault(segmentId, 0L);
+    }
+
+    /**
+     * Records the end of an assignment. A later one may deliver its events again, after a reset also the committed ones, and
+     * the application may still pass their first instances to a commit.
+     */
     void recordLoss(AssignedSegment segment) {
-        if (segment.processedOffset < segment.polledEventsEndOffset) {
-            lostEndOffsets.merge(segment.segmentId, segment.polledEventsEndOffset, Math::max);
+        if (segment.polledEventsEndOffset > 0) {
+            deliveredEndOffsets.merge(segment.segmentId, segment.polledEventsEndOffset, Math::max);
+        }
+        if (deliveredEndOffsets.size() > MAX_ENDED_SEGMENT_COUNT) {
+            maxEvictedSegmentId = Math.max(
+                    maxEvictedSegmentId, deliveredEndOffsets.pollFirstEntry().getKey());
         }
     }
 
     /** Counts {@code event} as polled. */
     void addEvent(AssignedSegment segment, Event event) {
         long offset = event.offset();
-        boolean redelivered = !lostEndOffsets.isEmpty() && offset < lostEndOffsets.getOrDefault(segment.segmentId, 0L);
+        boolean redelivered = offset < segment.redeliveryEndOffset;
         Run run = runs.peekLast();
         if (run == null || !run.segment.equals(segment) || redelivered != (run.redeliveredEvents != null)) {
             run = new Run(segment, offset, redelivered);
             runs.add(run);
         }
         if (run.redeliveredEvents != null) {
-            run.redeliveredEvents.put(offset, new WeakReference<>(event));
+            run.redeliveredEvents.add(new EventReference(event));
         }
         run.endOffset = offset + 1;
         segment.polledOffset = offset + 1;
@@ -102,12 +148,9 @@ final class UnprocessedEvents {
 
     private void processFirstRun(long endOffset, Consumer<AssignedSegment> listener) {
         Run run = runs.element();
-        run.firstOffset = endOffset;
+        run.removeEventsBefore(endOffset);
         if (endOffset == run.endOffset) {
             runs.remove();
-        }
-        if (runs.isEmpty()) {
-            lostEndOffsets.clear();
         }
         run.segment.markProcessed(endOffset);
         listener.accept(run.segment);

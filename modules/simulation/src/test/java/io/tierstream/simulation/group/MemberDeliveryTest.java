@@ -11,6 +11,7 @@ import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -18,6 +19,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** What a member delivers and commits around a reset or a failure. */
 class MemberDeliveryTest extends GroupFixture {
     private static final Duration SECOND = Duration.ofSeconds(1);
+    private static final GroupOptions EXPIRING = GroupOptions.DEFAULT.withProcessingTimeout(Duration.ofSeconds(10));
+    /** Exceeds the sum of the processing timeout and the session timeout of {@link #EXPIRING}. */
+    private static final Duration EXPIRY_DELAY = Duration.ofSeconds(25);
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -34,6 +38,84 @@ class MemberDeliveryTest extends GroupFixture {
         awaitResult(member.member.commitAndClose());
 
         assertThat(readToEnd()).hasSize(commitsRedelivery ? 0 : 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void staleCommitAfterAResetDoesNotCommitTheRedelivery(boolean commitsBeforeReset) {
+        createStream(List.of("b"));
+        storeKeys(List.of("a", "a", "b", "b"));
+        var member = new Member(GroupOptions.DEFAULT.withManualCommit(true));
+        Event staleEvent = member.pollOnce().getLast();
+        if (commitsBeforeReset) {
+            awaitResult(member.member.commit(staleEvent));
+        }
+        awaitResult(groups.resetGroup(STREAM, GROUP, GroupStart.Boundary.START));
+        world.runFor(SECOND);
+        awaitResult(member.member.commit());
+        assertThat(member.pollOnce()).hasSize(4);
+
+        awaitResult(member.member.commit(staleEvent));
+        awaitResult(member.member.close());
+
+        assertThat(readToEnd()).hasSize(4);
+    }
+
+    @Test
+    void ignoresAStaleCommitBetweenAResetAndTheRedelivery() {
+        createStream(List.of());
+        storeKeys(List.of("a", "a"));
+        var member = new Member(GroupOptions.DEFAULT.withManualCommit(true));
+        Event staleEvent = member.pollOnce().getLast();
+        awaitResult(member.member.commit(staleEvent));
+        awaitResult(groups.resetGroup(STREAM, GROUP, GroupStart.Boundary.START));
+        world.runFor(SECOND);
+
+        awaitResult(member.member.commit(staleEvent));
+
+        assertThat(describeGroup().lagEventCount()).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void failsEveryCommitOfAnEventThatAnExpiryLeftUncommitted(boolean manualCommit) {
+        createStream(List.of());
+        storeKeys(List.of("a", "a", "a", "a"));
+        var member = new Member(EXPIRING.withManualCommit(manualCommit));
+        List<Event> events = member.pollOnce();
+        awaitResult(member.member.commit(events.get(0)));
+        world.runFor(EXPIRY_DELAY);
+
+        assertMemberExpired(member.member.commit(events.get(1)));
+        assertMemberExpired(member.member.commit(events.get(2)));
+        assertMemberExpired(member.member.commit(events.get(2)));
+        awaitResult(member.member.commit(events.get(0)));
+        List<Event> redeliveredEvents = member.pollOnce();
+        assertMemberExpired(member.member.commit(events.get(2)));
+        assertThat(describeGroup().lagEventCount()).isEqualTo(3);
+
+        redeliveredEvents.forEach(event -> awaitResult(member.member.commit(event)));
+        awaitResult(member.member.commit(events.get(3)));
+        assertThat(describeGroup().lagEventCount()).isZero();
+        awaitResult(scaleStream(List.of("b"), List.of()));
+        world.runFor(SECOND);
+        awaitResult(member.member.commit(redeliveredEvents.getLast()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void failsTheCommitOfTheRemainderOfAnExpiredPoll(boolean closes) {
+        createStream(List.of());
+        storeKeys(List.of("a", "a"));
+        var member = new Member(EXPIRING);
+        List<Event> events = member.pollOnce();
+        world.runFor(EXPIRY_DELAY);
+        assertMemberExpired(member.member.commit(events.getFirst()));
+
+        assertMemberExpired(closes ? member.member.commitAndClose() : member.member.commit());
+
+        assertThat(member.member.getTermination().isDone()).isEqualTo(closes);
+        assertThat(describeGroup().lagEventCount()).isEqualTo(2);
     }
 
     @Test
@@ -86,5 +168,13 @@ class MemberDeliveryTest extends GroupFixture {
         awaitResult(groups.resetGroup(STREAM, GROUP, GroupStart.Boundary.START));
         world.runFor(Duration.ofSeconds(50));
         assertThat(delivered).containsExactly("a=1", "a=2", "a=1");
+    }
+
+    private void assertMemberExpired(CompletableFuture<Void> commit) {
+        assertThatThrownBy(() -> awaitResult(commit))
+                .cause()
+                .isInstanceOfSatisfying(
+                        TierstreamException.class,
+                        error -> assertThat(error.getCode()).isEqualTo(ErrorCode.MEMBER_EXPIRED));
     }
 }
