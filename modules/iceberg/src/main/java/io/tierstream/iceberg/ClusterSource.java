@@ -53,7 +53,12 @@ final class ClusterSource {
     }
 
     <T extends Message> T callContainer(int containerId, Message request, Class<T> resultType) {
-        return runOnLoop(() -> cluster.callContainer(containerId, request, resultType));
+        return Blocking.awaitResult(startContainerCall(containerId, request, resultType));
+    }
+
+    /** Does not block. */
+    <T extends Message> CompletableFuture<T> startContainerCall(int containerId, Message request, Class<T> resultType) {
+        return startOnLoop(() -> cluster.callContainer(containerId, request, resultType));
     }
 
     /** Sends each container its request, concurrently, and returns the results by container id. */
@@ -174,7 +179,10 @@ final class ClusterSource {
     }
 
     private <T> T runOnLoop(Supplier<CompletableFuture<T>> operation) {
-        return Blocking.awaitResult(
-                CompletableFuture.supplyAsync(operation, cluster.getLoop()).thenCompose(Function.identity()));
+        return Blocking.awaitResult(startOnLoop(operation));
+    }
+
+    private <T> CompletableFuture<T> startOnLoop(Supplier<CompletableFuture<T>> operation) {
+        return CompletableFuture.supplyAsync(operation, cluster.getLoop()).thenCompose(Function.identity());
     }
 }

@@ -47,6 +47,8 @@ final class TablePublisher {
     private final ExecutorService fileExecutor = createPool("table-file-");
     private final Set<String> runningTasks = ConcurrentHashMap.newKeySet();
     private final Map<String, TaskFailure> failuresByTask = new ConcurrentHashMap<>();
+    private final ContainerPoller<ChangedStreams> changePoller =
+            new ContainerPoller<>(this::listChangedStreams, Duration.ofSeconds(1));
     private boolean closed;
 
     private record TaskFailure(int count, String message) {}
@@ -88,11 +90,17 @@ final class TablePublisher {
         Set<String> taskNames = new HashSet<>();
         Set<TableKeys> changedTables = new HashSet<>();
         Map<TableKeys, List<Integer>> containerIdsByDeletedTable = new HashMap<>();
-        IntStream.range(0, containerCount.getAsInt()).forEach(containerId -> {
+        int count = containerCount.getAsInt();
+        Map<Integer, CompletableFuture<ChangedStreams>> completedCalls = changePoller.pollContainers(count);
+        IntStream.range(0, count).forEach(containerId -> {
             String taskName = "reading the changes of containerId=" + containerId;
             taskNames.add(taskName);
+            CompletableFuture<ChangedStreams> call = completedCalls.get(containerId);
+            if (call == null) {
+                return;
+            }
             runTask(taskName, () -> {
-                for (ChangedStream stream : listChangedStreams(containerId)) {
+                for (ChangedStream stream : Blocking.awaitResult(call).streams()) {
                     var keys = new TableKeys(stream.name(), stream.streamId());
                     changedTables.add(keys);
                     if (stream.deleted()) {
@@ -120,14 +128,13 @@ final class TablePublisher {
     /** A container answers only while this cluster may change the bucket. */
     private void deleteOldFiles() {
         runTask("deleting old table files", () -> {
-            listChangedStreams(IcebergMessage.PUBLISHER_CONTAINER_ID);
+            Blocking.awaitResult(listChangedStreams(IcebergMessage.PUBLISHER_CONTAINER_ID));
             cleaner.runPass();
         });
     }
 
-    private List<ChangedStream> listChangedStreams(int containerId) {
-        return cluster.callContainer(containerId, new ListChangedStreams(), ChangedStreams.class)
-                .streams();
+    private CompletableFuture<ChangedStreams> listChangedStreams(int containerId) {
+        return cluster.startContainerCall(containerId, new ListChangedStreams(), ChangedStreams.class);
     }
 
     /** Has no effect while the previous task with {@code name} is queued or running. */
