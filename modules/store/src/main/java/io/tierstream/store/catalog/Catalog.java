@@ -85,7 +85,7 @@ public final class Catalog {
         var compactor = new Compactor(context, updater);
         var dropper = new SliceDropper(context, updater);
         verifier = new ManifestVerifier(context, access, oldCopyDetector);
-        garbageCollector = new GarbageCollector(context, verifier);
+        garbageCollector = new GarbageCollector(context, verifier, objectStore::getBucketIndex);
         var orphanCollector =
                 new OrphanCollector(context, updater, verifier, new IncarnationManager(context, garbageCollector));
         lister = new ChunkLister(context, compactor, this::loadSegment, objectStore::getUrl);

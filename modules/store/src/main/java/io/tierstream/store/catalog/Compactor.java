@@ -11,6 +11,7 @@ import io.tierstream.chunk.SliceReader;
 import io.tierstream.protocol.model.Slice;
 import io.tierstream.store.config.CatalogConfig;
 import io.tierstream.store.index.IndexEntry.SliceEntry;
+import io.tierstream.store.index.IndexKey;
 import io.tierstream.store.index.IndexRange;
 import io.tierstream.store.index.Tasks;
 import io.tierstream.store.state.SliceTotals;
@@ -28,7 +29,7 @@ import java.util.function.Supplier;
 /**
  * Rewrites a stream's slices in shared and small chunks as one chunk of its own, with merged slices. Each byte is encoded
  * again at most once. It takes whole windows, so a chunk never has both live and replaced slices of one stream, which SQL would
- * read twice.
+ * read twice. Only the selection and the commit are exclusive, so that a hung bucket delays no index flush or retention.
  */
 final class Compactor {
     /** What one read request counts as, against the rate limit. */
@@ -45,6 +46,9 @@ final class Compactor {
     private final CatalogConfig config;
     private final Map<Long, Long> resumeNanosByStreamId = new HashMap<>();
 
+    /** Bounds the heap, and keeps two compactions from selecting the same slices. */
+    private final TaskQueue compactions = new TaskQueue();
+
     private record CompactedChunk(byte[] content, List<SliceEntry> slices) {}
 
     Compactor(CatalogContext context, IndexUpdater updater) {
@@ -60,7 +64,7 @@ final class Compactor {
 
     /** Compacts the stream that needs it most, if any does. Returns the delay that keeps the rate within its limit. */
     CompletableFuture<Long> compactNextStream() {
-        return updater.runExclusively(() -> {
+        return compactions.submitTask(() -> {
             long nowNanos = context.getLoop().getNanos();
             resumeNanosByStreamId.values().removeIf(resumeNanos -> nowNanos - resumeNanos >= 0);
             if (config.compactionBytesPerSecond() == 0) {
@@ -97,7 +101,7 @@ final class Compactor {
         return findSharedSlices(streamId, lastWindow)
                 .thenCompose(slices -> slices.isEmpty()
                         ? CompletableFuture.completedFuture(null)
-                        : Tasks.repeatWhileTrue(() -> updater.runExclusively(step)));
+                        : Tasks.repeatWhileTrue(() -> compactions.submitTask(step)));
     }
 
     /** Returns a stream's readable slices in the shared chunks of the windows up to {@code lastWindow}. */
@@ -128,17 +132,19 @@ final class Compactor {
                 && mayRewrite(stream);
     }
 
-    /** Returns the slices that it has replaced. */
+    /** Returns the slices that it has read, which are none if retention has removed them first. */
     private CompletableFuture<List<SliceEntry>> compactStream(StoredStream stream) {
         long streamId = stream.getInfo().streamId();
         var range = IndexRange.ofStream(streamId);
-        return context.index()
-                .summarizeSlices(range, Long.MIN_VALUE)
-                .thenCompose(summary -> selectSlices(
-                        range,
-                        summary.minWindowNumber(),
-                        context.getCatalogState().getWindowCount()))
-                .thenCompose(sources -> rewriteSlices(stream, sources).thenApply(_ -> sources))
+        return updater.runExclusively(() -> context.index()
+                        .summarizeSlices(range, Long.MIN_VALUE)
+                        .thenCompose(summary -> selectSlices(
+                                range,
+                                summary.minWindowNumber(),
+                                context.getCatalogState().getWindowCount())))
+                .thenCompose(sources -> sources.isEmpty()
+                        ? CompletableFuture.completedFuture(sources)
+                        : rewriteSlices(stream, sources).thenApply(_ -> sources))
                 .whenComplete((_, failure) -> {
                     if (failure != null) { // A damaged chunk must not hold up the other streams.
                         resumeNanosByStreamId.put(
@@ -169,6 +175,7 @@ final class Compactor {
         String streamName = stream.getInfo().name();
         int sliceBytes = context.container().config().sliceBytes();
         ByteBufAllocator allocator = context.getLoop().getAllocator();
+        List<String> writtenKeys = new ArrayList<>();
         return Tasks.mapInParallel(sources, source -> readSlice(source.slice()))
                 .thenCompose(contents -> context.bucket()
                         .runOnWorker(() -> encodeChunk(
@@ -177,24 +184,48 @@ final class Compactor {
                                 sources.getFirst().streamId(),
                                 mergeSlices(streamName, sliceBytes, sources, contents))))
                 .thenCompose(chunk -> context.bucket()
-                        .writeChunk(objectKey, chunk.content)
-                        .thenCompose(storedKey -> {
-                            List<SliceEntry> slices = chunk.slices.stream()
-                                    .map(entry -> new SliceEntry(
-                                            entry.streamId(),
-                                            entry.segmentId(),
-                                            entry.slice().withObjectKey(storedKey),
-                                            SliceEntry.FINAL))
-                                    .toList();
-                            var changes = new IndexChanges();
-                            sources.forEach(source -> changes.removeSlice(stream, source));
-                            slices.forEach(slice -> changes.addSlice(stream, slice));
-                            changes.editStream(stream).compactedUntilMicros = sources.stream()
-                                    .mapToLong(source -> source.slice().lastAppendTimeMicros())
-                                    .max()
-                                    .orElseThrow();
-                            return updater.commitChanges(changes).thenRun(() -> offerForMerge(sources, slices));
-                        }));
+                        .writeChunk(objectKey, chunk.content, key -> {
+                            writtenKeys.add(key);
+                            updater.getPendingChunkKeys().add(key);
+                        })
+                        .thenCompose(storedKey -> updater.runExclusively(() -> areLive(sources)
+                                .thenCompose(live -> live
+                                        ? commitChunk(stream, sources, chunk, storedKey)
+                                        : CompletableFuture.<Void>completedFuture(null)))))
+                .whenComplete((_, _) -> writtenKeys.forEach(updater.getPendingChunkKeys()::remove));
+    }
+
+    /** Returns whether {@code sources} are still the stream's slices in their windows. If not, the new chunk is an orphan. */
+    private CompletableFuture<Boolean> areLive(List<SliceEntry> sources) {
+        long lastWindow =
+                sources.stream().mapToLong(SliceEntry::windowNumber).max().orElseThrow();
+        return context.index()
+                .findSlices(
+                        IndexRange.ofStream(sources.getFirst().streamId()),
+                        summary -> summary.minWindowNumber() <= lastWindow,
+                        sources.size() + 1)
+                // A key identifies a slice here, since only a final slice can replace another.
+                .thenApply(slices -> listIndexKeys(slices).equals(listIndexKeys(sources)));
+    }
+
+    private static List<IndexKey> listIndexKeys(List<SliceEntry> slices) {
+        return slices.stream().map(SliceEntry::getKey).toList();
+    }
+
+    private CompletableFuture<Void> commitChunk(
+            StoredStream stream, List<SliceEntry> sources, CompactedChunk chunk, String storedKey) {
+        List<SliceEntry> slices = chunk.slices.stream()
+                .map(entry -> new SliceEntry(
+                        entry.streamId(), entry.segmentId(), entry.slice().withObjectKey(storedKey), SliceEntry.FINAL))
+                .toList();
+        var changes = new IndexChanges();
+        sources.forEach(source -> changes.removeSlice(stream, source));
+        slices.forEach(slice -> changes.addSlice(stream, slice));
+        changes.editStream(stream).compactedUntilMicros = sources.stream()
+                .mapToLong(source -> source.slice().lastAppendTimeMicros())
+                .max()
+                .orElseThrow();
+        return updater.commitChanges(changes).thenRun(() -> offerForMerge(sources, slices));
     }
 
     /** The daily chunks of nearly idle streams are too few to be worth more object writes. */

@@ -15,8 +15,13 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Writes the container's manifest, and deletes the objects that have lost their last reference. The order is: commit the
@@ -24,8 +29,14 @@ import java.util.stream.Gatherers;
  * logged, and a fenced one can delete only what its successors also regard as garbage.
  */
 final class GarbageCollector {
+    private static final Logger LOGGER = LoggerFactory.getLogger(GarbageCollector.class);
+
     private final CatalogContext context;
     private final ManifestVerifier verifier;
+    private final Function<String, Integer> bucketIndexResolver;
+
+    /** The buckets in which a deletion is running. */
+    private final Set<Integer> busyBucketIndexes = new HashSet<>();
 
     /** For each garbage object, when this owner had first stored a manifest without a reference to it. */
     private final Map<String, Long> releaseNanosByKey = new HashMap<>();
@@ -36,16 +47,18 @@ final class GarbageCollector {
     /** The state's record count in the last manifest that this owner stored, or -1. */
     private long storedRecordCount = -1;
 
-    GarbageCollector(CatalogContext context, ManifestVerifier verifier) {
+    GarbageCollector(CatalogContext context, ManifestVerifier verifier, Function<String, Integer> bucketIndexResolver) {
         this.context = context;
         this.verifier = verifier;
+        this.bucketIndexResolver = bucketIndexResolver;
     }
 
+    /** Stores a manifest and starts the due deletions. It does not await them, so that they cannot delay the next manifest. */
     CompletableFuture<Void> collectGarbage() {
         return requestManifest()
                 .thenRun(verifier::keepOpeningManifest)
                 .thenCompose(_ -> verifier.deleteOldManifests())
-                .thenCompose(_ -> deleteDueObjects());
+                .thenRun(this::startDueDeletions);
     }
 
     /** Completes when a stored manifest reflects every record so far. Writes one only if none does. */
@@ -103,9 +116,9 @@ final class GarbageCollector {
                 .thenCompose(_ -> verifier.confirmManifest(key))
                 .thenRun(() -> {
                     long nowNanos = context.getLoop().getNanos();
-                    checkpoint
-                            .catalog()
-                            .garbageKeys()
+                    checkpoint.catalog().garbageKeys().stream()
+                            // A deletion may have finished during the write.
+                            .filter(context.getCatalogState().getGarbageKeys()::contains)
                             .forEach(garbageKey -> releaseNanosByKey.putIfAbsent(garbageKey, nowNanos));
                     storedRecordCount = recordCount;
                 });
@@ -116,20 +129,41 @@ final class GarbageCollector {
         releaseNanosByKey.remove(objectKey);
     }
 
-    /** Tries each object once, so that those which the object store refuses to delete do not delay the others. */
-    private CompletableFuture<Void> deleteDueObjects() {
+    /** Each bucket has its own deletion, so that one which hangs or fails does not delay the others. */
+    private void startDueDeletions() {
         long nowNanos = context.getLoop().getNanos();
         Set<String> heldKeys = context.getState().getChangeLog().collectHeldKeys();
-        Iterator<List<String>> batches = context.getCatalogState().getGarbageKeys().stream()
+        Map<Integer, List<String>> keysByBucketIndex = context.getCatalogState().getGarbageKeys().stream()
                 .filter(key -> !heldKeys.contains(key)
                         && releaseNanosByKey.containsKey(key)
                         && nowNanos - releaseNanosByKey.get(key)
                                 >= context.getConfig().deletionDelayNanos())
+                .collect(Collectors.groupingBy(bucketIndexResolver, TreeMap::new, Collectors.toList()));
+        keysByBucketIndex.forEach(this::startDeletion);
+    }
+
+    /** Tries each object once, so that those which the object store refuses to delete do not delay the others. */
+    private void startDeletion(int bucketIndex, List<String> keys) {
+        if (!busyBucketIndexes.add(bucketIndex)) {
+            return;
+        }
+        Iterator<List<String>> batches = keys.stream()
                 .gather(Gatherers.windowFixed(ObjectStore.MAX_DELETE_KEYS))
                 .toList()
                 .iterator();
-        return Tasks.repeatWhileTrue(
-                () -> batches.hasNext() ? deleteBatch(batches.next()) : CompletableFuture.completedFuture(false));
+        Tasks.handleOutcome(
+                context.getLoop(),
+                Tasks.repeatWhileTrue(() ->
+                        batches.hasNext() ? deleteBatch(batches.next()) : CompletableFuture.completedFuture(false)),
+                _ -> busyBucketIndexes.remove(bucketIndex),
+                error -> {
+                    busyBucketIndexes.remove(bucketIndex);
+                    LOGGER.warn(
+                            "The garbage collection of containerId={} in bucketIndex={} failed and will be repeated: {}",
+                            context.keys().getContainerId(),
+                            bucketIndex,
+                            error.getMessage());
+                });
     }
 
     /** Returns whether the journal had space to log the deletions. */

@@ -43,19 +43,19 @@ final class IndexUpdater {
 
     private final Set<String> pendingChunkKeys = new HashSet<>();
 
-    private CompletableFuture<?> lastTask = CompletableFuture.completedFuture(null);
+    private final TaskQueue exclusiveTasks = new TaskQueue();
 
     IndexUpdater(CatalogContext context, OldCopyDetector oldCopyDetector) {
         this.oldCopyDetector = oldCopyDetector;
         this.context = context;
     }
 
-    /** Runs {@code task} after all earlier ones. While it runs, no one else removes an entry, or uploads for the index other than under {@link #getPendingChunkKeys}. */
+    /**
+     * Runs {@code task} after all earlier ones. While it runs, no one else removes an entry, or uploads for the index other than
+     * under {@link #getPendingChunkKeys}. Tiering can wait for a flush, so {@code task} must not wait for an extra bucket.
+     */
     <T> CompletableFuture<T> runExclusively(Supplier<CompletableFuture<T>> task) {
-        var finished = new CompletableFuture<Void>();
-        CompletableFuture<?> previous = lastTask;
-        lastTask = finished;
-        return previous.thenCompose(_ -> task.get()).whenComplete((_, _) -> finished.complete(null));
+        return exclusiveTasks.submitTask(task);
     }
 
     /** Returns the chunks that are being written outside {@link #runExclusively}, for a later update. Their writer edits the set. */

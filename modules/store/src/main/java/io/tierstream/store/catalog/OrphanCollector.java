@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
  * of any incarnation that this log has not recorded are left alone, whatever their key.
  *
  * <p>An earlier owner can commit nothing more. This owner's objects are judged only when every upload that had started before
- * the listing has been added to the log or abandoned, or is a pending merge. The state includes records whose commit is still unknown, so an object
+ * the listing has been added to the log or abandoned, or is a pending merge or compaction. The state includes records whose commit is still unknown, so an object
  * that is absent from it is absent from every later owner's too.
  */
 final class OrphanCollector {

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -56,20 +57,27 @@ public final class BucketClient {
     /**
      * Like {@link #writeObject}, but also sends the chunk to another bucket when its own turns out slow. Returns the key of the
      * first write that succeeds. Any other object is an orphan.
+     *
+     * @param keyObserver receives each key before its write starts
      */
-    public CompletableFuture<String> writeChunk(String key, byte[] content) {
+    public CompletableFuture<String> writeChunk(String key, byte[] content, Consumer<String> keyObserver) {
         var result = new CompletableFuture<String>();
-        writeWithNewKey(key, content, new HashSet<>(), result);
+        writeWithNewKey(key, content, keyObserver, new HashSet<>(), result);
         return result;
     }
 
     private void writeWithNewKey(
-            String key, byte[] content, Set<String> pendingKeys, CompletableFuture<String> result) {
+            String key,
+            byte[] content,
+            Consumer<String> keyObserver,
+            Set<String> pendingKeys,
+            CompletableFuture<String> result) {
         if (closed || result.isDone()) {
             return;
         }
         String chosenKey = objectStore.chooseChunkKey(key);
         if (pendingKeys.add(chosenKey)) {
+            keyObserver.accept(chosenKey);
             var _ = sendRequest(() -> result.isDone()
                             ? CompletableFuture.<Void>completedFuture(null)
                             : objectStore.putObject(chosenKey, Unpooled.wrappedBuffer(content)))
@@ -82,7 +90,9 @@ public final class BucketClient {
                         }
                     });
         }
-        loop.schedule(ObjectStore.KEY_CHECK_INTERVAL_NANOS, () -> writeWithNewKey(key, content, pendingKeys, result));
+        loop.schedule(
+                ObjectStore.KEY_CHECK_INTERVAL_NANOS,
+                () -> writeWithNewKey(key, content, keyObserver, pendingKeys, result));
     }
 
     /** Returns the keys that were not deleted. */

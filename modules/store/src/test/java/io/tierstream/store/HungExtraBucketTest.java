@@ -1,0 +1,169 @@
+package io.tierstream.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierstream.protocol.message.RetentionMessage.ExpireStream;
+import io.tierstream.protocol.model.LineageMark;
+import io.tierstream.protocol.model.WriterSession;
+import io.tierstream.protocol.runtime.ObjectStore;
+import io.tierstream.store.config.CatalogConfig;
+import io.tierstream.store.config.StoreConfig;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+
+/** The catalog work that must continue while an extra bucket does not reply. */
+class HungExtraBucketTest extends StoreFixture {
+    private static final Duration INTERVAL = Duration.ofSeconds(1);
+    private static final Duration DELETION_DELAY = Duration.ofSeconds(10);
+    private static final Duration COMPACTION_AGE = Duration.ofMinutes(2);
+    private static final Duration ORPHAN_DELAY = Duration.ofMinutes(5);
+
+    private final List<String> hungKeys = new ArrayList<>();
+    private final CompletableFuture<Void> bucketResumed = new CompletableFuture<>();
+    private Predicate<String> isInExtraBucket = _ -> false;
+    private boolean alternativeKeysChosen;
+
+    @Override
+    StoreConfig getConfig() {
+        return CONFIG.withCatalog(new CatalogConfig(
+                        3,
+                        1,
+                        64,
+                        INTERVAL.toNanos(),
+                        DELETION_DELAY.toNanos(),
+                        ORPHAN_DELAY.toNanos(),
+                        8 << 10,
+                        COMPACTION_AGE.toNanos(),
+                        1 << 20)
+                .withTable(64 << 10, false));
+    }
+
+    /** Requests to the extra bucket take effect, but their replies wait for {@link #bucketResumed}. */
+    @Override
+    ObjectStore createBucketClient() {
+        ObjectStore client = super.createBucketClient();
+        return (ObjectStore) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, (_, method, arguments) -> {
+                    Object result = method.invoke(client, arguments);
+                    return switch (method.getName()) {
+                        case "getBucketIndex" -> isInExtraBucket.test((String) arguments[0]) ? 1 : 0;
+                        case "chooseChunkKey" ->
+                            alternativeKeysChosen ? ((String) result).replace(".parquet", "-alt1.parquet") : result;
+                        case "putObject", "getRange" -> delayReply(List.of(arguments[0]), result);
+                        case "deleteObjects" -> delayReply((List<?>) arguments[0], result);
+                        default -> result;
+                    };
+                });
+    }
+
+    @Test
+    void aHungDeletionDelaysNoManifest() {
+        startHungDeletion();
+        // These fill a window. A flush would write a manifest of its own.
+        appendEvents(connect().openWriter(SESSION), 4, 200);
+        world.runFor(INTERVAL.multipliedBy(10));
+        long storedBytes = getTotals().storedBytes();
+
+        startRestoredEpoch(1);
+
+        assertThat(getTotals().storedBytes()).isPositive().isEqualTo(storedBytes);
+    }
+
+    @Test
+    void aHungDeletionIsNotRepeatedAndDelaysNoneInAnotherBucket() {
+        startHungDeletion();
+        tierEvents(4);
+
+        expireEvents();
+        world.runFor(DELETION_DELAY.multipliedBy(2));
+
+        assertThat(listKeys("data/")).isEmpty();
+        assertThat(hungKeys).hasSize(1);
+    }
+
+    @Test
+    void aHungCompactionDelaysNoIndexFlush() {
+        startHungCompaction();
+        List<String> packKeys = listKeys("index/");
+
+        tierEvents(4);
+        tierEvents(8);
+        List<String> laterPackKeys = listKeys("index/");
+        resumeBucket();
+
+        assertThat(laterPackKeys).anyMatch(key -> !packKeys.contains(key));
+        assertThat(listKeys("data/")).noneMatch(isInExtraBucket).anyMatch(key -> key.contains("compacted"));
+    }
+
+    @Test
+    void aHungCompactionDelaysNoRetentionAndDoesNotRestoreExpiredSlices() {
+        startHungCompaction();
+
+        expireEvents();
+        world.runFor(INTERVAL.multipliedBy(5));
+        long storedBytes = getTotals().storedBytes();
+        resumeBucket();
+
+        assertThat(storedBytes).isZero();
+        assertThat(getTotals().storedBytes()).isZero();
+        world.runFor(ORPHAN_DELAY.multipliedBy(2));
+        assertThat(listKeys("data/")).isEmpty();
+    }
+
+    @Test
+    void aCompactedChunkWithAnAlternativeKeyAndALateReplyIsNoOrphan() {
+        tierEvents(0);
+        alternativeKeysChosen = true;
+        isInExtraBucket = key -> key.contains("compacted");
+
+        world.runFor(ORPHAN_DELAY.multipliedBy(3));
+        resumeBucket();
+
+        assertThat(listKeys("data/")).hasSize(1).isEqualTo(hungKeys);
+    }
+
+    private Object delayReply(List<?> keys, Object reply) {
+        List<String> extraKeys =
+                keys.stream().map(String.class::cast).filter(isInExtraBucket).toList();
+        hungKeys.addAll(extraKeys);
+        return extraKeys.isEmpty() ? reply : bucketResumed.thenCompose(_ -> (CompletableFuture<?>) reply);
+    }
+
+    private void startHungDeletion() {
+        tierEvents(0);
+        isInExtraBucket = listKeys("data/")::contains;
+        expireEvents();
+        world.runUntil(() -> !hungKeys.isEmpty(), DELETION_DELAY.multipliedBy(2));
+    }
+
+    private void startHungCompaction() {
+        tierEvents(0);
+        isInExtraBucket = listKeys("data/")::contains;
+        world.runUntil(() -> !hungKeys.isEmpty(), COMPACTION_AGE.multipliedBy(2));
+    }
+
+    private void resumeBucket() {
+        bucketResumed.complete(null);
+        world.runFor(DELETION_DELAY.multipliedBy(2));
+    }
+
+    private void tierEvents(int firstSequence) {
+        appendEvents(connect().openWriter(new WriterSession("writer-" + firstSequence, 1, false)), firstSequence, 4);
+        flushStream();
+        world.runFor(INTERVAL.multipliedBy(5));
+    }
+
+    private void expireEvents() {
+        long nowMicros = node.createEventLoop().getWallTimeMicros();
+        awaitResult(new ExpireStream(STREAM.streamId(), new LineageMark(nowMicros, List.of()), 0));
+    }
+
+    private List<String> listKeys(String prefix) {
+        return bucket.getKeys().stream().filter(key -> key.startsWith(prefix)).toList();
+    }
+}
