@@ -8,6 +8,7 @@ import io.tierstream.client.writer.WriterFactory;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.model.Right;
 import io.tierstream.protocol.model.StreamInfo;
+import io.tierstream.protocol.runtime.Timer;
 import io.tierstream.protocol.security.EdgeSession;
 import io.tierstream.protocol.security.IdleConnectionLimiter;
 import java.time.Duration;
@@ -28,6 +29,9 @@ final class Backend {
     static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(15);
 
     private static final Duration MAX_BATCH_DELAY = Duration.ofMillis(1);
+
+    /** How long {@link #confirmLayout} waits for the container before it also asks the controller. */
+    private static final Duration CONFIRMATION_DELAY = Duration.ofMillis(100);
 
     /** An estimate for a native writer with a few segment queues, and the producer's progress. */
     private static final long KEYED_PRODUCER_BYTES = 8 << 10;
@@ -89,15 +93,28 @@ final class Backend {
         return layouts;
     }
 
-    /** Takes a cached layout only if its segments still exist, so that no offset is checked against a deleted stream or stored for it. */
+    /** Returns the layout of a stream that existed after this call, so that no offset is checked against a deleted stream or stored for it. */
     CompletableFuture<Layout> fetchLiveLayout(String topic) {
-        CompletableFuture<Layout> answer = layouts.fetchLayout(topic);
-        CompletableFuture<Layout> result = answer.copy();
-        var _ = layouts.getRecentLayout(topic)
-                .thenCompose(layout -> answer.isDone()
-                        ? answer
-                        : partitions.findLastLink(layout, 0).thenApply(_ -> layout))
-                .thenAccept(result::complete);
+        return layouts.getRecentLayout(topic).thenCompose(this::confirmLayout);
+    }
+
+    /**
+     * Returns {@code layout} if its container still has the stream, and otherwise the layout from a controller quorum. The cache, a
+     * leaderless voter and a deposed leader can all return a deleted stream, but a name is reused only after its containers have deleted it.
+     */
+    CompletableFuture<Layout> confirmLayout(Layout layout) {
+        var confirmed = new CompletableFuture<Boolean>();
+        Timer timer = cluster.getLoop().schedule(CONFIRMATION_DELAY.toNanos(), () -> confirmed.complete(false));
+        CompletableFuture<Layout> result = confirmed.thenCompose(exists -> exists
+                ? CompletableFuture.completedFuture(layout)
+                : cluster.fetchCurrentLayout(layout.stream().name(), false));
+        var _ = partitions.findLastLink(layout, 0).whenComplete((_, error) -> {
+            timer.cancel();
+            confirmed.complete(error == null);
+            if (error == null) {
+                result.complete(layout); // A late answer counts too, since the controller may have no quorum.
+            }
+        });
         return result;
     }
 

@@ -53,8 +53,7 @@ final class OffsetQueries {
      */
     CompletableFuture<Location> locateOffset(
             TopicPartition partition, long offset, int leaderEpoch, boolean checkStart) {
-        return backend.getLayouts()
-                .getRecentLayout(partition.topic())
+        return fetchLayout(partition.topic())
                 .thenCompose(layout -> findEnd(layout, partition.partition()))
                 .thenCompose(end -> {
                     LeaderEpochs.checkEpoch(leaderEpoch, end.layout.stream());
@@ -78,7 +77,7 @@ final class OffsetQueries {
         for (ListOffsetsTopic topic : request.topics()) {
             var topicResponse = new ListOffsetsTopicResponse().setName(topic.name());
             response.topics().add(topicResponse);
-            CompletableFuture<Layout> layout = backend.getLayouts().getRecentLayout(topic.name());
+            CompletableFuture<Layout> layout = fetchLayout(topic.name());
             if (clientKind == ClientKind.JAVA) {
                 causes.add(layout.handle((known, error) ->
                         error != null || known.stream().config().isPartitioned()
@@ -115,6 +114,15 @@ final class OffsetQueries {
                 .setName(KafkaConfig.describeUnreadableStream(stream))
                 .setPartitions(List.of(
                         new ListOffsetsPartitionResponse().setErrorCode(Errors.TOPIC_AUTHORIZATION_FAILED.code())));
+    }
+
+    /** {@link #findEnd} fails for a deleted partitioned stream, but the answers for other streams involve no container. */
+    private CompletableFuture<Layout> fetchLayout(String topic) {
+        return backend.getLayouts()
+                .getRecentLayout(topic)
+                .thenCompose(layout -> layout.stream().config().isPartitioned()
+                        ? completedFuture(layout)
+                        : backend.confirmLayout(layout));
     }
 
     private CompletableFuture<Match> findOffset(Layout layout, int partition, long timestamp, ClientKind clientKind) {

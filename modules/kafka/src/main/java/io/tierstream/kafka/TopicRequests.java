@@ -103,7 +103,7 @@ record TopicRequests(Backend backend) {
         if (!validateOnly) {
             return new AdminOperations(backend.getCluster(), guard).createStream(topic.name(), config, List.of());
         }
-        return backend.getLayouts().fetchLayout(topic.name()).handle((_, error) -> {
+        return backend.getCluster().fetchCurrentLayout(topic.name(), false).handle((_, error) -> {
             if (error == null) {
                 throw Errors.TOPIC_ALREADY_EXISTS.exception("topic='%s' already exists".formatted(topic.name()));
             } else if (!Completions.hasCode(error, ErrorCode.STREAM_NOT_FOUND)) {
@@ -172,8 +172,8 @@ record TopicRequests(Backend backend) {
         if (resource.resourceType() != ConfigResource.Type.TOPIC.id()) {
             return completedFuture(result);
         }
-        return convertOutcome(backend.getLayouts()
-                        .getRecentLayout(resource.resourceName())
+        return convertOutcome(backend.getCluster()
+                        .fetchCurrentLayout(resource.resourceName(), false)
                         .thenAccept(layout -> {
                             StreamConfig config = layout.stream().config();
                             Map<String, String> settings = new TreeMap<>(FIXED_SETTINGS);

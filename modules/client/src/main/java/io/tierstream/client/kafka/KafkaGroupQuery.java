@@ -57,7 +57,7 @@ public final class KafkaGroupQuery {
 
     /** Describes the groups with an offset in the stream, in name order. */
     public CompletableFuture<List<KafkaGroupDescription>> describeGroups(String streamName) {
-        return cluster.fetchLayout(streamName, false)
+        return cluster.fetchCurrentLayout(streamName, false)
                 .thenCompose(layout -> layout.stream().config().isPartitioned()
                         ? findGroups(GroupTables.formatKeyPrefix(streamName), Integer.MAX_VALUE)
                         : CompletableFuture.completedFuture(List.of()));
@@ -105,7 +105,15 @@ public final class KafkaGroupQuery {
     }
 
     private CompletableFuture<List<KafkaGroupDescription>> describeStream(String topic, List<GroupOffsets> groups) {
+        long maxStreamId = groups.stream()
+                .flatMap(group -> group.offsets().stream())
+                .mapToLong(CommittedOffset::streamId)
+                .max()
+                .orElse(0);
         return cluster.fetchLayout(topic, false)
+                .thenCompose(layout -> layout.stream().streamId() < maxStreamId
+                        ? cluster.fetchCurrentLayout(topic, false)
+                        : CompletableFuture.completedFuture(layout))
                 .thenCompose(
                         layout -> new KafkaLagCounter(cluster, partitions, layout, groups).countLags(searchOptions))
                 .exceptionallyCompose(error -> Completions.hasCode(error, ErrorCode.STREAM_NOT_FOUND)

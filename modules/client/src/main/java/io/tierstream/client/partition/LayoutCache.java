@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.cluster.Failures;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
+import io.tierstream.protocol.rpc.ControllerClient;
 import io.tierstream.protocol.runtime.Timer;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -52,7 +53,15 @@ public final class LayoutCache {
 
     /** Like {@link #getLayout}, but waits briefly for the controller's answer before it settles for a cached layout. */
     public CompletableFuture<Layout> getRecentLayout(String name) {
-        CompletableFuture<Layout> result = fetchLayout(name).copy();
+        CompletableFuture<Layout> result = fetchLayout(name).exceptionallyCompose(error -> {
+            // The request can be that of an earlier caller, and time out before the timer below.
+            Entry entry = entries.get(name);
+            return entry != null
+                            && entry.layout != null
+                            && Failures.unwrapError(error).isRetryable()
+                    ? completedFuture(entry.layout)
+                    : CompletableFuture.failedFuture(error);
+        });
         Timer timer = cluster.getLoop()
                 .schedule(REFRESH_INTERVAL_NANOS, () -> getLayout(name).thenAccept(result::complete));
         return result.whenComplete((layout, error) -> timer.cancel());
@@ -65,17 +74,26 @@ public final class LayoutCache {
             entries.remove(entries.keySet().iterator().next());
         }
         if (entry.request == null) {
-            entry.request = cluster.fetchLayout(name, false).whenComplete((layout, error) -> {
-                entry.request = null;
-                entry.answerNanos = cluster.getLoop().getNanos();
-                if (error == null) {
-                    entry.layout = layout;
-                } else if (!Failures.unwrapError(error).isRetryable()) {
-                    entries.remove(name, entry);
-                }
-            });
+            entry.request = cluster.fetchLayout(name, false)
+                    .thenCompose(answer -> confirmIfOlder(answer, entry.layout))
+                    .whenComplete((layout, error) -> {
+                        entry.request = null;
+                        entry.answerNanos = cluster.getLoop().getNanos();
+                        if (error == null) {
+                            entry.layout = layout;
+                        } else if (!Failures.unwrapError(error).isRetryable()) {
+                            entries.remove(name, entry);
+                        }
+                    });
         }
         return entry.request;
+    }
+
+    /** A lagging voter can answer with an older layout than {@code cached}. Only a quorum's answer may replace it with one. */
+    private CompletableFuture<Layout> confirmIfOlder(Layout answer, @Nullable Layout cached) {
+        return cached != null && ControllerClient.LAYOUT_ORDER.compare(answer, cached) < 0
+                ? cluster.fetchCurrentLayout(answer.stream().name(), false)
+                : completedFuture(answer);
     }
 
     public void removeLayout(String name) {

@@ -40,7 +40,8 @@ public final class ControllerClient {
     private static final long INITIAL_ATTEMPT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final long MAX_ATTEMPT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
 
-    private static final Comparator<Layout> LAYOUT_ORDER = Comparator.<Layout>comparingLong(
+    /** Orders the layouts of one stream name from oldest to newest. */
+    public static final Comparator<Layout> LAYOUT_ORDER = Comparator.<Layout>comparingLong(
                     layout -> layout.stream().streamId())
             .thenComparingLong(Layout::epoch)
             .thenComparingLong(Layout::startTimeMicros);
