@@ -3,20 +3,24 @@ package io.tierstream.server.objectstore;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.netty.buffer.Unpooled;
+import io.tierstream.client.cluster.Futures;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.runtime.Completions;
 import io.tierstream.protocol.runtime.ObjectStore;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks that a list of buckets is the one that their objects were written with, since any other list would look for them in
  * the wrong bucket. Each of several buckets holds a marker with its index, their count and a shared random id. A single
- * bucket has none. Markers are created only while all buckets are unused.
+ * bucket has none. Markers are created only in unused buckets, and only for the first owner record, since empty buckets may
+ * be substitutes for those with the cluster's history.
  */
 final class BucketLayout {
     static final String FIRST_OWNER_KEY = "owner/0";
@@ -26,59 +30,100 @@ final class BucketLayout {
     private static final String NO_MARKER = "none";
 
     private final List<? extends ObjectStore> buckets;
+    private volatile @Nullable String verifiedId;
 
     BucketLayout(List<? extends ObjectStore> buckets) {
         this.buckets = buckets;
     }
 
-    /** Makes one attempt. It can fail spuriously while another node creates the markers. */
-    CompletableFuture<Void> verifyLayout() {
+    /**
+     * Returns the id of the markers, or empty if the buckets are unused and not all marked. Makes one attempt, which can fail
+     * spuriously while another node creates the markers.
+     *
+     * @param claiming whether the caller is about to create the first owner record
+     */
+    CompletableFuture<Optional<String>> verifyLayout(boolean claiming) {
         if (buckets.size() == 1) {
-            return readMarker(0).thenAccept(marker -> checkMarker(0, marker, NO_MARKER));
+            return readMarker(0)
+                    .thenAccept(marker -> checkMarker(0, marker, NO_MARKER))
+                    .thenApply(_ -> Optional.of(NO_MARKER));
         }
-        return readOrCreateMarker(0, UUID.randomUUID().toString()).thenCompose(first -> {
+        return readOrCreateMarker(0, UUID.randomUUID().toString(), claiming).thenCompose(first -> {
+            if (first.equals(NO_MARKER)) {
+                return CompletableFuture.completedFuture(Optional.empty());
+            }
             String id = first.substring(Math.min(first.length(), first.indexOf(ID_FIELD) + ID_FIELD.length()));
             checkMarker(0, first, formatMarker(0, id));
-            return CompletableFuture.allOf(IntStream.range(1, buckets.size())
-                    .mapToObj(index -> readOrCreateMarker(index, id)
-                            .thenAccept(marker -> checkMarker(index, marker, formatMarker(index, id))))
-                    .toArray(CompletableFuture<?>[]::new));
+            return id.equals(verifiedId)
+                    ? CompletableFuture.completedFuture(Optional.of(id))
+                    : verifyExtraBuckets(id, claiming);
         });
     }
 
-    /** Fails if an upload that has just ended may have reached an empty substitute for the extra bucket {@code index}. */
-    CompletableFuture<Void> confirmUpload(int index) {
+    /** Fails unless bucket {@code index} has the marker with {@code id}, which a substitute for it lacks. */
+    CompletableFuture<Void> confirmMarker(int index, String id) {
         return readMarker(index).thenAccept(marker -> {
             if (marker.equals(NO_MARKER)) {
-                throw new TierstreamException(
-                        ErrorCode.UNAVAILABLE,
-                        "%s is missing. If the bucket has been recreated, put all its objects back"
-                                .formatted(buckets.get(index).getUrl(MARKER_KEY)));
+                throw createMissingMarkerError(index);
             }
+            checkMarker(index, marker, formatMarker(index, id));
         });
     }
 
-    private CompletableFuture<String> readOrCreateMarker(int index, String id) {
-        return readMarker(index)
-                .thenCompose(marker -> !marker.equals(NO_MARKER)
-                        ? CompletableFuture.completedFuture(marker)
-                        : CompletableFuture.allOf(IntStream.range(0, buckets.size())
-                                        .mapToObj(bucketIndex -> checkUnused(bucketIndex, ""))
-                                        .toArray(CompletableFuture<?>[]::new))
-                                .thenCompose(_ -> buckets.get(index)
-                                        .createObject(
-                                                MARKER_KEY, Unpooled.copiedBuffer(formatMarker(index, id), US_ASCII)))
-                                .thenCompose(_ -> readMarker(index)));
+    TierstreamException createMissingMarkerError(int index) {
+        return new TierstreamException(ErrorCode.UNAVAILABLE, describeMissingMarker(index));
     }
 
-    /** The first bucket may have the owner record that an operator stores for an upgrade. A page may end at any key. */
-    private CompletableFuture<Void> checkUnused(int index, String startAfter) {
+    private String describeMissingMarker(int index) {
+        return "%s is missing. If the bucket has been recreated, put all its objects back"
+                .formatted(buckets.get(index).getUrl(MARKER_KEY));
+    }
+
+    private CompletableFuture<Optional<String>> verifyExtraBuckets(String id, boolean claiming) {
+        return Futures.collectResults(IntStream.range(1, buckets.size())
+                        .mapToObj(index -> readOrCreateMarker(index, id, claiming))
+                        .toList())
+                .thenApply(markers -> {
+                    if (markers.contains(NO_MARKER)) {
+                        return Optional.empty();
+                    }
+                    for (int index = 1; index < buckets.size(); index++) {
+                        checkMarker(index, markers.get(index - 1), formatMarker(index, id));
+                    }
+                    verifiedId = id;
+                    return Optional.of(id);
+                });
+    }
+
+    /** An owner record in otherwise unused buckets counts as a claim, since an operator stores one for an upgrade. */
+    private CompletableFuture<String> readOrCreateMarker(int index, String id, boolean claiming) {
+        return readMarker(index).thenCompose(marker -> {
+            if (!marker.equals(NO_MARKER)) {
+                return CompletableFuture.completedFuture(marker);
+            }
+            return Futures.collectResults(IntStream.range(0, buckets.size())
+                            .mapToObj(bucketIndex -> checkUnused(bucketIndex, "", index))
+                            .toList())
+                    .thenCompose(ownersFound -> claiming || ownersFound.getFirst()
+                            ? buckets.get(index)
+                                    .createObject(MARKER_KEY, Unpooled.copiedBuffer(formatMarker(index, id), US_ASCII))
+                                    .thenCompose(_ -> readMarker(index))
+                            : CompletableFuture.completedFuture(NO_MARKER));
+        });
+    }
+
+    /** Returns whether the bucket has the first owner record, which only the first bucket may. A page may end at any key. */
+    private CompletableFuture<Boolean> checkUnused(int index, String startAfter, int unmarkedIndex) {
         ObjectStore bucket = buckets.get(index);
         return bucket.listKeys("", startAfter).thenCompose(keys -> {
             if (!keys.stream().allMatch(key -> key.equals(MARKER_KEY) || (index == 0 && key.equals(FIRST_OWNER_KEY)))) {
-                throw createMismatch(bucket.getUrl("") + " already has objects");
+                throw createMismatch(
+                        bucket.getUrl("") + " already has objects, but " + describeMissingMarker(unmarkedIndex));
             }
-            return keys.isEmpty() ? CompletableFuture.completedFuture(null) : checkUnused(index, keys.getLast());
+            return keys.isEmpty()
+                    ? CompletableFuture.completedFuture(false)
+                    : checkUnused(index, keys.getLast(), unmarkedIndex)
+                            .thenApply(ownerFound -> ownerFound || keys.contains(FIRST_OWNER_KEY));
         });
     }
 

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.buffer.ByteBuf;
 import io.netty.util.ReferenceCountUtil;
 import io.tierstream.client.cluster.Futures;
+import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.ProblemCode;
 import io.tierstream.protocol.runtime.Completions;
 import io.tierstream.protocol.runtime.ObjectRange;
@@ -13,8 +14,10 @@ import io.tierstream.protocol.runtime.ProblemRegistry;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -24,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A fixed list of buckets as one store. Keys under {@code data/} are spread by a hash, and all others are in the first bucket.
- * No request is made until {@link BucketLayout} has accepted the list.
+ * No request is made until {@link BucketLayout} has accepted the list, and no upload until the buckets are marked.
  */
 public final class BucketSet implements ObjectStore {
     private static final String SPREAD_PREFIX = "data/";
@@ -35,7 +38,8 @@ public final class BucketSet implements ObjectStore {
     private final SlowBucketDetector detector;
     private final ProblemRegistry.Reporter reporter;
     private final LongSupplier clock;
-    private @Nullable CompletableFuture<Void> verification;
+    private @Nullable CompletableFuture<Optional<String>> verification;
+    private boolean ownerMissing;
     private long attemptStartNanos;
 
     /** {@code clock} returns monotonic nanoseconds. */
@@ -49,21 +53,32 @@ public final class BucketSet implements ObjectStore {
 
     @Override
     public CompletableFuture<Void> putObject(String key, ByteBuf content) {
-        return sendVerified(
+        return sendUpload(
+                startVerification(),
                 content,
-                () -> detector.observeUpload(
-                        getBucketIndex(key), confirmUpload(key, getBucket(key).putObject(key, content))));
+                id -> detector.observeUpload(
+                        getBucketIndex(key),
+                        confirmUpload(key, id, getBucket(key).putObject(key, content))));
     }
 
     @Override
     public CompletableFuture<Boolean> createObject(String key, ByteBuf content) {
-        return sendVerified(content, () -> getBucket(key).createObject(key, content));
+        return sendUpload(
+                startVerification()
+                        .thenCompose(id -> id.isEmpty() && key.equals(BucketLayout.FIRST_OWNER_KEY)
+                                ? layout.verifyLayout(true)
+                                : CompletableFuture.completedFuture(id)),
+                content,
+                _ -> getBucket(key).createObject(key, content));
     }
 
     @Override
     public CompletableFuture<Void> composeObject(String key, List<ObjectRange> ranges, byte[] suffix) {
         return ranges.stream().allMatch(range -> getBucketIndex(range.key()) == getBucketIndex(key))
-                ? sendVerified(null, () -> confirmUpload(key, getBucket(key).composeObject(key, ranges, suffix)))
+                ? sendUpload(
+                        startVerification(),
+                        null,
+                        id -> confirmUpload(key, id, getBucket(key).composeObject(key, ranges, suffix)))
                 : ObjectStore.super.composeObject(key, ranges, suffix);
     }
 
@@ -74,52 +89,50 @@ public final class BucketSet implements ObjectStore {
 
     @Override
     public CompletableFuture<Void> abortUploads(Predicate<String> keyFilter) {
-        return sendVerified(
-                null,
-                () -> Futures.collectResults(buckets.stream()
-                                .map(bucket -> bucket.abortUploads(keyFilter))
-                                .toList())
-                        .thenAccept(_ -> {}));
+        return sendVerified(() -> Futures.collectResults(buckets.stream()
+                        .map(bucket -> bucket.abortUploads(keyFilter))
+                        .toList())
+                .thenAccept(_ -> {}));
     }
 
     @Override
     public CompletableFuture<ByteBuf> getObject(String key) {
         reportSlowBuckets(); // An idle node makes only these requests.
-        return sendVerified(null, () -> getBucket(key).getObject(key));
+        return sendVerified(() -> getBucket(key).getObject(key).whenComplete((_, failure) -> {
+            if (key.equals(BucketLayout.FIRST_OWNER_KEY)) {
+                recordOwnerReading(failure);
+            }
+        }));
     }
 
     @Override
     public CompletableFuture<Long> getObjectSize(String key) {
-        return sendVerified(null, () -> getBucket(key).getObjectSize(key));
+        return sendVerified(() -> getBucket(key).getObjectSize(key));
     }
 
     @Override
     public CompletableFuture<ByteBuf> getRange(String key, long offset, int length) {
-        return sendVerified(null, () -> getBucket(key).getRange(key, offset, length));
+        return sendVerified(() -> getBucket(key).getRange(key, offset, length));
     }
 
     @Override
     public CompletableFuture<List<String>> deleteObjects(List<String> keys) {
         var keysByIndex = keys.stream().collect(Collectors.groupingBy(this::getBucketIndex));
-        return sendVerified(
-                null,
-                () -> Futures.collectResults(keysByIndex.entrySet().stream()
-                                .map(group -> buckets.get(group.getKey()).deleteObjects(group.getValue()))
-                                .toList())
-                        .thenApply(failedKeys ->
-                                failedKeys.stream().flatMap(Collection::stream).toList()));
+        return sendVerified(() -> Futures.collectResults(keysByIndex.entrySet().stream()
+                        .map(group -> buckets.get(group.getKey()).deleteObjects(group.getValue()))
+                        .toList())
+                .thenApply(failedKeys ->
+                        failedKeys.stream().flatMap(Collection::stream).toList()));
     }
 
     @Override
     public CompletableFuture<List<String>> listKeys(String prefix, String startAfter) {
         boolean spread = prefix.startsWith(SPREAD_PREFIX) || SPREAD_PREFIX.startsWith(prefix);
-        return sendVerified(
-                null,
-                () -> Futures.collectResults(buckets.stream()
-                                .limit(spread ? buckets.size() : 1)
-                                .map(bucket -> bucket.listKeys(prefix, startAfter))
-                                .toList())
-                        .thenApply(BucketSet::mergePages));
+        return sendVerified(() -> Futures.collectResults(buckets.stream()
+                        .limit(spread ? buckets.size() : 1)
+                        .map(bucket -> bucket.listKeys(prefix, startAfter))
+                        .toList())
+                .thenApply(BucketSet::mergePages));
     }
 
     @Override
@@ -141,10 +154,41 @@ public final class BucketSet implements ObjectStore {
         return candidate;
     }
 
+    int getBucketCount() {
+        return buckets.size();
+    }
+
+    String getBucketUrl(int index) {
+        return buckets.get(index).getUrl("");
+    }
+
+    /** Fails unless the extra bucket {@code index} answers with its marker. Unclaimed buckets need none. */
+    CompletableFuture<Void> probeBucket(int index) {
+        return startVerification()
+                .thenCompose(id -> id.isPresent()
+                        ? layout.confirmMarker(index, id.get())
+                        : CompletableFuture.completedFuture(null));
+    }
+
+    /** See {@link SlowBucketDetector#avoidBucket}. */
+    void avoidBucket(int index, long durationNanos) {
+        detector.avoidBucket(index, durationNanos);
+    }
+
+    /** Discards the verification when a missing owner record returns, since it may be that of substitutes. */
+    private synchronized void recordOwnerReading(@Nullable Throwable failure) {
+        if (failure == null && ownerMissing) {
+            ownerMissing = false;
+            verification = null;
+        } else if (failure != null && Completions.hasCode(failure, ErrorCode.OBJECT_NOT_FOUND)) {
+            ownerMissing = true;
+        }
+    }
+
     /** The owner record confirms an upload to the first bucket. */
-    private CompletableFuture<Void> confirmUpload(String key, CompletableFuture<Void> upload) {
+    private CompletableFuture<Void> confirmUpload(String key, String id, CompletableFuture<Void> upload) {
         int index = getBucketIndex(key);
-        return index == 0 ? upload : upload.thenCompose(_ -> layout.confirmUpload(index));
+        return index == 0 ? upload : upload.thenCompose(_ -> layout.confirmMarker(index, id));
     }
 
     private List<Integer> reportSlowBuckets() {
@@ -190,16 +234,29 @@ public final class BucketSet implements ObjectStore {
         return (int) (((checksum.getValue() * 0x9E3779B97F4A7C15L) >>> 32) % buckets.size());
     }
 
-    /** Sends {@code request}, or releases {@code content} if the layout is not accepted. Failures are not wrapped. */
-    private <T> CompletableFuture<T> sendVerified(@Nullable ByteBuf content, Supplier<CompletableFuture<T>> request) {
+    private <T> CompletableFuture<T> sendVerified(Supplier<CompletableFuture<T>> request) {
+        return sendAfterCheck(startVerification(), null, _ -> request.get());
+    }
+
+    /** Passes the id of the markers to {@code upload}, and fails if there is none. */
+    private <T> CompletableFuture<T> sendUpload(
+            CompletableFuture<Optional<String>> layoutId,
+            @Nullable ByteBuf content,
+            Function<String, CompletableFuture<T>> upload) {
+        return sendAfterCheck(
+                layoutId.thenApply(id -> id.orElseThrow(() -> layout.createMissingMarkerError(0))), content, upload);
+    }
+
+    /** Sends {@code request}, or releases {@code content} if {@code check} fails. Failures are not wrapped. */
+    private static <C, T> CompletableFuture<T> sendAfterCheck(
+            CompletableFuture<C> check, @Nullable ByteBuf content, Function<C, CompletableFuture<T>> request) {
         var result = new CompletableFuture<T>();
-        var _ = startVerification()
-                .whenComplete((_, failure) -> {
+        var _ = check.whenComplete((_, failure) -> {
                     if (failure != null && content != null) {
                         content.release();
                     }
                 })
-                .thenCompose(_ -> request.get())
+                .thenCompose(request)
                 .whenComplete((value, failure) -> {
                     if (failure != null) {
                         result.completeExceptionally(Completions.unwrapFailure(failure));
@@ -214,17 +271,22 @@ public final class BucketSet implements ObjectStore {
      * Starts another attempt beside a pending one, and the first result counts. Until its first connection, the SDK's pool can
      * leave a request pending after a refused connection, and only a later request ends it.
      */
-    private synchronized CompletableFuture<Void> startVerification() {
-        if (verification == null || verification.isCompletedExceptionally()) {
+    private synchronized CompletableFuture<Optional<String>> startVerification() {
+        // One reading of the state, since an attempt can complete on another thread.
+        boolean done = verification != null && verification.isDone();
+        if (verification == null
+                || (done
+                        && (verification.isCompletedExceptionally()
+                                || verification.resultNow().isEmpty()))) {
             verification = new CompletableFuture<>();
-        } else if (verification.isDone() || clock.getAsLong() - attemptStartNanos < ATTEMPT_INTERVAL_NANOS) {
+        } else if (done || clock.getAsLong() - attemptStartNanos < ATTEMPT_INTERVAL_NANOS) {
             return verification;
         }
         attemptStartNanos = clock.getAsLong();
-        CompletableFuture<Void> result = verification;
-        var _ = layout.verifyLayout().whenComplete((_, failure) -> {
+        CompletableFuture<Optional<String>> result = verification;
+        var _ = layout.verifyLayout(false).whenComplete((id, failure) -> {
             if (failure == null) {
-                result.complete(null);
+                result.complete(id);
             } else {
                 result.completeExceptionally(failure);
             }

@@ -16,12 +16,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Passes requests to a node's object store, and raises a problem while no read succeeds, or while every upload fails. It reads
- * a small object each second, so that an idle node knows too. Its clock counts timer ticks, and so excludes pauses of the
- * process. Requests may come from any thread; the other methods are confined to the loop.
+ * Passes requests to a node's object store, and raises a problem while no read from one of its buckets succeeds, or while every
+ * upload fails. It reads a small object from each bucket each second, so that an idle node knows too. Its clock counts timer
+ * ticks, and so excludes pauses of the process. Requests may come from any thread; the other methods are confined to the loop.
  */
 public final class ObjectStoreMonitor extends ForwardingObjectStore {
     /** Any key would do, since "not found" is an answer too. */
@@ -41,30 +42,79 @@ public final class ObjectStoreMonitor extends ForwardingObjectStore {
     private final ProblemRegistry.Reporter reporter;
     private final UploadMeter uploadMeter = new UploadMeter();
 
+    /** Counts an answer from any bucket. */
+    private final ReadState storeState = new ReadState();
+
+    private final List<Bucket> buckets;
+
     private long clockMillis;
-    private int pendingProbeCount;
-    private long successMillis = NEVER;
-    private long readSuccessMillis;
-    private @Nullable String error;
     private long writeSuccessMillis = NEVER;
     private long firstWriteFailureMillis;
     private long lastWriteFailureMillis;
     private @Nullable String writeError;
     private boolean stopped;
 
+    private final class ReadState {
+        long successMillis = NEVER;
+        long readSuccessMillis;
+
+        @Nullable
+        String error;
+
+        long getFailingMillis() {
+            long silenceMillis = clockMillis - Math.max(successMillis, 0) - PROBE_INTERVAL_MILLIS;
+            boolean starting = successMillis == NEVER && error == null;
+            return silenceMillis >= (starting ? FIRST_ANSWER_TIMEOUT_MILLIS : MAX_FAILING_MILLIS) ? silenceMillis : 0;
+        }
+
+        String describeError() {
+            return error == null ? "the object store does not answer" : error;
+        }
+
+        void recordRead(@Nullable Throwable failure) {
+            if (failure == null) {
+                readSuccessMillis = clockMillis;
+                recordAnswer();
+            } else {
+                error = describeFailure(failure);
+            }
+        }
+
+        void recordUpload(long startMillis) {
+            if (startMillis <= readSuccessMillis + PROBE_INTERVAL_MILLIS) {
+                recordAnswer();
+            }
+        }
+
+        void recordAnswer() {
+            successMillis = clockMillis;
+            error = null;
+        }
+    }
+
+    private final class Bucket {
+        final int index;
+        final ReadState state = new ReadState();
+        int pendingProbeCount;
+
+        Bucket(int index) {
+            this.index = index;
+        }
+    }
+
     public ObjectStoreMonitor(ObjectStore delegate, EventLoop loop) {
         super(delegate);
         this.loop = loop;
         this.reporter = loop.getProblemRegistry().createReporter(ProblemCode.OBJECT_STORE_FAILING);
+        this.buckets = IntStream.range(0, delegate instanceof BucketSet bucketSet ? bucketSet.getBucketCount() : 1)
+                .mapToObj(Bucket::new)
+                .toList();
         loop.execute(this::runTick);
     }
 
     /** An upload counts as a read unless it started after an unanswered probe, since a probe can wait for a connection behind uploads. */
     public Requests getReads() {
-        long silenceMillis = clockMillis - Math.max(successMillis, 0) - PROBE_INTERVAL_MILLIS;
-        boolean starting = successMillis == NEVER && error == null;
-        boolean failing = silenceMillis >= (starting ? FIRST_ANSWER_TIMEOUT_MILLIS : MAX_FAILING_MILLIS);
-        return new Requests(failing ? silenceMillis : 0, getAgeMillis(successMillis), 0);
+        return new Requests(storeState.getFailingMillis(), getAgeMillis(storeState.successMillis), 0);
     }
 
     /** An upload that is only slow does not count as failing, since a saturated object store has those. */
@@ -86,12 +136,12 @@ public final class ObjectStoreMonitor extends ForwardingObjectStore {
 
     @Override
     public CompletableFuture<Void> putObject(String key, ByteBuf content) {
-        return observeWrite(content.readableBytes(), () -> delegate.putObject(key, content));
+        return observeWrite(key, content.readableBytes(), () -> delegate.putObject(key, content));
     }
 
     @Override
     public CompletableFuture<Boolean> createObject(String key, ByteBuf content) {
-        return observeWrite(content.readableBytes(), () -> delegate.createObject(key, content));
+        return observeWrite(key, content.readableBytes(), () -> delegate.createObject(key, content));
     }
 
     @Override
@@ -106,17 +156,17 @@ public final class ObjectStoreMonitor extends ForwardingObjectStore {
 
     @Override
     public CompletableFuture<ByteBuf> getObject(String key) {
-        return observeRequest(delegate.getObject(key));
+        return observeRequest(key, delegate.getObject(key));
     }
 
     @Override
     public CompletableFuture<Long> getObjectSize(String key) {
-        return observeRequest(delegate.getObjectSize(key));
+        return observeRequest(key, delegate.getObjectSize(key));
     }
 
     @Override
     public CompletableFuture<ByteBuf> getRange(String key, long offset, int length) {
-        return observeRequest(delegate.getRange(key, offset, length));
+        return observeRequest(key, delegate.getRange(key, offset, length));
     }
 
     @Override
@@ -138,19 +188,34 @@ public final class ObjectStoreMonitor extends ForwardingObjectStore {
             return;
         }
         // Quick repeats keep a few random errors from counting as a failure.
-        if (pendingProbeCount < MAX_PENDING_PROBE_COUNT
-                && (clockMillis % PROBE_INTERVAL_MILLIS == 0 || (error != null && pendingProbeCount == 0))) {
-            sendProbe();
+        for (Bucket bucket : buckets) {
+            if (bucket.pendingProbeCount < MAX_PENDING_PROBE_COUNT
+                    && (clockMillis % PROBE_INTERVAL_MILLIS == 0
+                            || (bucket.state.error != null && bucket.pendingProbeCount == 0))) {
+                sendProbe(bucket);
+            }
         }
         if (!uploadMeter.hasPendingRequests() && clockMillis - lastWriteFailureMillis > MAX_FAILING_MILLIS) {
             writeError = null; // Nothing retries the upload any more.
         }
+        List<Bucket> failingBuckets = buckets.stream()
+                .filter(bucket -> bucket.state.getFailingMillis() > 0)
+                .toList();
         if (getReads().failingMillis() > 0) {
             reporter.raiseProblem("no %s %s succeeds: %s"
                     .formatted(
-                            writeSuccessMillis > successMillis ? "read from" : "request to",
+                            writeSuccessMillis > storeState.successMillis ? "read from" : "request to",
                             getUrl(""),
-                            error == null ? "the object store does not answer" : error));
+                            storeState.describeError()));
+        } else if (!failingBuckets.isEmpty() && delegate instanceof BucketSet bucketSet) {
+            failingBuckets.forEach(bucket ->
+                    bucketSet.avoidBucket(bucket.index, TimeUnit.MILLISECONDS.toNanos(PROBE_INTERVAL_MILLIS)));
+            reporter.raiseProblem("no read from %s succeeds: %s"
+                    .formatted(
+                            failingBuckets.stream()
+                                    .map(bucket -> bucketSet.getBucketUrl(bucket.index))
+                                    .toList(),
+                            failingBuckets.getFirst().state.describeError()));
         } else if (getWrites().failingMillis() > 0) {
             reporter.raiseProblem("no upload to %s succeeds: %s".formatted(getUrl(""), writeError));
         } else {
@@ -162,26 +227,31 @@ public final class ObjectStoreMonitor extends ForwardingObjectStore {
         });
     }
 
-    private void sendProbe() {
-        pendingProbeCount++;
-        var _ = getObject(PROBE_KEY)
-                .thenAccept(ByteBuf::release)
-                .whenComplete((_, _) -> loop.execute(() -> pendingProbeCount--));
+    private void sendProbe(Bucket bucket) {
+        bucket.pendingProbeCount++;
+        CompletableFuture<Void> probe = bucket.index > 0 && delegate instanceof BucketSet bucketSet
+                ? bucketSet
+                        .probeBucket(bucket.index)
+                        .whenComplete((_, failure) -> loop.execute(() -> bucket.state.recordRead(failure)))
+                : getObject(PROBE_KEY).thenAccept(ByteBuf::release);
+        var _ = probe.whenComplete((_, _) -> loop.execute(() -> bucket.pendingProbeCount--));
     }
 
-    private <T> CompletableFuture<T> observeRequest(CompletableFuture<T> request) {
+    private <T> CompletableFuture<T> observeRequest(String key, CompletableFuture<T> request) {
+        Bucket bucket = buckets.get(getBucketIndex(key));
         var _ = request.whenComplete((_, failure) -> loop.execute(() -> {
-            if (failure == null || Completions.hasCode(failure, ErrorCode.OBJECT_NOT_FOUND)) {
-                readSuccessMillis = clockMillis;
-                recordAnswer();
-            } else {
-                error = describeFailure(failure);
+            boolean notFound = failure != null && Completions.hasCode(failure, ErrorCode.OBJECT_NOT_FOUND);
+            storeState.recordRead(notFound ? null : failure);
+            // An emptied extra bucket answers "not found" too, and only its probe reports that.
+            if (!notFound || bucket.index == 0) {
+                bucket.state.recordRead(notFound ? null : failure);
             }
         }));
         return request;
     }
 
-    private <T> CompletableFuture<T> observeWrite(int byteCount, Supplier<CompletableFuture<T>> sender) {
+    private <T> CompletableFuture<T> observeWrite(String key, int byteCount, Supplier<CompletableFuture<T>> sender) {
+        Bucket bucket = buckets.get(getBucketIndex(key));
         long startNanos = loop.getNanos();
         CompletableFuture<T> request = sender.get();
         var write = new UploadMeter.Request(byteCount);
@@ -190,9 +260,8 @@ public final class ObjectStoreMonitor extends ForwardingObjectStore {
             if (failure == null) {
                 uploadMeter.recordSuccess(
                         write, TimeUnit.NANOSECONDS.toMillis(loop.getNanos() - startNanos), clockMillis);
-                if (write.startMillis <= readSuccessMillis + PROBE_INTERVAL_MILLIS) {
-                    recordAnswer();
-                }
+                storeState.recordUpload(write.startMillis);
+                bucket.state.recordUpload(write.startMillis);
                 writeSuccessMillis = clockMillis;
                 writeError = null;
             } else {
@@ -200,15 +269,10 @@ public final class ObjectStoreMonitor extends ForwardingObjectStore {
                 firstWriteFailureMillis = writeError == null ? clockMillis : firstWriteFailureMillis;
                 lastWriteFailureMillis = clockMillis;
                 writeError = describeFailure(failure);
-                error = writeError;
+                storeState.error = writeError;
             }
         }));
         return request;
-    }
-
-    private void recordAnswer() {
-        successMillis = clockMillis;
-        error = null;
     }
 
     private static String describeFailure(Throwable failure) {

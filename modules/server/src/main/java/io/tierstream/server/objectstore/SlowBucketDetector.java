@@ -72,6 +72,18 @@ final class SlowBucketDetector {
         return request;
     }
 
+    /** Counts a bucket as slow for at least {@code durationNanos}, unless all others are slow. */
+    synchronized void avoidBucket(int bucketIndex, long durationNanos) {
+        long nowNanos = clock.getAsLong();
+        Bucket bucket = buckets.get(bucketIndex);
+        if (!bucket.isAvoided(nowNanos + durationNanos)
+                && IntStream.range(0, buckets.size())
+                        .anyMatch(index ->
+                                index != bucketIndex && !buckets.get(index).isAvoided(nowNanos))) {
+            bucket.avoidanceEndNanos = nowNanos + durationNanos;
+        }
+    }
+
     synchronized List<Integer> listSlowIndexes() {
         long nowNanos = clock.getAsLong();
         for (Bucket bucket : buckets) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.Unpooled;
 import io.tierstream.protocol.codec.Checksums;
+import io.tierstream.protocol.model.ProblemCode;
 import io.tierstream.protocol.runtime.ObjectRange;
 import io.tierstream.protocol.runtime.ObjectStore;
 import io.tierstream.testkit.Latency;
@@ -19,6 +20,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BucketSetTest {
     private static final List<String> CHUNK_KEYS = IntStream.range(0, 20)
@@ -37,7 +40,7 @@ class BucketSetTest {
 
     @Test
     void spreadsListsAndDeletesChunks() {
-        ObjectStore store = openBuckets(0, 1, 2);
+        ObjectStore store = claimBuckets(0, 1, 2);
         List<String> keys =
                 IntStream.range(100, 400).mapToObj(index -> "data/" + index).toList();
         keys.forEach(key -> putObject(store, key));
@@ -52,7 +55,7 @@ class BucketSetTest {
 
     @Test
     void composesWithinABucketByCopiesAndAcrossBucketsThroughTheNode() {
-        ObjectStore store = openBuckets(0, 1);
+        ObjectStore store = claimBuckets(0, 1);
         byte[] content = new byte[store.getMinCopyBytes()];
         waitForResult(store.putObject("data/source", Unpooled.wrappedBuffer(content)));
         var ranges = List.of(new ObjectRange("data/source", 0, content.length, Checksums.computeChecksum(content)));
@@ -73,8 +76,8 @@ class BucketSetTest {
 
     @Test
     void refusesEveryOtherListOfBucketsAndWritesNothing() {
-        putObject(openBuckets(0, 1), "data/1");
-        putObject(openBuckets(2, 3), "data/1");
+        putObject(claimBuckets(0, 1), "data/1");
+        putObject(claimBuckets(2, 3), "data/1");
         List<List<String>> keysBefore =
                 buckets.stream().map(SimulatedObjectStore::getKeys).toList();
 
@@ -111,12 +114,9 @@ class BucketSetTest {
 
     @Test
     void failsAnUploadToAnExtraBucketThatHasLostItsObjects() {
-        ObjectStore store = openBuckets(0, 1);
+        ObjectStore store = claimBuckets(0, 1);
         putObject(store, "index/1");
-        String key = CHUNK_KEYS.stream()
-                .filter(candidate -> store.getBucketIndex(candidate) == 1)
-                .findFirst()
-                .orElseThrow();
+        String key = findExtraBucketKey(store);
 
         Runnable putBack = buckets.get(1).removeObjects(_ -> true);
         assertThatThrownBy(() -> putObject(store, key)).hasMessageContaining("bucket-layout is missing");
@@ -126,7 +126,122 @@ class BucketSetTest {
     }
 
     @Test
+    void restartedNodeDoesNotMarkEmptyBuckets() {
+        putObject(claimBuckets(0, 1), "manifest/1");
+        Runnable restoreFirst = buckets.get(0).removeObjects(_ -> true);
+        Runnable restoreExtra = buckets.get(1).removeObjects(_ -> true);
+        ObjectStore store = openBuckets(0, 1);
+        String key = findExtraBucketKey(store);
+
+        assertThat(listAllKeys(store)).isEmpty();
+        assertThatThrownBy(() -> putObject(store, key)).hasMessageContaining("bucket-layout is missing");
+        assertThat(buckets).allMatch(bucket -> bucket.getKeys().isEmpty());
+
+        restoreFirst.run();
+        assertThatThrownBy(() -> putObject(store, key)).hasMessageContaining("bucket-layout is missing");
+        assertThat(buckets.get(1).getKeys()).isEmpty();
+
+        restoreExtra.run();
+        putObject(store, key);
+    }
+
+    @Test
+    void verifiesAgainWhenTheOwnerRecordReturns() {
+        putObject(claimBuckets(0, 1), "manifest/1");
+        Runnable restoreFirst = buckets.get(0).removeObjects(_ -> true);
+        Runnable restoreExtra = buckets.get(1).removeObjects(_ -> true);
+        // An earlier release has marked the substitutes.
+        claimBuckets(0, 1);
+        buckets.get(0).removeObjects("owner/0"::equals);
+        ObjectStore store = openBuckets(0, 1);
+        String key = findExtraBucketKey(store);
+        assertThatThrownBy(() -> waitForResult(store.getObject("owner/0"))).hasMessageContaining("owner/0");
+        assertThat(listAllKeys(store)).isEmpty();
+
+        buckets.get(0).removeObjects(_ -> true);
+        restoreFirst.run();
+        waitForResult(store.getObject("owner/0")).release();
+        assertThatThrownBy(() -> putObject(store, key)).hasMessageContaining("expected 'version=1 index=1");
+
+        buckets.get(1).removeObjects(_ -> true);
+        restoreExtra.run();
+        putObject(store, key);
+    }
+
+    @Test
+    void failsAnUploadToAnExtraBucketWithAnotherMarker() {
+        ObjectStore store = claimBuckets(0, 1);
+        buckets.get(1).removeObjects(_ -> true);
+        putObject(buckets.get(1).createClient(process), "bucket-layout");
+
+        assertThatThrownBy(() -> putObject(store, findExtraBucketKey(store)))
+                .hasMessageContaining("expected 'version=1 index=1");
+    }
+
+    @Test
+    void completesAnInterruptedClaim() {
+        claimBuckets(0, 1);
+        buckets.get(0).removeObjects("owner/0"::equals);
+        buckets.get(1).removeObjects(_ -> true);
+        ObjectStore store = openBuckets(0, 1);
+        assertThat(listAllKeys(store)).isEmpty();
+
+        claimBuckets(0, 1);
+
+        putObject(store, findExtraBucketKey(store));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"outage", "hang", "emptied"})
+    void reportsAndAvoidsAFailedExtraBucketWithoutUploads(String fault) {
+        ObjectStore store = claimBuckets(0, 1);
+        var monitor = new ObjectStoreMonitor(store, process.createEventLoop());
+        world.runFor(Duration.ofSeconds(20));
+        assertThat(process.getProblemRegistry().listProblems(1)).isEmpty();
+
+        SimulatedObjectStore extra = buckets.get(1);
+        Runnable restoreExtra = extra.removeObjects(_ -> fault.equals("emptied"));
+        extra.setOutage(fault.equals("outage"));
+        if (fault.equals("hang")) {
+            extra.setLatency(Latency.between(Duration.ofSeconds(46), Duration.ofSeconds(47)));
+        }
+        for (int sample = 0; sample < 9; sample++) {
+            world.runFor(Duration.ofSeconds(5));
+            assertThat(process.getProblemRegistry().listProblems(1))
+                    .anyMatch(problem -> problem.code() == ProblemCode.OBJECT_STORE_FAILING);
+            assertThat(CHUNK_KEYS).allMatch(key -> store.getBucketIndex(store.chooseChunkKey(key)) == 0);
+        }
+
+        restoreExtra.run();
+        extra.setOutage(false);
+        extra.setLatency(Latency.between(Duration.ofMillis(1), Duration.ofMillis(2)));
+        world.runFor(Duration.ofSeconds(6));
+        assertThat(process.getProblemRegistry().listProblems(1)).isEmpty();
+        monitor.stop();
+        world.runFor(Duration.ofMinutes(1));
+    }
+
+    @Test
+    void reportsAFailedFirstBucketWhileReadsFromAnExtraBucketSucceed() {
+        var monitor = new ObjectStoreMonitor(claimBuckets(0, 1), process.createEventLoop());
+        String key = findExtraBucketKey(monitor);
+        putObject(monitor, key);
+
+        buckets.get(0).setOutage(true);
+        for (int second = 0; second < 6; second++) {
+            waitForResult(monitor.getObjectSize(key));
+            world.runFor(Duration.ofSeconds(1));
+        }
+
+        assertThat(process.getProblemRegistry().listProblems(1))
+                .anyMatch(problem -> problem.code() == ProblemCode.OBJECT_STORE_FAILING);
+        monitor.stop();
+        world.runFor(Duration.ofSeconds(5));
+    }
+
+    @Test
     void verifiesAgainAfterAnOutage() {
+        claimBuckets(0, 1);
         ObjectStore store = openBuckets(0, 1);
         buckets.get(1).setOutage(true);
         assertThatThrownBy(() -> putObject(store, "data/1")).hasMessageContaining("injected failure");
@@ -152,7 +267,7 @@ class BucketSetTest {
 
     @Test
     void avoidsAFailingBucketUntilItsAvoidanceEnds() {
-        ObjectStore store = openBuckets(0, 1, 2);
+        ObjectStore store = claimBuckets(0, 1, 2);
         putObject(store, "index/1");
         buckets.get(1).setOutage(true);
         uploadChunksFor(store, Duration.ofSeconds(3));
@@ -167,7 +282,7 @@ class BucketSetTest {
 
     @Test
     void avoidsNoBucketWhenAllAreSlow() {
-        ObjectStore store = openBuckets(0, 1, 2);
+        ObjectStore store = claimBuckets(0, 1, 2);
         putObject(store, "index/1");
         buckets.forEach(bucket -> bucket.setLatency(Latency.between(Duration.ofSeconds(3), Duration.ofSeconds(9))));
 
@@ -183,6 +298,20 @@ class BucketSetTest {
                     store.chooseChunkKey(key), process.getAllocator().buffer().writeInt(1)));
             world.runFor(Duration.ofSeconds(1));
         }
+    }
+
+    private static String findExtraBucketKey(ObjectStore store) {
+        return CHUNK_KEYS.stream()
+                .filter(key -> store.getBucketIndex(key) == 1)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private ObjectStore claimBuckets(int... indexes) {
+        ObjectStore store = openBuckets(indexes);
+        waitForResult(
+                store.createObject("owner/0", process.getAllocator().buffer().writeInt(1)));
+        return store;
     }
 
     private ObjectStore openBuckets(int... indexes) {
