@@ -75,8 +75,8 @@ final class BucketLayout {
     }
 
     private String describeMissingMarker(int index) {
-        return "%s is missing. If the bucket has been recreated, put all its objects back"
-                .formatted(buckets.get(index).getUrl(MARKER_KEY));
+        return "%s is missing (bucket index=%d). If the bucket has been recreated, put all its objects back"
+                .formatted(buckets.get(index).getUrl(MARKER_KEY), index);
     }
 
     private CompletableFuture<Optional<String>> verifyExtraBuckets(String id, boolean claiming) {

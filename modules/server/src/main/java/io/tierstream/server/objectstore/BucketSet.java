@@ -158,8 +158,9 @@ public final class BucketSet implements ObjectStore {
         return buckets.size();
     }
 
-    String getBucketUrl(int index) {
-        return buckets.get(index).getUrl("");
+    /** Includes the index, since buckets at different endpoints can have the same URL. */
+    String describeBucket(int index) {
+        return "%s (bucket index=%d)".formatted(buckets.get(index).getUrl(""), index);
     }
 
     /** Fails unless the extra bucket {@code index} answers with its marker. Unclaimed buckets need none. */

@@ -213,7 +213,7 @@ public final class ObjectStoreMonitor extends ForwardingObjectStore {
             reporter.raiseProblem("no read from %s succeeds: %s"
                     .formatted(
                             failingBuckets.stream()
-                                    .map(bucket -> bucketSet.getBucketUrl(bucket.index))
+                                    .map(bucket -> bucketSet.describeBucket(bucket.index))
                                     .toList(),
                             failingBuckets.getFirst().state.describeError()));
         } else if (getWrites().failingMillis() > 0) {
