@@ -1,6 +1,7 @@
 package io.tierstream.protocol.model;
 
 import io.tierstream.protocol.codec.Since;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,11 +85,19 @@ public record Slice(
 
     /** Describes a copy of this slice's bytes at {@code newByteOffset} of the object with {@code key}. */
     public Slice withLocation(String key, long newByteOffset) {
-        return copySlice(key, newByteOffset, previousAppendTimeMicros);
+        return copySlice(key, newByteOffset, eventTimes, previousAppendTimeMicros);
     }
 
     public Slice withPreviousAppendTime(long timeMicros) {
-        return copySlice(objectKey, byteOffset, timeMicros);
+        return copySlice(objectKey, byteOffset, eventTimes, timeMicros);
+    }
+
+    /** Returns this slice with at most one range, which covers all of {@code eventTimes}. */
+    public Slice mergeEventTimeRanges() {
+        EventTimeRanges.Range bounds = eventTimes == null ? null : eventTimes.getBounds();
+        return bounds == null
+                ? this
+                : copySlice(objectKey, byteOffset, new EventTimeRanges(List.of(bounds)), previousAppendTimeMicros);
     }
 
     /** Returns false if all events of the segment before this slice are known to precede {@code timeMicros}. */
@@ -96,7 +105,8 @@ public record Slice(
         return (previousAppendTimeMicros == null ? firstAppendTimeMicros : previousAppendTimeMicros) >= timeMicros;
     }
 
-    private Slice copySlice(String key, long newByteOffset, @Nullable Long previousMicros) {
+    private Slice copySlice(
+            String key, long newByteOffset, @Nullable EventTimeRanges newEventTimes, @Nullable Long previousMicros) {
         return new Slice(
                 key,
                 newByteOffset,
@@ -109,7 +119,7 @@ public record Slice(
                 recordBytes,
                 pageIndexLength,
                 pageIndexChecksum,
-                eventTimes,
+                newEventTimes,
                 previousMicros);
     }
 }

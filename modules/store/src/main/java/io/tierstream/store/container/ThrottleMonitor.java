@@ -27,7 +27,7 @@ final class ThrottleMonitor {
     /**
      * Called periodically. A full journal counts even without {@code pacing}, since its writers may have given up.
      *
-     * @param backlogExcess why the heap of the untiered windows refuses appends, or an empty string
+     * @param backlogExcess why the heap or the reservation of the untiered windows refuses appends, or an empty string
      */
     void updateProblem(boolean pacing, String backlogExcess) {
         long nowNanos = context.loop().getNanos();

@@ -16,6 +16,9 @@ public final class ContainerBudget {
 
     private static final int GUARANTEED_STATE_DIVISOR = 32;
 
+    /** Closed windows may always reserve this part of the journal, which is less than the smallest final reserve. */
+    private static final int GUARANTEED_BACKLOG_DIVISOR = 64;
+
     private final StoreConfig config;
     private final LongSupplier nodeMemoryBytes;
     private final ContainerLog log;
@@ -23,6 +26,7 @@ public final class ContainerBudget {
     private double loadShare = 1;
     private long releaseReservationBytes;
     private long batchReservationBytes;
+    private long backlogReservationBytes;
 
     public ContainerBudget(StoreConfig config, LongSupplier nodeMemoryBytes, ContainerLog log) {
         this.config = config;
@@ -110,10 +114,42 @@ public final class ContainerBudget {
                 >= space.capacityBytes() / 100 * ContainerLog.Space.FINAL_RESERVE_PERCENT;
     }
 
-    /** Reserves the space of the records without which this log cannot be truncated. */
-    public void reserveForRelease(long byteCount) {
+    /** Reserves the space of the records without which this log cannot be truncated, {@code backlogBytes} of it for closed windows. */
+    public void reserveForRelease(long byteCount, long backlogBytes) {
+        backlogReservationBytes = backlogBytes;
         releaseReservationBytes = byteCount;
         log.reserveSpace(releaseReservationBytes + batchReservationBytes);
+    }
+
+    /**
+     * Returns whether appends of {@code priority} must wait for the tiering of this container's closed windows. Only a third of
+     * the journal is kept free for reservations, and the record of a slice can be many times larger than its events.
+     */
+    public boolean isBacklogReservationExcessive(Priority priority) {
+        if (backlogReservationBytes == 0) {
+            return false;
+        }
+        CheckpointSpace space = getCheckpointSpace();
+        return backlogReservationBytes > space.capacityBytes() / GUARANTEED_BACKLOG_DIVISOR / space.containerCount()
+                && space.reservedBytes() >= getReservationLimitBytes(priority);
+    }
+
+    /** Returns the sum of all reservations at which a backlog refuses appends of {@code priority}. */
+    public long getReservationLimitBytes(Priority priority) {
+        int limitPercent = switch (priority) {
+            case LOW -> GROWTH_LIMIT_PERCENT;
+            case NORMAL -> 30;
+            case HIGH -> CheckpointSpace.MAX_PERCENT;
+        };
+        return getCheckpointSpace().computeLimitBytes(limitPercent);
+    }
+
+    /** Returns whether {@code byteCount} unreserved bytes fit in the log after {@code uncommittedBytes}, and again in a checkpoint. */
+    public boolean hasSpaceForUnreservedState(long byteCount, long uncommittedBytes) {
+        CheckpointSpace space = getCheckpointSpace();
+        return uncommittedBytes + 2 * byteCount <= getAdmissibleRequestBytes()
+                && space.reservedBytes() + byteCount * space.containerCount()
+                        <= space.computeLimitBytes(CheckpointSpace.MAX_PERCENT);
     }
 
     /** Reserves the space of one batch that exceeds this log's share. */

@@ -24,8 +24,11 @@ public final class LogTruncator {
     /** A snapshot visits every stream on the loop, so each stream adds this much to the least interval. */
     private static final int LOG_BYTES_PER_STREAM = 4 << 10;
 
-    /** The approximate encoded size of a slice, with its object key. */
-    private static final int SLICE_RECORD_BYTES = 110;
+    /** The greatest encoded size of a range of event times. */
+    public static final int EVENT_TIME_RANGE_BYTES = 20;
+
+    /** The approximate encoded size of a slice, with its object key and one range. Further ranges need unreserved space. */
+    private static final int SLICE_RECORD_BYTES = 110 + EVENT_TIME_RANGE_BYTES;
 
     private static final long SEGMENT_RECORD_BYTES = 100;
 
@@ -92,7 +95,7 @@ public final class LogTruncator {
     /** Writes a checkpoint if one is due, and truncates when the changes that allow it have committed. */
     public void advanceTruncation() {
         long firstUntieredIndex = state.getFirstUntieredIndex();
-        budget.reserveForRelease(estimateReleaseBytes());
+        reserveReleaseSpace();
         if (isRequestedCheckpointDue() && !hasSpaceForCheckpoint()) {
             writer.appendCheckpoint(); // Appends are refused until it has released the journal.
         } else if (isRequestedCheckpointDue() || isPeriodicCheckpointDue()) {
@@ -150,13 +153,17 @@ public final class LogTruncator {
         return state.getSegmentCount() * SEGMENT_RECORD_BYTES + state.getGroupAndTableBytes();
     }
 
-    /** Returns the size of the chunk commits of all windows, and of the checkpoint that then lists their slices. */
-    private long estimateReleaseBytes() {
-        long sliceCount = 0;
+    /** Reserves the size of the chunk commits of all windows, and of the checkpoint that then lists their slices. */
+    private void reserveReleaseSpace() {
+        long releaseBytes = writer.estimateNextCheckpointBytes();
+        long backlogBytes = 0;
         for (Window window : state.getWindows()) {
-            sliceCount += window.getRunCount() + window.getByteCount() / minFullSliceBytes;
+            long sliceCount = window.getRunCount() + window.getByteCount() / minFullSliceBytes;
+            long byteCount = 2 * sliceCount * SLICE_RECORD_BYTES;
+            releaseBytes += byteCount;
+            backlogBytes += window.isClosed() ? byteCount : 0;
         }
-        return writer.estimateNextCheckpointBytes() + 2 * sliceCount * SLICE_RECORD_BYTES;
+        budget.reserveForRelease(releaseBytes, backlogBytes);
     }
 
     private boolean hasSpaceForCheckpoint() {

@@ -10,7 +10,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * The backpressure on one container's appends. As the journal fills, each priority is first paced and then refused. So is a stream beyond its quota.
- * Each priority is also refused at its limit in {@link BacklogMemory}. Confined to the container's loop.
+ * Each priority is also refused at its limit in {@link BacklogMemory}, and at its limit on the journal's reservations.
+ * Confined to the container's loop.
  */
 public final class AppendThrottle {
     /** The result of {@link #chargeBatch} when the writer may send freely. */
@@ -32,6 +33,9 @@ public final class AppendThrottle {
     private long chargedBacklogBytes;
     private long nodeBacklogBytes;
     private long backlogReportEndNanos;
+
+    /** Whether the report is about the heap, and not the reservations. */
+    private boolean heapReported;
 
     /** The limits of one priority, as computed for the request {@code requestNumber}. */
     private static final class Level {
@@ -60,18 +64,24 @@ public final class AppendThrottle {
         nodeBacklogBytes = backlogMemory.addBytes(heapBytes - chargedBacklogBytes);
         chargedBacklogBytes = heapBytes;
         if (isBacklogExcessive(Priority.NORMAL)) { // Also without a refusal, since the writers may have given up.
-            extendBacklogReport();
+            extendBacklogReport(Priority.NORMAL);
         }
     }
 
-    /** Returns why the heap of the node's windows has recently refused appends, or an empty string. */
+    /** Returns why the heap or the reservation of untiered windows has recently refused appends, or an empty string. */
     public String describeBacklogExcess() {
-        return isBacklogReported() ? describeBacklogHeap() : "";
+        if (!isBacklogReported()) {
+            return "";
+        }
+        return heapReported ? describeBacklogHeap() : describeBacklogReservation();
     }
 
     /** Returns why {@link #hasSpaceFor} has refused a batch of {@code stream}. */
     public String describeRefusal(StreamInfo stream) {
-        return isBacklogExcessive(stream.config().priority())
+        if (context.budget().isBacklogReservationExcessive(stream.config().priority())) {
+            return describeBacklogReservation();
+        }
+        return isBacklogHeapExcessive(stream.config().priority())
                 ? describeBacklogHeap()
                 : "the journal has no space, or the quota is used up, for stream=" + stream.name();
     }
@@ -91,7 +101,7 @@ public final class AppendThrottle {
     public boolean hasSpaceFor(StreamInfo stream, int batchBytes) {
         Level level = getLevel(stream.config().priority());
         if (level.backlogExcessive) {
-            extendBacklogReport();
+            extendBacklogReport(stream.config().priority());
             return false;
         }
         long uncommittedBytes = context.writer().getUncommittedBytes();
@@ -127,6 +137,10 @@ public final class AppendThrottle {
     }
 
     private boolean isBacklogExcessive(Priority priority) {
+        return isBacklogHeapExcessive(priority) || context.budget().isBacklogReservationExcessive(priority);
+    }
+
+    private boolean isBacklogHeapExcessive(Priority priority) {
         return nodeBacklogBytes >= backlogMemory.getLimitBytes(priority);
     }
 
@@ -134,7 +148,8 @@ public final class AppendThrottle {
         return context.loop().getNanos() - backlogReportEndNanos < 0;
     }
 
-    private void extendBacklogReport() {
+    private void extendBacklogReport(Priority priority) {
+        heapReported = isBacklogHeapExcessive(priority);
         backlogReportEndNanos = context.loop().getNanos() + BACKLOG_REPORT_NANOS;
     }
 
@@ -143,6 +158,15 @@ public final class AppendThrottle {
                         + " heapBytes=%d, and normal priority is refused at limitBytes=%d; for a longer backlog,"
                         + " add nodes, or raise the heap and memory.budget")
                 .formatted(nodeBacklogBytes, backlogMemory.getLimitBytes(Priority.NORMAL));
+    }
+
+    private String describeBacklogReservation() {
+        return ("appends are refused until tiering frees the journal: checkpoints and the index of untiered events need"
+                        + " reservedBytes=%d, and normal priority is refused at limitBytes=%d; for a longer backlog,"
+                        + " raise journal.capacity or tiering.window-age")
+                .formatted(
+                        context.log().getSpace().reservedBytes(),
+                        context.budget().getReservationLimitBytes(Priority.NORMAL));
     }
 
     @SuppressWarnings("EnumOrdinal") // An array, since this runs for every batch.

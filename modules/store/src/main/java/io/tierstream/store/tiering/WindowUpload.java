@@ -1,6 +1,7 @@
 package io.tierstream.store.tiering;
 
 import io.netty.buffer.ByteBuf;
+import io.tierstream.protocol.model.EventTimeRanges;
 import io.tierstream.protocol.rpc.Backoff;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.ObjectStore;
@@ -8,6 +9,7 @@ import io.tierstream.protocol.runtime.Timer;
 import io.tierstream.store.catalog.Catalog;
 import io.tierstream.store.log.ContainerContext;
 import io.tierstream.store.log.EntryLoader;
+import io.tierstream.store.log.LogTruncator;
 import io.tierstream.store.state.StoreRecord.SegmentSlice;
 import io.tierstream.store.state.StoreRecord.WindowTiered;
 import io.tierstream.store.state.Window;
@@ -81,7 +83,17 @@ final class WindowUpload {
         return complete;
     }
 
+    /** The journal has a reservation for one range of event times in each slice. Without space for more, they are merged. */
     WindowTiered createRecord() {
+        long unreservedBytes = LogTruncator.EVENT_TIME_RANGE_BYTES
+                * slices.stream().mapToLong(WindowUpload::countUnreservedRanges).sum();
+        if (unreservedBytes > 0
+                && !context.budget()
+                        .hasSpaceForUnreservedState(
+                                unreservedBytes, context.writer().getUncommittedBytes())) {
+            slices.replaceAll(original ->
+                    new SegmentSlice(original.segmentId(), original.slice().mergeEventTimeRanges()));
+        }
         return new WindowTiered(
                 window.getFirstIndex(),
                 slices.stream().map(this::applyUploadKey).toList());
@@ -178,6 +190,11 @@ final class WindowUpload {
 
     private String getUploadKey(String chunkKey) {
         return uploadKeys.getOrDefault(chunkKey, chunkKey);
+    }
+
+    private static long countUnreservedRanges(SegmentSlice segmentSlice) {
+        EventTimeRanges eventTimes = segmentSlice.slice().eventTimes();
+        return eventTimes == null ? 0 : Math.max(0, eventTimes.ranges().size() - 1);
     }
 
     private SegmentSlice applyUploadKey(SegmentSlice original) {
