@@ -124,11 +124,12 @@ final class KeyedProducer {
         if (key.producerId() < 0) {
             return backend.getWriterFactory()
                     .openWriter(stream, options)
-                    .thenApply(writer -> new KeyedSession(writer, null));
+                    .thenApply(writer -> new KeyedSession(backend.getCluster().getLoop(), writer, null));
         }
         return ProducerProgress.fetchProgress(backend.getCluster(), key)
                 .thenCompose(progress -> backend.getWriterFactory()
                         .openWriter(stream, options.withCallerSequences(progress.formatWriterId(key)))
-                        .thenApply(writer -> new KeyedSession(writer, progress)));
+                        .thenApply(
+                                writer -> new KeyedSession(backend.getCluster().getLoop(), writer, progress)));
     }
 }

@@ -15,6 +15,7 @@ import io.tierstream.protocol.message.PartitionMessage.PartitionBatch;
 import io.tierstream.protocol.message.PartitionMessage.PartitionResult;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.runtime.EventLoop;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -32,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 final class KeyedSession {
     private final StreamWriter writer;
     private final @Nullable ProducerProgress progress;
+    private final KeyedWindow unsequencedWindow;
     private long nextSequence;
     private boolean progressFailed;
 
@@ -45,10 +47,11 @@ final class KeyedSession {
     private CompletableFuture<Void> lastResult = CompletableFuture.allOf();
 
     /** {@code progress} is null for the producers without idempotence. */
-    KeyedSession(StreamWriter writer, @Nullable ProducerProgress progress) {
+    KeyedSession(EventLoop loop, StreamWriter writer, @Nullable ProducerProgress progress) {
         writer.makeDeliveryTimeoutAbsolute(); // A producer repeats a request after its own timeout, however far it got.
         this.writer = writer;
         this.progress = progress;
+        this.unsequencedWindow = new KeyedWindow(loop, writer);
         this.nextSequence = progress == null ? 0 : progress.getStoredEndSequence();
     }
 
@@ -69,8 +72,7 @@ final class KeyedSession {
     CompletableFuture<Void> tryAppend(
             ProducedBatch batch, boolean permanentGap, long pipelineId, BooleanSupplier abandoned) {
         if (progress == null) {
-            CompletableFuture<Void> result = sendEvents(batch, nextSequence);
-            nextSequence += batch.eventCount();
+            CompletableFuture<Void> result = unsequencedWindow.appendBatch(batch, abandoned);
             lastResult = CompletableFuture.allOf(
                     lastResult, result); // Batches for different segments complete in any order.
             return result;

@@ -1,0 +1,101 @@
+package io.tierstream.kafka;
+
+import static io.tierstream.kafka.SimulatedListeners.TOPIC;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierstream.protocol.model.StreamConfig;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Kafka producers of an ordered stream make progress. */
+class KeyedProduceTest {
+    private static final int QUOTA_BYTES_PER_SECOND = 20_000;
+
+    /** The quota admits this many records in over 30 s. */
+    private static final int RECORD_COUNT = 60_000;
+
+    private final SimulatedListeners listeners = new SimulatedListeners(1, false);
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 6, 60})
+    void storesAPlainProducersBacklogOnceUnderAQuota(int batchCount) {
+        recreateTopicWithQuota();
+        int batchSize = RECORD_COUNT / batchCount;
+        List<List<Integer>> batches = IntStream.range(0, batchCount)
+                .mapToObj(index -> createValues(index * batchSize, batchSize))
+                .toList();
+
+        for (int attempt = 0; attempt < 10 && !batches.isEmpty(); attempt++) {
+            List<CompletableFuture<Errors>> results =
+                    batches.stream().map(this::sendPlainBatch).toList();
+            List<List<Integer>> failedBatches = new ArrayList<>();
+            for (int index = 0; index < batches.size(); index++) {
+                if (listeners.awaitResult(results.get(index)) != Errors.NONE) {
+                    failedBatches.add(batches.get(index));
+                }
+            }
+            batches = failedBatches;
+        }
+
+        assertThat(batches.size()).as("unacknowledged batches").isZero();
+        List<Integer> values = listeners.readValues();
+        assertThat(values.size()).as("stored records").isEqualTo(RECORD_COUNT);
+        assertThat(values).isEqualTo(createValues(0, RECORD_COUNT));
+    }
+
+    @Test
+    void stopsAStartedBatchWhoseConnectionHasClosedAndKeepsTheOthers() {
+        recreateTopicWithQuota();
+        var pipeline = new ProducePipeline(new SplittableRandom(1));
+        ProduceRequestData request = listeners.createProduceRequest(-1, -1, -1, createValues(0, RECORD_COUNT));
+        CompletableFuture<?> abandonedResult = listeners.callListener(0, backend -> {
+            var produce = new ProduceRequests(backend, pipeline, () -> {});
+            return produce.admitRequest(request).thenCompose(layouts -> produce.appendRecords(request, layouts));
+        });
+        listeners.world.runFor(Duration.ofSeconds(1));
+        CompletableFuture<Errors> otherResult = sendPlainBatch(List.of(RECORD_COUNT));
+
+        pipeline.close();
+
+        assertThat(listeners.awaitResult(otherResult)).isEqualTo(Errors.NONE);
+        assertThat(abandonedResult).isDone();
+        assertThat(listeners.readValues().size()).isLessThan(RECORD_COUNT / 2);
+    }
+
+    @Test
+    void doesNotContinueAStartedBatchAfterAPauseBeyondTheTimeout() {
+        recreateTopicWithQuota();
+        CompletableFuture<Errors> result = sendPlainBatch(createValues(0, RECORD_COUNT));
+        listeners.world.runFor(Duration.ofSeconds(1));
+
+        listeners.processes.getFirst().pause();
+        listeners.world.runFor(Backend.REQUEST_TIMEOUT.plusSeconds(1));
+        listeners.processes.getFirst().resume();
+
+        assertThat(listeners.awaitResult(result)).isEqualTo(Errors.REQUEST_TIMED_OUT);
+        assertThat(listeners.readValues().size()).isLessThan(RECORD_COUNT / 2);
+    }
+
+    private CompletableFuture<Errors> sendPlainBatch(List<Integer> values) {
+        return listeners.sendBatch(0, -1, -1, -1, values);
+    }
+
+    private static List<Integer> createValues(int firstValue, int count) {
+        return IntStream.range(firstValue, firstValue + count).boxed().toList();
+    }
+
+    private void recreateTopicWithQuota() {
+        listeners.awaitResult(listeners.admin.deleteStream(TOPIC));
+        listeners.awaitResult(
+                listeners.admin.createStream(TOPIC, StreamConfig.DEFAULT.withQuota(QUOTA_BYTES_PER_SECOND), List.of()));
+    }
+}
