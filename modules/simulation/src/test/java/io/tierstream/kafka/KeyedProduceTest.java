@@ -4,6 +4,7 @@ import static io.tierstream.kafka.SimulatedListeners.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.protocol.model.StreamConfig;
+import io.tierstream.testkit.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -83,6 +84,25 @@ class KeyedProduceTest {
 
         assertThat(listeners.awaitResult(result)).isEqualTo(Errors.REQUEST_TIMED_OUT);
         assertThat(listeners.readValues().size()).isLessThan(RECORD_COUNT / 2);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "keyed-producer-needs-quorum", message = "the batch that opens a session")
+    void reopensAnIdleSessionWithoutAControllerQuorum() {
+        assertThat(listeners.awaitResult(listeners.sendBatch(0, 0, 0, List.of(0))))
+                .isEqualTo(Errors.NONE);
+        listeners.cluster.getConsensus().setQuorumBlocked(true);
+        listeners.world.runFor(Duration.ofSeconds(3));
+        assertThat(listeners.awaitResult(listeners.sendBatch(0, 0, 1, List.of(1))))
+                .isEqualTo(Errors.NONE);
+
+        boolean closed = listeners.awaitResult(
+                listeners.callListener(0, backend -> CompletableFuture.completedFuture(backend.closeIdleProducer())));
+        assertThat(closed).isTrue();
+
+        assertThat(listeners.awaitResult(listeners.sendBatch(0, 0, 2, List.of(2))))
+                .as("the batch that opens a session")
+                .isEqualTo(Errors.NONE);
     }
 
     private CompletableFuture<Errors> sendPlainBatch(List<Integer> values) {
