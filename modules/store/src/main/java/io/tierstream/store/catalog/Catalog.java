@@ -30,6 +30,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collector;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -180,14 +181,16 @@ public final class Catalog {
                 .thenApply(entries -> entries.stream().map(SliceEntry::slice).toList());
     }
 
-    /** Returns summaries of all live slices of a stream. One with events on both sides of {@code timeMicros} is of one slice. */
-    public CompletableFuture<List<IndexSummary>> partitionSlices(long streamId, long timeMicros) {
+    /** Collects summaries of all live slices of a stream. One with events on both sides of {@code timeMicros} is of one slice. */
+    public <R> CompletableFuture<R> partitionSlices(
+            long streamId, long timeMicros, Collector<IndexSummary, ?, R> collector) {
         return context.index()
                 .collectSummaries(
                         IndexRange.ofStream(streamId),
                         _ -> true,
                         summary ->
-                                summary.minFirstTimeMicros() >= timeMicros || summary.maxLastTimeMicros() < timeMicros);
+                                summary.minFirstTimeMicros() >= timeMicros || summary.maxLastTimeMicros() < timeMicros,
+                        collector);
     }
 
     /** Returns the ids of a stream's segments from {@code fromSegmentId} on, in memory or in the index. */

@@ -22,9 +22,7 @@ import io.tierstream.store.state.ChunkChangeLog.StreamLog;
 import io.tierstream.store.state.Segment;
 import io.tierstream.store.state.StoreRecord.ChangesAcknowledged;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -123,18 +121,15 @@ final class ChangeLogService {
     }
 
     private CompletableFuture<SharedSlices> findSharedSlices(long streamId) {
-        return compactor.findSharedSlices(streamId, Long.MAX_VALUE).thenCompose(slices -> {
-            Map<Long, Long> offsetsBySegmentId = new TreeMap<>();
-            slices.forEach(entry ->
-                    offsetsBySegmentId.merge(entry.segmentId(), entry.slice().firstOffset(), Math::min));
-            return Tasks.mapInParallel(
-                            List.copyOf(offsetsBySegmentId.entrySet()),
-                            first -> segmentLoader
-                                    .apply(first.getKey())
-                                    .thenApply(segment ->
-                                            segment.map(found -> new SharedSlice(found.getInfo(), first.getValue()))))
-                    .thenApply(results -> new SharedSlices(
-                            results.stream().flatMap(Optional::stream).toList()));
-        });
+        return compactor
+                .findFirstSharedOffsets(streamId)
+                .thenCompose(offsetsBySegmentId -> Tasks.mapInParallel(
+                        List.copyOf(offsetsBySegmentId.entrySet()),
+                        first -> segmentLoader
+                                .apply(first.getKey())
+                                .thenApply(segment ->
+                                        segment.map(found -> new SharedSlice(found.getInfo(), first.getValue())))))
+                .thenApply(results -> new SharedSlices(
+                        results.stream().flatMap(Optional::stream).toList()));
     }
 }

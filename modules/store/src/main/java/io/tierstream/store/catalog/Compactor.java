@@ -13,6 +13,7 @@ import io.tierstream.store.config.CatalogConfig;
 import io.tierstream.store.index.IndexEntry.SliceEntry;
 import io.tierstream.store.index.IndexKey;
 import io.tierstream.store.index.IndexRange;
+import io.tierstream.store.index.IndexSummary;
 import io.tierstream.store.index.Tasks;
 import io.tierstream.store.state.SliceTotals;
 import io.tierstream.store.state.StoreRecord.SegmentRemoval;
@@ -22,9 +23,12 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * Rewrites a stream's slices in shared and small chunks as one chunk of its own, with merged slices. Each byte is encoded
@@ -48,6 +52,9 @@ final class Compactor {
 
     /** Bounds the heap, and keeps two compactions from selecting the same slices. */
     private final TaskQueue compactions = new TaskQueue();
+
+    /** The requests for shared slices that await the next search, for each stream with a search in progress. */
+    private final Map<Long, List<CompletableFuture<Map<Long, Long>>>> waitingSearchesByStreamId = new HashMap<>();
 
     private record CompactedChunk(byte[] content, List<SliceEntry> slices) {}
 
@@ -92,36 +99,91 @@ final class Compactor {
     CompletableFuture<Void> compactSharedSlices(long streamId) {
         long lastWindow = context.getCatalogState().getWindowCount();
         Supplier<CompletableFuture<Boolean>> step =
-                () -> findSharedSlices(streamId, lastWindow).thenCompose(slices -> {
+                () -> hasSharedSlices(streamId, lastWindow).thenCompose(found -> {
                     StoredStream stream = context.getState().findLiveStream(streamId);
-                    return stream == null || slices.isEmpty()
+                    return stream == null || !found
                             ? CompletableFuture.completedFuture(false)
                             : compactStream(stream).thenApply(_ -> true);
                 });
-        return findSharedSlices(streamId, lastWindow)
-                .thenCompose(slices -> slices.isEmpty()
-                        ? CompletableFuture.completedFuture(null)
-                        : Tasks.repeatWhileTrue(() -> compactions.submitTask(step)));
+        return hasSharedSlices(streamId, lastWindow)
+                .thenCompose(found -> found
+                        ? Tasks.repeatWhileTrue(() -> compactions.submitTask(step))
+                        : CompletableFuture.completedFuture(null));
     }
 
-    /** Returns a stream's readable slices in the shared chunks of the windows up to {@code lastWindow}. */
-    CompletableFuture<List<SliceEntry>> findSharedSlices(long streamId, long lastWindow) {
+    /**
+     * Returns the offset of the first readable slice in a shared chunk, by segment id. Calls during a search of the stream
+     * share the next one, since the search in progress does not see the slices that were tiered after its start.
+     */
+    CompletableFuture<Map<Long, Long>> findFirstSharedOffsets(long streamId) {
+        var result = new CompletableFuture<Map<Long, Long>>();
+        var waitingSearches = waitingSearchesByStreamId.get(streamId);
+        if (waitingSearches == null) {
+            startSharedSearch(streamId, List.of(result));
+        } else {
+            waitingSearches.add(result);
+        }
+        return result;
+    }
+
+    private void startSharedSearch(long streamId, List<CompletableFuture<Map<Long, Long>>> results) {
+        List<CompletableFuture<Map<Long, Long>>> waitingSearches = new ArrayList<>();
+        waitingSearchesByStreamId.put(streamId, waitingSearches);
+        var _ = collectFirstSharedOffsets(streamId).whenComplete((offsets, failure) -> {
+            waitingSearchesByStreamId.remove(streamId);
+            if (!waitingSearches.isEmpty()) {
+                startSharedSearch(streamId, waitingSearches);
+            }
+            for (var result : results) {
+                if (failure == null) {
+                    result.complete(offsets);
+                } else {
+                    result.completeExceptionally(failure);
+                }
+            }
+        });
+    }
+
+    private CompletableFuture<Map<Long, Long>> collectFirstSharedOffsets(long streamId) {
         StoredStream stream = context.getState().findLiveStream(streamId);
         if (stream == null || stream.getSliceTotals().compactableBytes() == 0) {
-            return CompletableFuture.completedFuture(List.of());
+            return CompletableFuture.completedFuture(Map.of());
         }
-        long startMicros = stream.getStartMicros();
-        List<SegmentRemoval> removals = List.copyOf(stream.getPendingRemovals());
         return context.index()
-                .findSlices(
+                .collectSlices(
                         IndexRange.ofStream(streamId),
-                        summary -> summary.minWindowNumber() <= Math.min(lastWindow, SliceEntry.FINAL - 1)
-                                && summary.maxLastTimeMicros() >= startMicros,
-                        Integer.MAX_VALUE)
-                .thenApply(slices -> slices.stream()
-                        .filter(entry -> ChunkMetadata.isShared(entry.slice().objectKey())
-                                && removals.stream().noneMatch(removal -> removal.containsSegment(entry.segmentId())))
-                        .toList());
+                        createUncompactedFilter(stream, SliceEntry.FINAL - 1),
+                        Collectors.filtering(
+                                createSharedFilter(stream),
+                                Collectors.toMap(
+                                        SliceEntry::segmentId,
+                                        entry -> entry.slice().firstOffset(),
+                                        Long::min,
+                                        TreeMap::new)));
+    }
+
+    /** Returns whether a stream has a readable slice in a shared chunk of the windows up to {@code lastWindow}. */
+    private CompletableFuture<Boolean> hasSharedSlices(long streamId, long lastWindow) {
+        StoredStream stream = context.getState().findLiveStream(streamId);
+        if (stream == null || stream.getSliceTotals().compactableBytes() == 0) {
+            return CompletableFuture.completedFuture(false);
+        }
+        return context.index()
+                .containsSlice(
+                        IndexRange.ofStream(streamId),
+                        createUncompactedFilter(stream, lastWindow),
+                        createSharedFilter(stream));
+    }
+
+    private static Predicate<IndexSummary> createUncompactedFilter(StoredStream stream, long lastWindow) {
+        long startMicros = stream.getStartMicros();
+        return summary -> summary.minWindowNumber() <= lastWindow && summary.maxLastTimeMicros() >= startMicros;
+    }
+
+    private static Predicate<SliceEntry> createSharedFilter(StoredStream stream) {
+        List<SegmentRemoval> removals = List.copyOf(stream.getPendingRemovals());
+        return entry -> ChunkMetadata.isShared(entry.slice().objectKey())
+                && removals.stream().noneMatch(removal -> removal.containsSegment(entry.segmentId()));
     }
 
     private boolean isDue(StoredStream stream, long dueMicros) {

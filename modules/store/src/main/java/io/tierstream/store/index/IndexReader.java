@@ -12,10 +12,13 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collector;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -68,35 +71,65 @@ public final class IndexReader {
                 .toList();
     }
 
+    /** Like {@link #findSlices}, for any number of slices in no particular order. Only {@code collector} retains them. */
+    public <A, R> CompletableFuture<R> collectSlices(
+            IndexRange range, Predicate<IndexSummary> filter, Collector<SliceEntry, A, R> collector) {
+        return retryOnNewRoot(() -> {
+            A result = collector.supplier().get();
+            Consumer<IndexEntry> visitor = entry -> collector.accumulator().accept(result, (SliceEntry) entry);
+            streamRecentEntries(range, filter).forEach(visitor);
+            return new Traversal(range, filter, _ -> true, visitor)
+                    .visitPages(() -> true)
+                    .thenApply(_ -> collector.finisher().apply(result));
+        });
+    }
+
+    /** Returns whether a slice of {@code range} passes both {@code filter}, as in {@link #findSlices}, and {@code predicate}. */
+    public CompletableFuture<Boolean> containsSlice(
+            IndexRange range, Predicate<IndexSummary> filter, Predicate<SliceEntry> predicate) {
+        return retryOnNewRoot(() -> {
+            var found = new AtomicBoolean();
+            Consumer<IndexEntry> visitor = entry -> found.set(found.get() || predicate.test((SliceEntry) entry));
+            streamRecentEntries(range, filter).forEach(visitor);
+            return new Traversal(range, filter, _ -> true, visitor)
+                    .visitPages(() -> !found.get())
+                    .thenApply(_ -> found.get());
+        });
+    }
+
     /** Summarizes the slices of {@code range} whose last event is at or after {@code sinceMicros}. */
     public CompletableFuture<IndexSummary> summarizeSlices(IndexRange range, long sinceMicros) {
         return collectSummaries(
-                        range,
-                        summary -> summary.maxLastTimeMicros() >= sinceMicros,
-                        summary -> summary.minLastTimeMicros() >= sinceMicros)
-                .thenApply(parts -> parts.stream().reduce(IndexSummary.EMPTY, IndexSummary::combineWith));
+                range,
+                summary -> summary.maxLastTimeMicros() >= sinceMicros,
+                summary -> summary.minLastTimeMicros() >= sinceMicros,
+                Collectors.reducing(IndexSummary.EMPTY, IndexSummary::combineWith));
     }
 
     /**
-     * Returns summaries that together cover the slices of {@code range} that pass {@code filter}, each slice once.
+     * Collects summaries that together cover the slices of {@code range} that pass {@code filter}, each slice once.
      *
      * @param isFinal whether a subtree's summary stands for its slices, so that its page is not read
      */
-    public CompletableFuture<List<IndexSummary>> collectSummaries(
-            IndexRange range, Predicate<IndexSummary> filter, Predicate<IndexSummary> isFinal) {
+    public <A, R> CompletableFuture<R> collectSummaries(
+            IndexRange range,
+            Predicate<IndexSummary> filter,
+            Predicate<IndexSummary> isFinal,
+            Collector<IndexSummary, A, R> collector) {
         return retryOnNewRoot(() -> {
-            List<IndexSummary> parts = new ArrayList<>();
-            streamRecentEntries(range, filter).forEach(entry -> parts.add(entry.getSummary()));
+            A result = collector.supplier().get();
+            Consumer<IndexEntry> visitor = entry -> collector.accumulator().accept(result, entry.getSummary());
+            streamRecentEntries(range, filter).forEach(visitor);
             Predicate<PageReference> needsPage = page -> {
                 boolean whole = range.encloses(page) && isFinal.test(page.summary());
                 if (whole) {
-                    parts.add(page.summary());
+                    collector.accumulator().accept(result, page.summary());
                 }
                 return !whole;
             };
-            return new Traversal(range, filter, needsPage, entry -> parts.add(entry.getSummary()))
+            return new Traversal(range, filter, needsPage, visitor)
                     .visitPages(() -> true)
-                    .thenApply(_ -> parts);
+                    .thenApply(_ -> collector.finisher().apply(result));
         });
     }
 

@@ -37,6 +37,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -186,10 +187,13 @@ public final class RetentionService {
                 .mapToLong(Run::getLastAppendTimeMicros)
                 .max()
                 .orElse(Long.MIN_VALUE);
-        return catalog.partitionSlices(streamId, timeMicros)
-                .thenApply(parts -> parts.stream()
-                        .map(part -> measurePart(part, timeMicros))
-                        .reduce(new StreamMeasurement(0, lastUntieredMicros), StreamMeasurement::mergeWith));
+        return catalog.partitionSlices(
+                streamId,
+                timeMicros,
+                Collectors.reducing(
+                        new StreamMeasurement(0, lastUntieredMicros),
+                        part -> measurePart(part, timeMicros),
+                        StreamMeasurement::mergeWith));
     }
 
     private static StreamMeasurement measurePart(IndexSummary part, long timeMicros) {
