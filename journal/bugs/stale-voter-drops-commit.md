@@ -16,4 +16,4 @@ A listener that has not seen the new stream can still describe the deleted one i
 
 **Test.** `LaggingVoterTest`.
 
-**Cost.** The three offset requests make one more container request for each topic; after 100 ms without its answer, they also ask the quorum. The requests of the last item wait without a quorum. While only a lagging voter answers, a lookup for Metadata or offsets takes up to 1 s.
+**Cost.** The three offset requests make one more container request for each topic; after 100 ms without its answer, they also ask the quorum. The requests of the last item wait without a quorum. While only a lagging voter answers, one lookup for Metadata or offsets in 15 s takes up to 1 s.

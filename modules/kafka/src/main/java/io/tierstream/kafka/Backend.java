@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.Errors;
 
@@ -30,7 +31,7 @@ final class Backend {
 
     private static final Duration MAX_BATCH_DELAY = Duration.ofMillis(1);
 
-    /** How long {@link #confirmLayout} waits for the container before it also asks the controller. */
+    /** How long {@link #confirmLayout} waits for one container before it also asks the others and the controller. */
     private static final Duration CONFIRMATION_DELAY = Duration.ofMillis(100);
 
     /** An estimate for a native writer with a few segment queues, and the producer's progress. */
@@ -52,6 +53,9 @@ final class Backend {
     private final Map<ProducerKey, KeyedProducer> keyedProducers = new LinkedHashMap<>(16, 0.75f, true);
     private Set<Long> recentStreamIds = new HashSet<>();
     private boolean revoked;
+
+    /** The container that has last confirmed a layout. It is asked first, so that an unavailable one does not delay every request. */
+    private int confirmingContainerId = -1;
 
     private record PartitionKey(long streamId, int partition) {}
 
@@ -99,7 +103,7 @@ final class Backend {
     }
 
     /**
-     * Returns {@code layout} if its container still has the stream, and otherwise the layout from a controller quorum. The cache, a
+     * Returns {@code layout} if one of its containers still has the stream, and otherwise the layout from a controller quorum. The cache, a
      * leaderless voter and a deposed leader can all return a deleted stream, but a name is reused only after its containers have deleted it.
      */
     CompletableFuture<Layout> confirmLayout(Layout layout) {
@@ -108,13 +112,26 @@ final class Backend {
         CompletableFuture<Layout> result = confirmed.thenCompose(exists -> exists
                 ? CompletableFuture.completedFuture(layout)
                 : cluster.fetchCurrentLayout(layout.stream().name(), false));
-        var _ = partitions.findLastLink(layout, 0).whenComplete((_, error) -> {
+        Map<Integer, Integer> indexesByContainerId = new LinkedHashMap<>();
+        for (int index = 0; index < layout.segments().size(); index++) {
+            indexesByContainerId.putIfAbsent(layout.segments().get(index).containerId(), index);
+        }
+        IntFunction<CompletableFuture<Void>> containerQuery =
+                index -> partitions.findLastLink(layout, index).thenRun(() -> {
+                    if (result.complete(layout)) { // A late answer counts too, since the controller may have no quorum.
+                        confirmingContainerId = layout.segments().get(index).containerId();
+                    }
+                });
+        int firstIndex = indexesByContainerId.getOrDefault(confirmingContainerId, 0);
+        var _ = containerQuery.apply(firstIndex).whenComplete((_, error) -> {
             timer.cancel();
             confirmed.complete(error == null);
-            if (error == null) {
-                result.complete(layout); // A late answer counts too, since the controller may have no quorum.
-            }
         });
+        var _ = confirmed.thenAccept(exists -> indexesByContainerId.values().stream()
+                .filter(index -> !exists && index != firstIndex)
+                .forEach(index -> {
+                    var _ = containerQuery.apply(index);
+                }));
         return result;
     }
 

@@ -21,6 +21,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -33,6 +34,7 @@ import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResponsePartition;
 import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResponseTopic;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopic;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartition;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseTopic;
@@ -84,7 +86,14 @@ record CommittedOffsets(Backend backend, GroupCoordinator coordinator) {
      */
     CompletableFuture<OffsetFetchResponseData> fetchOffsets(OffsetFetchRequestData request, ClientKind clientKind) {
         return coordinator.fetchTable(request.groupId()).thenCompose(table -> {
-            List<CommittedOffset> offsets = GroupTables.decodeOffsets(table.entries());
+            Set<String> requestedTopics = request.topics() == null
+                    ? null
+                    : request.topics().stream()
+                            .map(OffsetFetchRequestTopic::name)
+                            .collect(Collectors.toSet());
+            List<CommittedOffset> offsets = GroupTables.decodeOffsets(table.entries()).stream()
+                    .filter(offset -> requestedTopics == null || requestedTopics.contains(offset.topic()))
+                    .toList();
             Map<String, CompletableFuture<Layout>> layouts =
                     fetchLayouts(offsets.stream().map(CommittedOffset::topic));
             return waitForLayouts(layouts)

@@ -26,7 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The only voter that answers has no leader, and has missed the deletion and re-creation of the topic. */
+/** The voters that answer have no leader, and may have missed the deletion and re-creation of the topic. */
 class LaggingVoterTest {
     private static final String GROUP_ID = "readers";
     private static final int LISTENER_WITH_LAYOUT = 0;
@@ -42,13 +42,30 @@ class LaggingVoterTest {
         endOutage(listeners);
 
         assertThat(listeners.awaitResult(errorCode)).isZero();
-        var request = new OffsetFetchRequestData()
-                .setGroupId(GROUP_ID)
-                .setTopics(List.of(new OffsetFetchRequestTopic().setName(TOPIC).setPartitionIndexes(List.of(0))));
-        var response = listeners.awaitResult(listeners.callListener(
-                listenerIndex, backend -> createOffsets(backend).fetchOffsets(request, ClientKind.JAVA)));
-        assertThat(response.topics().getFirst().partitions().getFirst().committedOffset())
-                .isEqualTo(3);
+        assertThat(fetchOffset(listeners, listenerIndex, TOPIC)).isEqualTo(3);
+    }
+
+    @Test
+    void successiveCommitsDoNotEachWaitForTheQuorum() {
+        SimulatedListeners listeners = startOutage(true);
+
+        assertThat(measureCommits(listeners, TOPIC)).isLessThan(Duration.ofSeconds(3));
+    }
+
+    @Test
+    void commitsWithoutAQuorumAndTheContainerOfTheFirstPartition() {
+        var listeners = new SimulatedListeners(1, false);
+        String topic = startOutageOfFirstPartition(listeners, 5);
+
+        assertThat(measureCommits(listeners, topic)).isLessThan(Duration.ofSeconds(3));
+    }
+
+    @Test
+    void fetchesAnOffsetWhileAnotherTopicOfTheGroupIsUnavailable() {
+        var listeners = new SimulatedListeners(1, false);
+        startOutageOfFirstPartition(listeners, 1);
+
+        assertThat(fetchOffset(listeners, LISTENER_WITH_LAYOUT, TOPIC)).isEqualTo(2);
     }
 
     @Test
@@ -141,6 +158,52 @@ class LaggingVoterTest {
         return listeners;
     }
 
+    /** Returns a new topic after killing the owner of its partition 0 and the quorum. The group has offset 2 in it and in {@code TOPIC}. */
+    private static String startOutageOfFirstPartition(SimulatedListeners listeners, int partitionCount) {
+        var view = listeners.awaitResult(listeners.client.fetchView(SimulatedListeners.TIMEOUT));
+        var requiredAddresses = List.of(
+                view.findOwnerAddress(0), listeners.cluster.getAddresses().get(LISTENER_WITH_LAYOUT));
+        var ownerAddress = requiredAddresses.getFirst();
+        String newTopic = "";
+        for (int index = 0; requiredAddresses.contains(ownerAddress); index++) {
+            assertThat(index).isLessThan(20);
+            newTopic = "other-" + index;
+            var layout = listeners.awaitResult(listeners.admin.createStream(
+                    newTopic, StreamConfig.DEFAULT.withPartitions(partitionCount), List.of()));
+            ownerAddress = view.findOwnerAddress(layout.segments().getFirst().containerId());
+        }
+        for (String topic : List.of(TOPIC, newTopic)) {
+            assertThat(listeners.awaitResult(commitOffset(listeners, LISTENER_WITH_LAYOUT, topic, 2)))
+                    .isZero();
+        }
+        var consensus = listeners.cluster.getConsensus();
+        consensus
+                .getVoterIds()
+                .forEach(nodeId -> consensus.setAwaitedCondition(nodeId, nodeId == 1 ? "" : "a restart"));
+        listeners.cluster.findNode(ownerAddress).getProcess().kill();
+        listeners.world.runFor(Duration.ofSeconds(10));
+        return newTopic;
+    }
+
+    /** Returns the simulated duration of 40 successive commits. */
+    private static Duration measureCommits(SimulatedListeners listeners, String topic) {
+        long startNanos = listeners.world.getNanos();
+        for (int count = 0; count < 40; count++) {
+            assertThat(listeners.awaitResult(commitOffset(listeners, LISTENER_WITH_LAYOUT, topic, 3)))
+                    .isZero();
+        }
+        return Duration.ofNanos(listeners.world.getNanos() - startNanos);
+    }
+
+    private static long fetchOffset(SimulatedListeners listeners, int listenerIndex, String topic) {
+        var request = new OffsetFetchRequestData()
+                .setGroupId(GROUP_ID)
+                .setTopics(List.of(new OffsetFetchRequestTopic().setName(topic).setPartitionIndexes(List.of(0))));
+        var response = listeners.awaitResult(listeners.callListener(
+                listenerIndex, backend -> createOffsets(backend).fetchOffsets(request, ClientKind.JAVA)));
+        return response.topics().getFirst().partitions().getFirst().committedOffset();
+    }
+
     /** Restores the quorum after the lagging voter has answered the pending requests. */
     private static void endOutage(SimulatedListeners listeners) {
         listeners.world.runFor(Duration.ofSeconds(5));
@@ -149,8 +212,13 @@ class LaggingVoterTest {
     }
 
     private static CompletableFuture<Short> commitOffset(SimulatedListeners listeners, int listenerIndex, long offset) {
+        return commitOffset(listeners, listenerIndex, TOPIC, offset);
+    }
+
+    private static CompletableFuture<Short> commitOffset(
+            SimulatedListeners listeners, int listenerIndex, String topicName, long offset) {
         var topic = new OffsetCommitRequestTopic()
-                .setName(TOPIC)
+                .setName(topicName)
                 .setPartitions(List.of(new OffsetCommitRequestPartition().setCommittedOffset(offset)));
         var request = new OffsetCommitRequestData().setGroupId(GROUP_ID).setTopics(List.of(topic));
         return listeners

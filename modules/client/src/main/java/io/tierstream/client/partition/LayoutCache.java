@@ -33,6 +33,9 @@ public final class LayoutCache {
         CompletableFuture<Layout> request;
 
         long answerNanos;
+
+        /** Whether {@code request} has had an answer that is older than {@code layout}. */
+        boolean awaitingQuorum;
     }
 
     public LayoutCache(ClusterClient cluster) {
@@ -53,6 +56,10 @@ public final class LayoutCache {
 
     /** Like {@link #getLayout}, but waits briefly for the controller's answer before it settles for a cached layout. */
     public CompletableFuture<Layout> getRecentLayout(String name) {
+        Entry cached = entries.get(name);
+        if (cached != null && cached.awaitingQuorum) {
+            return getLayout(name);
+        }
         CompletableFuture<Layout> result = fetchLayout(name).exceptionallyCompose(error -> {
             // The request can be that of an earlier caller, and time out before the timer below.
             Entry entry = entries.get(name);
@@ -75,9 +82,10 @@ public final class LayoutCache {
         }
         if (entry.request == null) {
             entry.request = cluster.fetchLayout(name, false)
-                    .thenCompose(answer -> confirmIfOlder(answer, entry.layout))
+                    .thenCompose(answer -> confirmIfOlder(answer, entry))
                     .whenComplete((layout, error) -> {
                         entry.request = null;
+                        entry.awaitingQuorum = false;
                         entry.answerNanos = cluster.getLoop().getNanos();
                         if (error == null) {
                             entry.layout = layout;
@@ -89,9 +97,10 @@ public final class LayoutCache {
         return entry.request;
     }
 
-    /** A lagging voter can answer with an older layout than {@code cached}. Only a quorum's answer may replace it with one. */
-    private CompletableFuture<Layout> confirmIfOlder(Layout answer, @Nullable Layout cached) {
-        return cached != null && ControllerClient.LAYOUT_ORDER.compare(answer, cached) < 0
+    /** A lagging voter can answer with an older layout than that of {@code entry}. Only a quorum's answer may replace it with one. */
+    private CompletableFuture<Layout> confirmIfOlder(Layout answer, Entry entry) {
+        entry.awaitingQuorum = entry.layout != null && ControllerClient.LAYOUT_ORDER.compare(answer, entry.layout) < 0;
+        return entry.awaitingQuorum
                 ? cluster.fetchCurrentLayout(answer.stream().name(), false)
                 : completedFuture(answer);
     }
