@@ -12,7 +12,7 @@ the process, and any marker confirmed an upload.
 [upgrade](owner-record-blocks-extra-buckets.md). Unmarked buckets take no upload, and are verified again for each request. When a missing owner record
 returns, the node reads the first marker again, and verifies all buckets if its id has changed. Only a marker with the verified id confirms an upload.
 
-Between the claim and the cluster's first manifest, the first bucket looks like that of an upgrade. A node that starts then still marks an empty extra bucket.
+Between the claim and the cluster's first manifest, the first bucket looked like that of an upgrade, which needed [another fix](extra-bucket-marked-before-first-manifest.md).
 
 **Tests.** `BucketSetTest.restartedNodeDoesNotMarkEmptyBuckets`, `verifiesAgainWhenTheOwnerRecordReturns` and `failsAnUploadToAnExtraBucketWithAnotherMarker`.
 The tester's script waits for a flush before it mounts the extra volume. That flush now waits for the volume, so the script needs it after the mount.

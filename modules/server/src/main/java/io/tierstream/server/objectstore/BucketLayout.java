@@ -20,12 +20,15 @@ import org.jspecify.annotations.Nullable;
  * Checks that a list of buckets is the one that their objects were written with, since any other list would look for them in
  * the wrong bucket. Each of several buckets holds a marker with its index, their count and a shared random id. A single
  * bucket has none. Markers are created only in unused buckets, and only for the first owner record, since empty buckets may
- * be substitutes for those with the cluster's history.
+ * be substitutes for those with the cluster's history. Once all exist, a completion record makes the first bucket count as
+ * used, so that no marker is created a second time.
  */
 final class BucketLayout {
     static final String FIRST_OWNER_KEY = "owner/0";
 
     private static final String MARKER_KEY = "bucket-layout";
+    private static final String COMPLETION_KEY = "bucket-layout-complete";
+    private static final String MANIFEST_PREFIX = "manifest/";
     private static final String ID_FIELD = " id=";
     private static final String NO_MARKER = "none";
 
@@ -83,16 +86,31 @@ final class BucketLayout {
         return Futures.collectResults(IntStream.range(1, buckets.size())
                         .mapToObj(index -> readOrCreateMarker(index, id, claiming))
                         .toList())
-                .thenApply(markers -> {
+                .thenCompose(markers -> {
                     if (markers.contains(NO_MARKER)) {
-                        return Optional.empty();
+                        return CompletableFuture.completedFuture(Optional.empty());
                     }
                     for (int index = 1; index < buckets.size(); index++) {
                         checkMarker(index, markers.get(index - 1), formatMarker(index, id));
                     }
-                    verifiedId = id;
-                    return Optional.of(id);
+                    return recordCompletion(id).thenApply(_ -> {
+                        verifiedId = id;
+                        return Optional.of(id);
+                    });
                 });
+    }
+
+    /** A manifest has the same effect as the record, so a bucket with a history is readable without an upload. */
+    private CompletableFuture<Void> recordCompletion(String id) {
+        ObjectStore bucket = buckets.getFirst();
+        return readText(0, COMPLETION_KEY)
+                .thenCompose(content -> content.equals(NO_MARKER)
+                        ? bucket.listKeys(MANIFEST_PREFIX, "").thenApply(List::isEmpty)
+                        : CompletableFuture.completedFuture(false))
+                .thenCompose(required -> required
+                        ? bucket.createObject(COMPLETION_KEY, Unpooled.copiedBuffer(formatMarker(0, id), US_ASCII))
+                                .thenAccept(_ -> {})
+                        : CompletableFuture.completedFuture(null));
     }
 
     /** An owner record in otherwise unused buckets counts as a claim, since an operator stores one for an upgrade. */
@@ -128,7 +146,12 @@ final class BucketLayout {
     }
 
     private CompletableFuture<String> readMarker(int index) {
-        return buckets.get(index).getObject(MARKER_KEY).handle((content, failure) -> {
+        return readText(index, MARKER_KEY);
+    }
+
+    /** Returns {@link #NO_MARKER} if bucket {@code index} lacks {@code key}. */
+    private CompletableFuture<String> readText(int index, String key) {
+        return buckets.get(index).getObject(key).handle((content, failure) -> {
             if (failure == null) {
                 String marker = content.toString(US_ASCII);
                 content.release();

@@ -24,6 +24,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class BucketSetTest {
+    private static final String COMPLETION_KEY = "bucket-layout-complete";
     private static final List<String> CHUNK_KEYS = IntStream.range(0, 20)
             .mapToObj(index -> "data/" + index + ".parquet")
             .toList();
@@ -102,7 +103,8 @@ class BucketSetTest {
 
         putObject(openBuckets(0, 1), "index/1");
 
-        assertThat(buckets.get(0).getKeys()).containsExactlyInAnyOrder("bucket-layout", "index/1", "owner/0");
+        assertThat(buckets.get(0).getKeys())
+                .containsExactlyInAnyOrder("bucket-layout", COMPLETION_KEY, "index/1", "owner/0");
     }
 
     @Test
@@ -145,6 +147,44 @@ class BucketSetTest {
         putObject(store, key);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"claim", "claim without owner record", "manual owner record", "earlier release"})
+    void restartedNodeDoesNotMarkAnEmptyExtraBucketBeforeTheFirstManifest(String origin) {
+        if (origin.equals("manual owner record")) {
+            putObject(openBuckets(0), "owner/0");
+            assertThat(listAllKeys(openBuckets(0, 1))).isEmpty();
+        } else {
+            claimBuckets(0, 1);
+        }
+        if (origin.equals("claim without owner record")) {
+            buckets.get(0).removeObjects("owner/0"::equals);
+        } else if (origin.equals("earlier release")) {
+            buckets.get(0).removeObjects(COMPLETION_KEY::equals);
+            assertThat(listAllKeys(openBuckets(0, 1))).isEmpty();
+        }
+        Runnable restoreExtra = buckets.get(1).removeObjects(_ -> true);
+        ObjectStore store = openBuckets(0, 1);
+        String key = findExtraBucketKey(store);
+
+        assertThatThrownBy(() -> claimBuckets(0, 1)).hasMessageContaining("bucket-layout is missing");
+        assertThatThrownBy(() -> putObject(store, key)).hasMessageContaining("bucket-layout is missing");
+        assertThat(buckets.get(1).getKeys()).isEmpty();
+
+        restoreExtra.run();
+        claimBuckets(0, 1);
+        putObject(store, key);
+    }
+
+    @Test
+    void readsUsedBucketsOfAnEarlierReleaseWithoutAnUpload() {
+        putObject(claimBuckets(0, 1), "manifest/1");
+        buckets.get(0).removeObjects(COMPLETION_KEY::equals);
+
+        waitForResult(openBuckets(0, 1).getObject("manifest/1")).release();
+
+        assertThat(buckets.get(0).getKeys()).containsExactlyInAnyOrder("bucket-layout", "manifest/1", "owner/0");
+    }
+
     @Test
     void verifiesAgainWhenTheOwnerRecordReturns() {
         putObject(claimBuckets(0, 1), "manifest/1");
@@ -182,6 +222,7 @@ class BucketSetTest {
     void completesAnInterruptedClaim() {
         claimBuckets(0, 1);
         buckets.get(0).removeObjects("owner/0"::equals);
+        buckets.get(0).removeObjects(COMPLETION_KEY::equals);
         buckets.get(1).removeObjects(_ -> true);
         ObjectStore store = openBuckets(0, 1);
         assertThat(listAllKeys(store)).isEmpty();
