@@ -13,7 +13,7 @@ skips every key of its upload meanwhile. No holder of the lock now makes a reque
 **Tests.** `HungExtraBucketTest.aHungCompactionDelaysNoIndexFlush`, `aHungCompactionDelaysNoRetentionAndDoesNotRestoreExpiredSlices` and
 `aCompactedChunkWithAnAlternativeKeyAndALateReplyIsNoOrphan`.
 
-**Cost.** A compaction searches the index once more, and its buffers can be on the heap during a flush. If a source expires meanwhile, the compaction
-is repeated, and its first chunk is an orphan.
+**Cost.** A compaction searches the index once more, and its buffers can be on the heap during a flush.
 
-**Limit.** A container still runs one compaction at a time, to bound its heap. One that waits for a hung bucket delays the others, including those of `stream flush`.
+**Later fixes.** [Retention discarded every compaction](retention-discards-every-compaction.md) after this change, and
+[a hung compaction still blocked other flushes](hung-extra-bucket-blocks-other-flush.md).

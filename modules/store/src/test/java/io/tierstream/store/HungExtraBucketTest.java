@@ -2,8 +2,19 @@ package io.tierstream.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.Unpooled;
+import io.tierstream.chunk.DecodedSlice;
+import io.tierstream.chunk.SliceReader;
+import io.tierstream.protocol.message.IcebergMessage.CompactSharedSlices;
+import io.tierstream.protocol.message.Message.Success;
+import io.tierstream.protocol.message.ReadMessage.TieredSlices;
 import io.tierstream.protocol.message.RetentionMessage.ExpireStream;
+import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.LineageMark;
+import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.model.Slice;
+import io.tierstream.protocol.model.StreamConfig;
+import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.WriterSession;
 import io.tierstream.protocol.runtime.ObjectStore;
 import io.tierstream.store.config.CatalogConfig;
@@ -14,7 +25,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The catalog work that must continue while an extra bucket does not reply. */
 class HungExtraBucketTest extends StoreFixture {
@@ -27,6 +41,7 @@ class HungExtraBucketTest extends StoreFixture {
     private final CompletableFuture<Void> bucketResumed = new CompletableFuture<>();
     private Predicate<String> isInExtraBucket = _ -> false;
     private boolean alternativeKeysChosen;
+    private boolean extraBucketAvoided;
 
     @Override
     StoreConfig getConfig() {
@@ -53,7 +68,9 @@ class HungExtraBucketTest extends StoreFixture {
                     return switch (method.getName()) {
                         case "getBucketIndex" -> isInExtraBucket.test((String) arguments[0]) ? 1 : 0;
                         case "chooseChunkKey" ->
-                            alternativeKeysChosen ? ((String) result).replace(".parquet", "-alt1.parquet") : result;
+                            alternativeKeysChosen || (extraBucketAvoided && isInExtraBucket.test((String) arguments[0]))
+                                    ? ((String) result).replace(".parquet", "-alt1.parquet")
+                                    : result;
                         case "putObject", "getRange" -> delayReply(List.of(arguments[0]), result);
                         case "deleteObjects" -> delayReply((List<?>) arguments[0], result);
                         default -> result;
@@ -125,6 +142,95 @@ class HungExtraBucketTest extends StoreFixture {
         resumeBucket();
 
         assertThat(listKeys("data/")).hasSize(1).isEqualTo(hungKeys);
+    }
+
+    @Test
+    void aCompactionCommitsTheSourcesThatDoNotExpireDuringItsReads() {
+        expireFirstWindowDuringCompaction(key -> key.startsWith("data/") && !key.contains("compacted"));
+    }
+
+    @Test
+    void aCompactionCommitsThoughASourceExpiresDuringItsUpload() {
+        expireFirstWindowDuringCompaction(key -> key.contains("compacted"));
+    }
+
+    @Test
+    void retentionResumesAfterTheUploadOfACompaction() {
+        tierEvents(0);
+        isInExtraBucket = key -> key.contains("compacted");
+        world.runUntil(() -> !hungKeys.isEmpty(), COMPACTION_AGE.multipliedBy(2));
+
+        expireEvents();
+        world.runFor(INTERVAL.multipliedBy(5));
+        resumeBucket();
+
+        assertThat(getTotals().storedBytes()).isZero();
+        assertThat(listKeys("data/")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aHungCompactionDelaysNoFlushOfAStreamInAnotherBucket(boolean avoidedBeforeSelection) {
+        tierSharedChunk();
+        isInExtraBucket = listKeys("data/")::contains;
+        extraBucketAvoided = avoidedBeforeSelection;
+        TestConnection hungFlush = connect();
+        hungFlush.sendRequest(new CompactSharedSlices(STREAM.streamId()));
+        world.runUntil(() -> !hungKeys.isEmpty(), INTERVAL);
+        extraBucketAvoided = true;
+        TestConnection writer = connect().openWriter(new WriterSession("other", 1, false));
+        writer.append(ROOT, "a:2");
+        for (int streamId = 20; streamId < 30; streamId++) {
+            var stream = new StreamInfo(streamId, "s" + streamId, StreamConfig.DEFAULT, 0);
+            createSegments(stream, true, new SegmentInfo(streamId, KeyRange.ALL, 0));
+            writer.append(streamId, "a:1");
+        }
+        flushStream();
+
+        assertThat(awaitResult(new CompactSharedSlices(20))).isEqualTo(new Success());
+
+        assertThat(listCompactedKeys()).hasSize(1);
+        assertThat(hungFlush.findResult()).isNull();
+        resumeBucket();
+        assertThat(hungFlush.findResult()).isEqualTo(new Success());
+        assertThat(listCompactedKeys()).hasSize(2);
+    }
+
+    /** Asserts that one upload replaces both windows, and that the second remains readable. */
+    private void expireFirstWindowDuringCompaction(Predicate<String> isHungKey) {
+        tierEvents(0);
+        long startMicros = node.createEventLoop().getWallTimeMicros();
+        world.runFor(INTERVAL);
+        tierEvents(4);
+        isInExtraBucket = isHungKey;
+        world.runUntil(() -> !hungKeys.isEmpty(), COMPACTION_AGE.multipliedBy(2));
+
+        awaitResult(new ExpireStream(STREAM.streamId(), new LineageMark(startMicros, List.of()), 0));
+        world.runFor(INTERVAL.multipliedBy(5));
+        resumeBucket();
+
+        assertThat(listKeys("data/")).hasSize(1).isEqualTo(listCompactedKeys());
+        restartStore();
+        TestConnection reader = connect().subscribe(ROOT, 4, UNLIMITED_CREDIT);
+        world.runFor(INTERVAL);
+        Slice slice = reader.received
+                .getMessages(TieredSlices.class)
+                .getFirst()
+                .slices()
+                .getFirst();
+        DecodedSlice decoded = SliceReader.decodeSlice(
+                slice,
+                Unpooled.wrappedBuffer(
+                        bucket.findObject(slice.objectKey()), (int) slice.byteOffset(), slice.byteLength()));
+        assertThat(IntStream.range(0, slice.eventCount())
+                        .mapToObj(index -> decoded.getOffset(index) + ":" + decoded.getKey(index)))
+                .endsWith("4:key4", "5:key5", "6:key6", "7:key0");
+    }
+
+    private List<String> listCompactedKeys() {
+        return listKeys("data/").stream()
+                .filter(key -> key.contains("compacted"))
+                .toList();
     }
 
     private Object delayReply(List<?> keys, Object reply) {

@@ -84,7 +84,7 @@ public final class Catalog {
         oldCopyDetector = new OldCopyDetector(context, key -> objectStore.getBucketIndex(key) == 0);
         updater = new IndexUpdater(context, oldCopyDetector);
         var compactor = new Compactor(context, updater);
-        var dropper = new SliceDropper(context, updater);
+        var dropper = new SliceDropper(context, updater, compactor);
         verifier = new ManifestVerifier(context, access, oldCopyDetector);
         garbageCollector = new GarbageCollector(context, verifier, objectStore::getBucketIndex);
         var orphanCollector =

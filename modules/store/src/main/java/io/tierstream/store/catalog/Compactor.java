@@ -9,6 +9,8 @@ import io.tierstream.chunk.EncodedChunk;
 import io.tierstream.chunk.SliceInput;
 import io.tierstream.chunk.SliceReader;
 import io.tierstream.protocol.model.Slice;
+import io.tierstream.protocol.runtime.Completions;
+import io.tierstream.protocol.runtime.ObjectStore;
 import io.tierstream.store.config.CatalogConfig;
 import io.tierstream.store.index.IndexEntry.SliceEntry;
 import io.tierstream.store.index.IndexKey;
@@ -23,17 +25,19 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /**
  * Rewrites a stream's slices in shared and small chunks as one chunk of its own, with merged slices. Each byte is encoded
  * again at most once. It takes whole windows, so a chunk never has both live and replaced slices of one stream, which SQL would
- * read twice. Only the selection and the commit are exclusive, so that a hung bucket delays no index flush or retention.
+ * read twice. Only the index searches and the commit are exclusive, so that a hung bucket delays no index flush. Retention
+ * continues during the reads, and skips the stream only during the upload, which avoids a hung bucket.
  */
 final class Compactor {
     /** What one read request counts as, against the rate limit. */
@@ -50,13 +54,24 @@ final class Compactor {
     private final CatalogConfig config;
     private final Map<Long, Long> resumeNanosByStreamId = new HashMap<>();
 
-    /** Bounds the heap, and keeps two compactions from selecting the same slices. */
+    /** Bounds the heap. */
     private final TaskQueue compactions = new TaskQueue();
+
+    /** The compactions with a source in an avoided bucket. If both queues select a slice, only the first commit replaces it. */
+    private final TaskQueue slowCompactions = new TaskQueue();
+
+    /** Has one element for each compaction between its reads and its commit. */
+    private final List<StoredStream> uploadingStreams = new ArrayList<>();
 
     /** The requests for shared slices that await the next search, for each stream with a search in progress. */
     private final Map<Long, List<CompletableFuture<Map<Long, Long>>>> waitingSearchesByStreamId = new HashMap<>();
 
     private record CompactedChunk(byte[] content, List<SliceEntry> slices) {}
+
+    /** Moves a compaction to {@link #slowCompactions}. */
+    private static final class SlowBucketException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+    }
 
     Compactor(CatalogContext context, IndexUpdater updater) {
         this.context = context;
@@ -71,7 +86,7 @@ final class Compactor {
 
     /** Compacts the stream that needs it most, if any does. Returns the delay that keeps the rate within its limit. */
     CompletableFuture<Long> compactNextStream() {
-        return compactions.submitTask(() -> {
+        return submitCompaction(slowBucketAllowed -> {
             long nowNanos = context.getLoop().getNanos();
             resumeNanosByStreamId.values().removeIf(resumeNanos -> nowNanos - resumeNanos >= 0);
             if (config.compactionBytesPerSecond() == 0) {
@@ -83,9 +98,27 @@ final class Compactor {
                     .filter(stream -> isDue(stream, dueMicros))
                     .min(Comparator.comparingLong(
                             stream -> stream.getSliceTotals().compactableSinceMicros()))
-                    .map(stream -> compactStream(stream).thenApply(this::computeDelayNanos))
+                    .map(stream -> compactStream(stream, slowBucketAllowed).thenApply(this::computeDelayNanos))
                     .orElseGet(() -> CompletableFuture.completedFuture(config.intervalNanos()));
         });
+    }
+
+    /** Runs {@code task}, whose argument is whether it may read from an avoided bucket. */
+    private <T> CompletableFuture<T> submitCompaction(Function<Boolean, CompletableFuture<T>> task) {
+        return compactions
+                .submitTask(() -> task.apply(false))
+                .exceptionallyCompose(failure -> isSlowBucketFailure(failure)
+                        ? slowCompactions.submitTask(() -> task.apply(true))
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    private static boolean isSlowBucketFailure(Throwable failure) {
+        return Completions.unwrapFailure(failure) instanceof SlowBucketException;
+    }
+
+    /** Returns the streams from which no slice should be removed now. One is added only within an exclusive task. */
+    List<StoredStream> getUploadingStreams() {
+        return uploadingStreams;
     }
 
     /** Returns whether background work may replace chunks of {@code stream} now. */
@@ -98,16 +131,16 @@ final class Compactor {
     /** Compacts a stream, regardless of the rate limit, until none of its present slices is in a shared chunk. */
     CompletableFuture<Void> compactSharedSlices(long streamId) {
         long lastWindow = context.getCatalogState().getWindowCount();
-        Supplier<CompletableFuture<Boolean>> step =
-                () -> hasSharedSlices(streamId, lastWindow).thenCompose(found -> {
+        Function<Boolean, CompletableFuture<Boolean>> step =
+                slowBucketAllowed -> hasSharedSlices(streamId, lastWindow).thenCompose(found -> {
                     StoredStream stream = context.getState().findLiveStream(streamId);
                     return stream == null || !found
                             ? CompletableFuture.completedFuture(false)
-                            : compactStream(stream).thenApply(_ -> true);
+                            : compactStream(stream, slowBucketAllowed).thenApply(_ -> true);
                 });
         return hasSharedSlices(streamId, lastWindow)
                 .thenCompose(found -> found
-                        ? Tasks.repeatWhileTrue(() -> compactions.submitTask(step))
+                        ? Tasks.repeatWhileTrue(() -> submitCompaction(step))
                         : CompletableFuture.completedFuture(null));
     }
 
@@ -195,7 +228,7 @@ final class Compactor {
     }
 
     /** Returns the slices that it has read, which are none if retention has removed them first. */
-    private CompletableFuture<List<SliceEntry>> compactStream(StoredStream stream) {
+    private CompletableFuture<List<SliceEntry>> compactStream(StoredStream stream, boolean slowBucketAllowed) {
         long streamId = stream.getInfo().streamId();
         var range = IndexRange.ofStream(streamId);
         return updater.runExclusively(() -> context.index()
@@ -206,9 +239,12 @@ final class Compactor {
                                 context.getCatalogState().getWindowCount())))
                 .thenCompose(sources -> sources.isEmpty()
                         ? CompletableFuture.completedFuture(sources)
-                        : rewriteSlices(stream, sources).thenApply(_ -> sources))
+                        : readSlices(sources, slowBucketAllowed)
+                                .thenCompose(contents -> rewriteLiveSlices(stream, sources, contents))
+                                .thenApply(_ -> sources))
                 .whenComplete((_, failure) -> {
-                    if (failure != null) { // A damaged chunk must not hold up the other streams.
+                    // A damaged chunk must not hold up the other streams.
+                    if (failure != null && !isSlowBucketFailure(failure)) {
                         resumeNanosByStreamId.put(
                                 streamId,
                                 context.getLoop().getNanos() + FAILURE_PAUSE_INTERVALS * config.intervalNanos());
@@ -232,19 +268,76 @@ final class Compactor {
                 });
     }
 
-    private CompletableFuture<Void> rewriteSlices(StoredStream stream, List<SliceEntry> sources) {
+    /** Unless {@code slowBucketAllowed}, fails with {@link SlowBucketException} once a source's bucket is avoided. */
+    private CompletableFuture<List<ByteBuf>> readSlices(List<SliceEntry> sources, boolean slowBucketAllowed) {
+        var result = new CompletableFuture<List<ByteBuf>>();
+        if (!slowBucketAllowed) {
+            watchBuckets(
+                    sources.stream()
+                            .map(source -> source.slice().objectKey())
+                            .distinct()
+                            .toList(),
+                    result);
+        }
+        var _ = Tasks.mapInParallel(
+                        sources,
+                        source -> result.isDone()
+                                ? CompletableFuture.<ByteBuf>failedFuture(result.exceptionNow())
+                                : readSlice(source.slice()))
+                .handle((contents, failure) ->
+                        failure == null ? result.complete(contents) : result.completeExceptionally(failure));
+        return result;
+    }
+
+    private void watchBuckets(List<String> keys, CompletableFuture<?> reads) {
+        if (reads.isDone()) {
+            return;
+        }
+        if (context.bucket().isAnyBucketAvoided(keys)) {
+            reads.completeExceptionally(new SlowBucketException());
+            return;
+        }
+        CompletableFuture<Void> delay = context.bucket().awaitDelay(ObjectStore.KEY_CHECK_INTERVAL_NANOS);
+        var _ = delay.thenRun(() -> watchBuckets(keys, reads));
+        var _ = reads.thenRun(() -> delay.complete(null)); // The timer must not retain the contents.
+    }
+
+    /** Rewrites those of {@code sources} that were not removed during the reads of {@code contents}. */
+    private CompletableFuture<Void> rewriteLiveSlices(
+            StoredStream stream, List<SliceEntry> sources, List<ByteBuf> contents) {
+        return updater.runExclusively(() -> {
+                    uploadingStreams.add(stream);
+                    return findLiveKeys(sources).thenApply(Set::copyOf);
+                })
+                .thenCompose(liveKeys -> {
+                    List<SliceEntry> liveSources = new ArrayList<>();
+                    List<ByteBuf> liveContents = new ArrayList<>();
+                    for (int index = 0; index < sources.size(); index++) {
+                        if (liveKeys.contains(sources.get(index).getKey())) {
+                            liveSources.add(sources.get(index));
+                            liveContents.add(contents.get(index));
+                        }
+                    }
+                    return liveSources.isEmpty()
+                            ? CompletableFuture.<Void>completedFuture(null)
+                            : rewriteSlices(stream, liveSources, liveContents);
+                })
+                .whenComplete((_, _) -> uploadingStreams.remove(stream));
+    }
+
+    private CompletableFuture<Void> rewriteSlices(
+            StoredStream stream, List<SliceEntry> sources, List<ByteBuf> contents) {
         String objectKey = context.keys().createChunkKey(stream.getInfo().streamId());
         String streamName = stream.getInfo().name();
         int sliceBytes = context.container().config().sliceBytes();
         ByteBufAllocator allocator = context.getLoop().getAllocator();
         List<String> writtenKeys = new ArrayList<>();
-        return Tasks.mapInParallel(sources, source -> readSlice(source.slice()))
-                .thenCompose(contents -> context.bucket()
-                        .runOnWorker(() -> encodeChunk(
-                                allocator,
-                                objectKey,
-                                sources.getFirst().streamId(),
-                                mergeSlices(streamName, sliceBytes, sources, contents))))
+        return context.bucket()
+                .runOnWorker(() -> encodeChunk(
+                        allocator,
+                        objectKey,
+                        sources.getFirst().streamId(),
+                        mergeSlices(streamName, sliceBytes, sources, contents)))
                 .thenCompose(chunk -> context.bucket()
                         .writeChunk(objectKey, chunk.content, key -> {
                             writtenKeys.add(key);
@@ -259,6 +352,11 @@ final class Compactor {
 
     /** Returns whether {@code sources} are still the stream's slices in their windows. If not, the new chunk is an orphan. */
     private CompletableFuture<Boolean> areLive(List<SliceEntry> sources) {
+        return findLiveKeys(sources).thenApply(keys -> keys.equals(listIndexKeys(sources)));
+    }
+
+    /** Returns the keys of the stream's uncompacted slices up to the last window of {@code sources}. */
+    private CompletableFuture<List<IndexKey>> findLiveKeys(List<SliceEntry> sources) {
         long lastWindow =
                 sources.stream().mapToLong(SliceEntry::windowNumber).max().orElseThrow();
         return context.index()
@@ -267,7 +365,7 @@ final class Compactor {
                         summary -> summary.minWindowNumber() <= lastWindow,
                         sources.size() + 1)
                 // A key identifies a slice here, since only a final slice can replace another.
-                .thenApply(slices -> listIndexKeys(slices).equals(listIndexKeys(sources)));
+                .thenApply(Compactor::listIndexKeys);
     }
 
     private static List<IndexKey> listIndexKeys(List<SliceEntry> slices) {

@@ -21,29 +21,35 @@ import java.util.stream.Stream;
 final class SliceDropper {
     private final CatalogContext context;
     private final IndexUpdater updater;
+    private final Compactor compactor;
     private final int maxSliceCount;
 
     /** Whether the running update leaves slices that are already due. */
     private boolean behind;
 
-    SliceDropper(CatalogContext context, IndexUpdater updater) {
+    SliceDropper(CatalogContext context, IndexUpdater updater, Compactor compactor) {
         this.context = context;
         this.updater = updater;
+        this.compactor = compactor;
         this.maxSliceCount = context.getConfig().maxBatchSlices();
     }
 
     /**
      * Makes one update, if any stream needs it. Returns whether that left work which is already due. Sparse packs are then
-     * not copied, since the next updates supersede most of their pages.
+     * not copied, since the next updates supersede most of their pages. A stream is skipped during the upload of its
+     * compacted chunk, which a removal would invalidate.
      */
     CompletableFuture<Boolean> dropSlices() {
         return updater.runExclusively(() -> {
+            List<StoredStream> skippedStreams = compactor.getUploadingStreams().stream()
+                    .filter(SliceDropper::isDropDue)
+                    .toList();
             Deque<StoredStream> streams = context.getState().getStreams().stream()
-                    .filter(stream -> isRemovalDue(stream) || hasExpiredSlices(stream))
+                    .filter(stream -> isDropDue(stream) && !skippedStreams.contains(stream))
                     .limit(maxSliceCount + 1L)
                     .collect(Collectors.toCollection(ArrayDeque::new));
             if (streams.isEmpty()) {
-                return CompletableFuture.completedFuture(false);
+                return CompletableFuture.completedFuture(!skippedStreams.isEmpty());
             }
             behind = streams.size() > maxSliceCount;
             var changes = new IndexChanges();
@@ -52,8 +58,9 @@ final class SliceDropper {
                         behind |= !streams.isEmpty();
                         return behind ? updater.commitWithoutCopies(changes) : updater.commitChanges(changes);
                     })
-                    .thenApply(_ ->
-                            behind || context.getState().getStreams().stream().anyMatch(SliceDropper::isRemovalDue));
+                    .thenApply(_ -> behind
+                            || !skippedStreams.isEmpty()
+                            || context.getState().getStreams().stream().anyMatch(SliceDropper::isRemovalDue));
         });
     }
 
@@ -70,6 +77,10 @@ final class SliceDropper {
                                 ? removeSegments(stream, maxCount, changes)
                                 : dropExpiredSlices(stream, maxCount, changes))
                 .thenApply(_ -> !streams.isEmpty() && changes.getRemovedSliceCount() < maxSliceCount);
+    }
+
+    private static boolean isDropDue(StoredStream stream) {
+        return isRemovalDue(stream) || hasExpiredSlices(stream);
     }
 
     private static boolean hasExpiredSlices(StoredStream stream) {

@@ -95,6 +95,18 @@ public final class BucketClient {
                 () -> writeWithNewKey(key, content, keyObserver, pendingKeys, result));
     }
 
+    /** Returns whether one of the chunks {@code keys} is in a bucket that uploads now avoid. */
+    public boolean isAnyBucketAvoided(List<String> keys) {
+        Set<Integer> checkedIndexes = new HashSet<>();
+        for (String key : keys) {
+            if (checkedIndexes.add(objectStore.getBucketIndex(key))
+                    && !objectStore.chooseChunkKey(key).equals(key)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Returns the keys that were not deleted. */
     public CompletableFuture<List<String>> deleteObjects(List<String> keys) {
         return keys.isEmpty()
