@@ -30,6 +30,7 @@ final class KeyedProducer {
     private record WaitingBatch(
             ProducedBatch batch,
             boolean permanentGap,
+            ProducePipeline pipeline,
             long pipelineId,
             BooleanSupplier abandoned,
             CompletableFuture<CompletableFuture<Void>> dispatch) {}
@@ -45,10 +46,11 @@ final class KeyedProducer {
      * sequences are missing and may still arrive.
      */
     CompletableFuture<Void> appendBatch(
-            ProducedBatch batch, boolean permanentGap, long pipelineId, BooleanSupplier abandoned) {
+            ProducedBatch batch, boolean permanentGap, ProducePipeline pipeline, BooleanSupplier abandoned) {
         used = true;
+        long pipelineId = pipeline.getId(); // It can change while the batch waits for a session.
         if (session != null && !session.hasFailed()) {
-            CompletableFuture<Void> result = session.tryAppend(batch, permanentGap, pipelineId, abandoned);
+            CompletableFuture<Void> result = session.tryAppend(batch, permanentGap, pipeline, pipelineId, abandoned);
             if (result != null) {
                 return result;
             }
@@ -57,7 +59,7 @@ final class KeyedProducer {
             }
         }
         // Another node may have advanced the progress.
-        var waiting = new WaitingBatch(batch, permanentGap, pipelineId, abandoned, new CompletableFuture<>());
+        var waiting = new WaitingBatch(batch, permanentGap, pipeline, pipelineId, abandoned, new CompletableFuture<>());
         waitingBatches.add(waiting);
         openSession();
         return waiting.dispatch.thenCompose(Function.identity());
@@ -109,8 +111,8 @@ final class KeyedProducer {
                 waiting.dispatch.completeExceptionally(KeyedSession.createAbandonedException(waiting.batch));
                 continue;
             }
-            CompletableFuture<Void> result =
-                    opened.tryAppend(waiting.batch, waiting.permanentGap, waiting.pipelineId, waiting.abandoned);
+            CompletableFuture<Void> result = opened.tryAppend(
+                    waiting.batch, waiting.permanentGap, waiting.pipeline, waiting.pipelineId, waiting.abandoned);
             waiting.dispatch.complete(result == null ? refuseBatch(waiting.batch) : result);
         }
     }

@@ -70,9 +70,13 @@ final class KeyedSession {
     /** Returns null if earlier sequences are missing, and the answer could change when they arrive. */
     @Nullable
     CompletableFuture<Void> tryAppend(
-            ProducedBatch batch, boolean permanentGap, long pipelineId, BooleanSupplier abandoned) {
+            ProducedBatch batch,
+            boolean permanentGap,
+            ProducePipeline pipeline,
+            long pipelineId,
+            BooleanSupplier abandoned) {
         if (progress == null) {
-            CompletableFuture<Void> result = unsequencedWindow.appendBatch(batch, abandoned);
+            CompletableFuture<Void> result = unsequencedWindow.appendBatch(batch, pipeline, abandoned);
             lastResult = CompletableFuture.allOf(
                     lastResult, result); // Batches for different segments complete in any order.
             return result;

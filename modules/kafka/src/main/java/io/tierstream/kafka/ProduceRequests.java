@@ -232,7 +232,7 @@ record ProduceRequests(Backend backend, ProducePipeline pipeline, Runnable unava
             BooleanSupplier abandoned) {
         if (!layout.stream().config().isPartitioned()) {
             return backend.getKeyedProducer(layout.stream(), batch.producerId(), partition)
-                    .appendBatch(batch, permanentGap, pipeline.getId(), abandoned)
+                    .appendBatch(batch, permanentGap, pipeline, abandoned)
                     .thenApply(_ -> PartitionResult.UNKNOWN_OFFSET);
         }
         PartitionWriter writer = backend.getPartitionWriter(layout, partition);

@@ -7,6 +7,7 @@ import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.testkit.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +16,7 @@ import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Kafka producers of an ordered stream make progress. */
@@ -103,6 +105,95 @@ class KeyedProduceTest {
         assertThat(listeners.awaitResult(listeners.sendBatch(0, 0, 2, List.of(2))))
                 .as("the batch that opens a session")
                 .isEqualTo(Errors.NONE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, -1", "6, -1", "60, -1", "6, 0", "60, 0"})
+    void storesSmallBatchesPromptlyDuringAnotherConnectionsBacklog(int batchCount, short backlogAcks) {
+        recreateTopicWithQuota();
+        var backlogPipeline = new ProducePipeline(new SplittableRandom(1));
+        int batchSize = RECORD_COUNT / batchCount;
+        for (int index = 0; index < batchCount; index++) {
+            sendOnConnection(backlogPipeline, backlogAcks, createValues(index * batchSize, batchSize));
+        }
+        var pipeline = new ProducePipeline(new SplittableRandom(2));
+        List<Integer> expectedValues = createValues(RECORD_COUNT, 250);
+        List<CompletableFuture<?>> results = new ArrayList<>();
+
+        for (int value : expectedValues) {
+            results.add(sendOnConnection(pipeline, (short) 0, List.of(value)));
+            listeners.world.runFor(Duration.ofMillis(100));
+            if (results.size() >= 80) {
+                assertThat(results.get(results.size() - 80))
+                        .as("the request sent 8 s ago")
+                        .isDone();
+            }
+        }
+
+        results.forEach(listeners::awaitResult);
+        assertThat(listeners.readValues().stream().filter(value -> value >= RECORD_COUNT))
+                .containsExactlyElementsOf(expectedValues);
+    }
+
+    @Test
+    void keepsAnotherConnectionsBatchWhenABatchWithoutAcksExpires() {
+        recreateTopicWithQuota();
+        var backlogPipeline = new ProducePipeline(new SplittableRandom(1));
+        CompletableFuture<?> lastResult = CompletableFuture.allOf();
+        for (int index = 0; index < 6; index++) {
+            lastResult = sendOnConnection(backlogPipeline, (short) 0, createValues(index * 10_000, 10_000));
+        }
+        listeners.world.runFor(Backend.REQUEST_TIMEOUT.minusSeconds(1));
+        assertThat(lastResult).isNotDone();
+        List<Integer> expectedValues = createValues(RECORD_COUNT, 10_000);
+
+        listeners.awaitResult(
+                sendOnConnection(new ProducePipeline(new SplittableRandom(2)), (short) 0, expectedValues));
+
+        assertThat(listeners.readValues().stream()
+                        .filter(value -> value >= RECORD_COUNT)
+                        .count())
+                .isEqualTo(expectedValues.size());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 10000", "6, 1000", "30, 500"})
+    void storesTheBacklogsOfSeveralConnectionsOnceAndInOrder(int connectionCount, int batchSize) {
+        recreateTopicWithQuota();
+        int recordsPerConnection = RECORD_COUNT / connectionCount;
+        List<List<Integer>> batches = IntStream.range(0, RECORD_COUNT / batchSize)
+                .mapToObj(index -> createValues(index * batchSize, batchSize))
+                .toList();
+        List<ProducePipeline> pipelines = IntStream.range(0, connectionCount)
+                .mapToObj(index -> new ProducePipeline(new SplittableRandom(index)))
+                .toList();
+
+        for (int attempt = 0; attempt < 10 && !batches.isEmpty(); attempt++) {
+            List<CompletableFuture<List<Integer>>> failedValues = batches.stream()
+                    .map(values -> sendOnConnection(
+                                    pipelines.get(values.getFirst() / recordsPerConnection), (short) 0, values)
+                            .handle((_, error) -> error == null ? List.<Integer>of() : values))
+                    .toList();
+            batches = failedValues.stream()
+                    .map(listeners::awaitResult)
+                    .filter(values -> !values.isEmpty())
+                    .toList();
+        }
+
+        assertThat(batches.size()).as("failed batches").isZero();
+        List<Integer> values = new ArrayList<>(listeners.readValues());
+        assertThat(values.size()).as("stored records").isEqualTo(RECORD_COUNT);
+        values.sort(Comparator.comparingInt(value -> value / recordsPerConnection)); // The sort is stable.
+        assertThat(values).isEqualTo(createValues(0, RECORD_COUNT));
+    }
+
+    private CompletableFuture<?> sendOnConnection(ProducePipeline pipeline, short acks, List<Integer> values) {
+        ProduceRequestData request =
+                listeners.createProduceRequest(-1, -1, -1, values).setAcks(acks);
+        return listeners.callListener(0, backend -> {
+            var produce = new ProduceRequests(backend, pipeline, () -> {});
+            return produce.admitRequest(request).thenCompose(layouts -> produce.appendRecords(request, layouts));
+        });
     }
 
     private CompletableFuture<Errors> sendPlainBatch(List<Integer> values) {
