@@ -13,6 +13,8 @@ within 18 s, six searches took a node from 247,000 live slices and 119 MB to 1,1
 the one in progress, which does not see the slices tiered after its start. The compaction of shared slices only checks whether one exists.
 Retention had the same mistake: it listed up to a page of summaries for each segment before it added them up, and now adds them up during the search.
 
-**Tests.** `IndexSearchHeapTest`, which counts the live objects during each search.
+**Tests.** `IndexSearchHeapTest`, which counts the live objects during each search. The finder's script now tiers its backlog without
+exhausting a heap, but does not pass: in the following 200 s, no flush ended within its timeout of 5 s. A flush waits for the compaction of all
+shared slices, with one read for each, which is the likely reason. How long that takes was not measured.
 
 **Cost.** A request for shared slices may wait for one earlier search of its stream. A search still reads the index pages of all uncompacted slices.
