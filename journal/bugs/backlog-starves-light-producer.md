@@ -21,4 +21,6 @@ The case now stores 350 of 350, with a median latency of 14 to 19 ms.
 `storesTheBacklogsOfSeveralConnectionsOnceAndInOrder` guards the earlier fix.
 
 **Cost.** Several connections can have two windows in flight, so the smallest limit is about 64 KiB instead of 32 KiB. A quota that needs 15 s for that still fails the session.
+That is a lower bound: a model tester saw duplicates at 20 KB/s, with and without this fix. At 7 to 10 KB/s on a loaded machine, four producers
+stored 1,512 duplicates with it and 1,040 without. The cause of that difference is not known.
 Each arrival and acknowledgement scans the connections that have unsent batches.
