@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -13,6 +14,7 @@ class BenchFailoverIT {
     Path temporaryDirectory;
 
     @Test
+    @Tag("cpu-intensive")
     void verifiesEveryEventThroughAllFaultsOfAScaledDownRun() throws IOException {
         CommandRunner.Result result = new CommandRunner(temporaryDirectory, "")
                 .runCommand("bench failover --rate 1000 --warmup 2s --duration 1s --keys 1000 --writers 4 --json");

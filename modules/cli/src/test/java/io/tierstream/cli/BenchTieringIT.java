@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.tierstream.bench.disturbance.DisturbanceKind;
 import java.io.IOException;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -14,6 +15,7 @@ class BenchTieringIT {
     Path temporaryDirectory;
 
     @Test
+    @Tag("cpu-intensive")
     void losesNothingAndServesReadsThroughAFailoverWithAFullJournal() throws IOException {
         JsonNode report =
                 runBench("slow-object-store --kill-node --rate 2000 --event-size 8192 --dispatch-rate 50 --warmup 1s"
