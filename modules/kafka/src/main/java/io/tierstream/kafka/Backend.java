@@ -6,8 +6,10 @@ import io.tierstream.client.partition.PartitionClient;
 import io.tierstream.client.partition.PartitionWriter;
 import io.tierstream.client.writer.WriterFactory;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
+import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Right;
 import io.tierstream.protocol.model.StreamInfo;
+import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.runtime.Timer;
 import io.tierstream.protocol.security.EdgeSession;
 import io.tierstream.protocol.security.IdleConnectionLimiter;
@@ -29,13 +31,16 @@ final class Backend {
     /** Below the clients' default {@code request.timeout.ms}, so that they receive an error and keep their connection. */
     static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(15);
 
+    /** The delay before a failed step of a request with {@code acks=0} is repeated. */
+    static final Duration RETRY_DELAY = Duration.ofMillis(250);
+
     private static final Duration MAX_BATCH_DELAY = Duration.ofMillis(1);
 
     /** How long {@link #confirmLayout} waits for one container before it also asks the others and the controller. */
     private static final Duration CONFIRMATION_DELAY = Duration.ofMillis(100);
 
     /** An estimate for a native writer with a few segment queues, and the producer's progress. */
-    private static final long KEYED_PRODUCER_BYTES = 8 << 10;
+    static final long KEYED_PRODUCER_BYTES = 8 << 10;
 
     private final KafkaLoop loop;
     private final EdgeSession session;
@@ -83,6 +88,15 @@ final class Backend {
 
     boolean mayRead(String topic) {
         return session.getTokenInfo().allows(Right.READ, topic);
+    }
+
+    boolean isRevoked() {
+        return session.isRevoked();
+    }
+
+    /** See {@link EdgeSession#checkLease}. */
+    void checkLease() {
+        session.checkLease();
     }
 
     IdleConnectionLimiter.Scope getConnections() {
@@ -166,12 +180,12 @@ final class Backend {
                 _ -> partitions.createWriter(layout, partition));
     }
 
-    KeyedProducer getKeyedProducer(StreamInfo stream, long producerId, int partition) {
-        var key = new ProducerKey(stream.streamId(), producerId, producerId < 0 ? 0 : partition);
+    /** A producer that is not expirable may exceed the limit on the heap. Its requests then count it in {@link ProduceMemory}. */
+    KeyedProducer getKeyedProducer(StreamInfo stream, ProducerKey key) {
         KeyedProducer producer = keyedProducers.get(key);
         if (producer == null) {
             HeapLimit heap = loop.getHeap().producers();
-            if (!heap.hasCapacity(KEYED_PRODUCER_BYTES) && !loop.closeIdleProducer()) {
+            if (!heap.hasCapacity(KEYED_PRODUCER_BYTES) && !loop.closeIdleProducer() && key.isExpirable()) {
                 throw Errors.REQUEST_TIMED_OUT.exception(heap.describeUsage());
             }
             heap.addBytes(KEYED_PRODUCER_BYTES);
@@ -198,6 +212,11 @@ final class Backend {
      * one call after its token was revoked, when its last requests have failed.
      */
     boolean sweep() {
+        if (revoked) { // Batches with acks=0 have no timeout.
+            var error = new TierstreamException(ErrorCode.UNAUTHENTICATED, "the token has been revoked");
+            partitionWriters.values().forEach(writer -> writer.failBatches(error));
+            keyedProducers.values().forEach(KeyedProducer::closeSession);
+        }
         partitionWriters
                 .entrySet()
                 .removeIf(entry -> entry.getValue().isIdle() && !recentStreamIds.contains(entry.getKey().streamId));

@@ -13,7 +13,6 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
-import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.netty.EdgeBacklog;
 import io.tierstream.protocol.netty.EdgeChangeGuard;
 import io.tierstream.protocol.rpc.ChangeGuard;
@@ -74,6 +73,9 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
     /** A request up to this length, such as a heartbeat, takes about as much heap as its connection, and is never refused. */
     private static final int MAX_SMALL_FRAME_BYTES = 512;
 
+    /** An estimate for the objects of a closed connection, and the unused part of its input buffer. */
+    private static final int CLOSED_CONNECTION_BYTES = 16 << 10;
+
     private static final int MAX_PIPELINED_REQUESTS = 64;
     private static final long AUTHENTICATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final int IDLE_TIMEOUT_SECONDS = 600;
@@ -96,6 +98,9 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
 
     /** The length of the complete requests that have not been decoded. */
     private long frameBytes;
+
+    /** This connection's part of {@link ListenerHeap#closedConnections}. */
+    private long reservedFrameBytes;
 
     /** When the oldest of {@link #frames}, or the request that is starting, was read at the earliest. */
     private long readNanos;
@@ -176,7 +181,30 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
         if (fetchSession != null) {
             fetchSession.close();
         }
+        if (frameBytes > 0) {
+            loop.getEventLoop().schedule(Backend.REQUEST_TIMEOUT.toNanos(), this::reserveFrameMemory);
+        }
         queueAdvance();
+    }
+
+    /** No flow control limits the number of closed connections whose requests wait without a timeout. */
+    private void reserveFrameMemory() {
+        if (frameBytes == 0) {
+            return;
+        }
+        HeapLimit heap = loop.getHeap().closedConnections();
+        long byteCount = CLOSED_CONNECTION_BYTES + frameBytes;
+        if (heap.tryAddBytes(byteCount)) {
+            reservedFrameBytes = byteCount;
+        } else {
+            LOGGER.warn(
+                    "Dropping {} bytes of produce requests from {}: {}",
+                    frameBytes,
+                    channel.remoteAddress(),
+                    heap.describeUsage());
+            pipeline.markOverMemoryLimit();
+            discardRequests(heap.describeUsage());
+        }
     }
 
     @Override
@@ -305,7 +333,8 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
             case FetchRequestData data -> getFetchSession().fetchRecords(data);
             case ListOffsetsRequestData data -> new OffsetQueries(getBackend()).listOffsets(data, clientKind);
             case OffsetForLeaderEpochRequestData data -> LeaderEpochs.findEndOffsets(getBackend(), data);
-            case InitProducerIdRequestData data -> createProduceRequests().initProducerId(data);
+            case InitProducerIdRequestData data ->
+                createProduceRequests(getSession()).initProducerId(data);
             case MetadataRequestData data ->
                 new MetadataRequests(getBackend()).describeCluster(data, header.apiVersion());
             case FindCoordinatorRequestData data ->
@@ -326,21 +355,23 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
 
     /** The records of {@code request} are views of {@code frame}. */
     private CompletableFuture<@Nullable ApiMessage> startProduce(ProduceRequestData request, ByteBuf frame) {
+        boolean acksChanged = !exchanges.isEmpty() && producerExpectsResponses != (request.acks() != 0);
         producerExpectsResponses = request.acks() != 0;
-        var produce = createProduceRequests();
+        // With acks=0, the admission waits for the lease.
+        var produce = createProduceRequests(producerExpectsResponses ? getSession() : getAuthenticatedSession());
         ChangeGuard guard = createGuard();
-        CompletableFuture<List<CompletableFuture<Layout>>> layouts = produce.admitRequest(request);
-        if (layouts.isDone()) {
-            ProduceRequests.checkProducer(request, guard);
-            return produce.appendRecords(request, layouts.join());
+        // Batches with acks=0 have queues of their own, which could otherwise reorder the connection's records.
+        CompletableFuture<CompletableFuture<@Nullable ApiMessage>> dispatch = acksChanged
+                ? CompletableFuture.allOf(
+                                exchanges.stream().map(Exchange::response).toArray(CompletableFuture<?>[]::new))
+                        .thenComposeAsync(_ -> dispatchRecords(produce, request, guard), loop.getEventLoop())
+                : dispatchRecords(produce, request, guard);
+        if (dispatch.isDone()) {
+            return dispatch.join();
         }
         awaitingAdmission = true;
         frameBytes += frame.retain().readableBytes();
-        return layouts.thenApply(results -> {
-                    ProduceRequests.checkProducer(request, guard);
-                    return produce.appendRecords(request, results);
-                })
-                .handle((response, error) -> {
+        return dispatch.handle((response, error) -> {
                     releaseFrame(frame);
                     awaitingAdmission = false;
                     if (error != null) {
@@ -353,26 +384,48 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
                 .thenCompose(Function.identity());
     }
 
+    /** Returns a future that completes with the future response once all records have reached their writers. */
+    private static CompletableFuture<CompletableFuture<@Nullable ApiMessage>> dispatchRecords(
+            ProduceRequests produce, ProduceRequestData request, ChangeGuard guard) {
+        return produce.admitRequest(request).thenCompose(layouts -> {
+            ProduceRequests.checkProducer(request, guard);
+            CompletableFuture<@Nullable ApiMessage> response = produce.appendRecords(request, layouts);
+            return ProduceRequests.hasDeferredBatches(request)
+                    ? dispatchRecords(produce, request, guard)
+                            .thenApply(remainder -> response.thenCompose(_ -> remainder))
+                    : completedFuture(response);
+        });
+    }
+
     private ChangeGuard createGuard() {
         return new EdgeChangeGuard(channel, loop.getPauses(), readNanos);
     }
 
-    private ProduceRequests createProduceRequests() {
-        return new ProduceRequests(getBackend(), pipeline, () -> draining = true);
+    private ProduceRequests createProduceRequests(EdgeSession session) {
+        return new ProduceRequests(loop.getBackend(session), pipeline, () -> draining = true);
     }
 
     private void releaseFrame(ByteBuf frame) {
         frameBytes -= frame.readableBytes();
         frame.release();
+        if (frameBytes == 0 && reservedFrameBytes > 0) {
+            loop.getHeap().closedConnections().addBytes(-reservedFrameBytes);
+            reservedFrameBytes = 0;
+        }
     }
 
     private EdgeSession getSession() {
+        EdgeSession session = getAuthenticatedSession();
+        session.checkLease();
+        return session;
+    }
+
+    private EdgeSession getAuthenticatedSession() {
         EdgeSession session = sasl.getSession();
         if (session == null || session.isRevoked() || sasl.hasFailed()) {
             throw Errors.ILLEGAL_SASL_STATE.exception(
                     "the request needs SASL/PLAIN with a valid token as the password");
         }
-        session.checkLease();
         return session;
     }
 

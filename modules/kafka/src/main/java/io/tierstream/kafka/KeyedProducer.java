@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Routes the records of one Kafka producer and partition by key, into an ordered or hashed stream. All producers without
- * idempotence share one instance. Confined to its event loop.
+ * idempotence share one instance, or another with {@code acks=0}. Confined to its event loop.
  */
 final class KeyedProducer {
     private final Backend backend;
@@ -81,7 +81,8 @@ final class KeyedProducer {
         return idle;
     }
 
-    private void closeSession() {
+    /** Fails the batches in flight. */
+    void closeSession() {
         if (session != null) {
             session.close();
             session = null;
@@ -95,6 +96,13 @@ final class KeyedProducer {
         opening = true;
         closeSession();
         Futures.handleOutcome(backend.getCluster().getLoop(), createSession(), this::startSession, error -> {
+            if (!key.isExpirable() && error.isRetryable() && !backend.isRevoked()) {
+                backend.getCluster().getLoop().schedule(Backend.RETRY_DELAY.toNanos(), () -> {
+                    opening = false;
+                    openSession();
+                });
+                return;
+            }
             opening = false;
             while (!waitingBatches.isEmpty()) {
                 waitingBatches.remove().dispatch.completeExceptionally(error);
@@ -125,13 +133,14 @@ final class KeyedProducer {
         WriterOptions options = WriterOptions.DEFAULT.withDeliveryTimeout(Backend.REQUEST_TIMEOUT);
         if (key.producerId() < 0) {
             return backend.getWriterFactory()
-                    .openWriter(stream, options)
-                    .thenApply(writer -> new KeyedSession(backend.getCluster().getLoop(), writer, null));
+                    .openWriter(stream, key.isExpirable() ? options : WriterOptions.DEFAULT)
+                    .thenApply(writer ->
+                            new KeyedSession(backend.getCluster().getLoop(), writer, null, key.isExpirable()));
         }
         return ProducerProgress.fetchProgress(backend.getCluster(), key)
                 .thenCompose(progress -> backend.getWriterFactory()
                         .openWriter(stream, options.withCallerSequences(progress.formatWriterId(key)))
                         .thenApply(
-                                writer -> new KeyedSession(backend.getCluster().getLoop(), writer, progress)));
+                                writer -> new KeyedSession(backend.getCluster().getLoop(), writer, progress, true)));
     }
 }

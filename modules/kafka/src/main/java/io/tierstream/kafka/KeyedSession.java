@@ -46,12 +46,18 @@ final class KeyedSession {
     /** Completes when the progress includes all batches so far. */
     private CompletableFuture<Void> lastResult = CompletableFuture.allOf();
 
-    /** {@code progress} is null for the producers without idempotence. */
-    KeyedSession(EventLoop loop, StreamWriter writer, @Nullable ProducerProgress progress) {
-        writer.makeDeliveryTimeoutAbsolute(); // A producer repeats a request after its own timeout, however far it got.
+    /** {@code progress} is null for the producers without idempotence. {@code expirable} is false for those with {@code acks=0}. */
+    KeyedSession(EventLoop loop, StreamWriter writer, @Nullable ProducerProgress progress, boolean expirable) {
+        if (progress != null) {
+            writer.makeDeliveryTimeoutAbsolute(); // The producer's repeat adds no duplicate.
+        } else if (expirable) {
+            writer.enableWithdrawal();
+        } else {
+            writer.disableDeliveryTimeout();
+        }
         this.writer = writer;
         this.progress = progress;
-        this.unsequencedWindow = new KeyedWindow(loop, writer);
+        this.unsequencedWindow = new KeyedWindow(loop, writer, expirable);
         this.nextSequence = progress == null ? 0 : progress.getStoredEndSequence();
     }
 

@@ -3,8 +3,8 @@ package io.tierstream.kafka;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.tierstream.client.AppendCallback;
 import io.tierstream.client.writer.StreamWriter;
+import io.tierstream.client.writer.WithdrawableCallback;
 import io.tierstream.protocol.event.EventRecord;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Such a producer repeats a failed batch in full. If the writer held the whole backlog, its timeout would leave every batch
  * stored in part, and the duplicates could use up a quota. Here a backlog times out before any of its records is sent, and a
- * started batch continues while the writer makes progress and the connection is open.
+ * started batch continues while the writer makes progress and the connection is open. Waiting for a quota is progress.
+ * Batches with {@code acks=0} have a window of their own, in which nothing expires.
  *
  * <p>Connections send one batch each in round-robin order, so only one batch is sent in part at a time. While the window is full,
  * whole batches can use a bypass window of the same size, shortest queue first, so that they do not wait for another connection's backlog.
@@ -40,8 +41,11 @@ final class KeyedWindow {
 
     private static final long TIMEOUT_NANOS = Backend.REQUEST_TIMEOUT.toNanos();
 
+    private static final long TICK_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private final EventLoop loop;
     private final StreamWriter writer;
+    private final boolean expirable;
 
     /** The connections that have unsent or unacknowledged records. */
     private final Map<ProducePipeline, ConnectionQueue> queuesByPipeline = new HashMap<>();
@@ -56,6 +60,7 @@ final class KeyedWindow {
     private long inFlightBytes;
 
     private long bypassInFlightBytes;
+    private boolean tickScheduled;
 
     private static final class ConnectionQueue {
         final ProducePipeline pipeline;
@@ -78,23 +83,23 @@ final class KeyedWindow {
         final ProducedBatch source;
         final ByteBuf records;
         final BooleanSupplier abandoned;
+        final long arrivalNanos;
         int unacknowledgedBytes;
-
-        /** The time of the arrival, or at which the latest part was sent. */
-        long progressNanos;
 
         PendingBatch(ProducedBatch source, BooleanSupplier abandoned, long arrivalNanos) {
             this.source = source;
             this.records = Unpooled.wrappedBuffer(source.records().getArray());
             this.abandoned = abandoned;
             this.unacknowledgedBytes = records.readableBytes();
-            this.progressNanos = arrivalNanos;
+            this.arrivalNanos = arrivalNanos;
         }
     }
 
-    KeyedWindow(EventLoop loop, StreamWriter writer) {
+    KeyedWindow(EventLoop loop, StreamWriter writer, boolean expirable) {
         this.loop = loop;
         this.writer = writer;
+        this.expirable = expirable;
+        var _ = writer.getTermination().thenAccept(this::failBatches);
     }
 
     /**
@@ -111,11 +116,33 @@ final class KeyedWindow {
         queue.batches.add(pending);
         queue.unsentBytes += pending.records.readableBytes();
         sendBatches();
+        scheduleTick();
         return pending.result;
     }
 
+    /** After a pause of {@link #TIMEOUT_NANOS}, a producer may have left without its close reaching this node. */
+    private void scheduleTick() {
+        if (tickScheduled || !expirable || queuesByPipeline.isEmpty()) {
+            return;
+        }
+        tickScheduled = true;
+        long startNanos = loop.getNanos();
+        loop.schedule(TICK_NANOS, () -> {
+            tickScheduled = false;
+            if (loop.getNanos() - startNanos >= TIMEOUT_NANOS) {
+                writer.abort(new TierstreamException(
+                        ErrorCode.TIMEOUT,
+                        "this node has paused for %d s or more".formatted(Backend.REQUEST_TIMEOUT.toSeconds())));
+            }
+            sendBatches();
+            scheduleTick();
+        });
+    }
+
     private void sendBatches() {
-        failExpiredBatches();
+        if (expirable) {
+            failExpiredBatches();
+        }
         while (!waitingQueues.isEmpty()) {
             boolean bypass = inFlightBytes >= windowBytes;
             ConnectionQueue queue = bypass ? findBypassQueue() : waitingQueues.element();
@@ -166,15 +193,12 @@ final class KeyedWindow {
         }
     }
 
-    /** Counts the first expired batch of {@code queue} and all later ones. */
+    /** Counts the first expired batch of {@code queue} and all later ones. A started batch does not expire. */
     private int countExpiredBatches(ConnectionQueue queue) {
         int remainingCount = queue.batches.size();
         for (PendingBatch batch : queue.batches) {
-            if (loop.getNanos() - batch.progressNanos >= TIMEOUT_NANOS) {
-                return remainingCount;
-            }
-            if (batch.records.readerIndex() == 0) {
-                break; // The others arrived later.
+            if (batch.records.readerIndex() == 0) { // The others arrived later.
+                return loop.getNanos() - batch.arrivalNanos >= TIMEOUT_NANOS ? remainingCount : 0;
             }
             remainingCount--;
         }
@@ -225,7 +249,6 @@ final class KeyedWindow {
                 waitingQueues.add(waitingQueues.remove());
             }
         }
-        batch.progressNanos = loop.getNanos();
         var callback = new PartCallback(queue, batch, bypass, partBytes, eventCount);
         for (int index = startIndex; index < endIndex; ) {
             byte[] record = ByteBufUtil.getBytes(records, index, EventRecord.getLength(records, index));
@@ -243,7 +266,7 @@ final class KeyedWindow {
         }
     }
 
-    private final class PartCallback implements AppendCallback {
+    private final class PartCallback implements WithdrawableCallback {
         private final long startNanos = loop.getNanos();
         private final ConnectionQueue queue;
         private final PendingBatch batch;
@@ -260,11 +283,16 @@ final class KeyedWindow {
         }
 
         @Override
+        public boolean isWithdrawn() {
+            return batch.abandoned.getAsBoolean();
+        }
+
+        @Override
         public void onComplete(long context, @Nullable TierstreamException error) {
-            if (error != null) { // The writer's session has ended.
+            if (error != null) { // The record was withdrawn, or the writer's session has ended.
                 batch.result.completeExceptionally(error);
-                failBatches(error);
-            } else if (--remainingCount == 0) {
+            }
+            if (--remainingCount == 0) {
                 completePart();
             }
         }
@@ -274,7 +302,7 @@ final class KeyedWindow {
             removeQueueIfIdle(queue);
             if (loop.getNanos() - startNanos > TARGET_LATENCY_NANOS) {
                 windowBytes = Math.max(PART_BYTES, windowBytes - partBytes);
-            } else if (!bypass && !waitingQueues.isEmpty()) {
+            } else if (!bypass && !waitingQueues.isEmpty() && !batch.result.isDone()) {
                 windowBytes += partBytes;
             }
             if (!waitingQueues.isEmpty()) {

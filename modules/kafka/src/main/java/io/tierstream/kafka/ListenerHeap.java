@@ -11,7 +11,8 @@ record ListenerHeap(
         HeapLimit cursors,
         HeapLimit producers,
         HeapLimit groups,
-        HeapLimit gaps) {
+        HeapLimit gaps,
+        HeapLimit closedConnections) {
     static ListenerHeap divideHeap(long maxHeapBytes) {
         return new ListenerHeap(
                 maxHeapBytes / 8,
@@ -19,6 +20,7 @@ record ListenerHeap(
                 new HeapLimit("the positions of consumers", maxHeapBytes / 16),
                 new HeapLimit("the producers of ordered and hashed streams", maxHeapBytes / 16),
                 new HeapLimit("consumer groups", maxHeapBytes / 32),
-                new HeapLimit("the gaps in producers' sequences", maxHeapBytes / 64));
+                new HeapLimit("the gaps in producers' sequences", maxHeapBytes / 64),
+                new HeapLimit("the waiting requests of closed connections", maxHeapBytes / 16));
     }
 }

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.protocol.Errors;
 
 /**
@@ -24,7 +25,32 @@ final class ProduceMemory {
     private long usedBytes;
     private boolean admissionQueued;
 
-    private record WaitingRequest(CompletableFuture<Void> admission, Timer timeout) {}
+    private final class WaitingRequest {
+        final CompletableFuture<Void> admission = new CompletableFuture<>();
+        final String topic;
+        final BooleanSupplier expirable;
+        Timer timeout;
+
+        WaitingRequest(String topic, BooleanSupplier expirable) {
+            this.topic = topic;
+            this.expirable = expirable;
+            this.timeout = loop.schedule(Backend.REQUEST_TIMEOUT.toNanos(), this::handleTimeout);
+        }
+
+        private void handleTimeout() {
+            if (!expirable.getAsBoolean()) {
+                timeout = loop.schedule(Backend.REQUEST_TIMEOUT.toNanos(), this::handleTimeout);
+                return;
+            }
+            waitingByTopic.computeIfPresent(topic, (_, requests) -> {
+                requests.remove(this);
+                return requests.isEmpty() ? null : requests;
+            });
+            admission.completeExceptionally(Errors.REQUEST_TIMED_OUT.exception(
+                    "a produce request for topic='%s' has waited %d s behind %d unacknowledged bytes"
+                            .formatted(topic, Backend.REQUEST_TIMEOUT.toSeconds(), usedBytes)));
+        }
+    }
 
     ProduceMemory(EventLoop loop, long limitBytes) {
         this.loop = loop;
@@ -34,19 +60,16 @@ final class ProduceMemory {
     /**
      * Returns a future that completes when a request for {@code topic} may be decoded, or fails after {@link
      * Backend#REQUEST_TIMEOUT}. Its dependent action calls {@link #addBytes} before it returns.
+     *
+     * @param expirable is checked at each timeout. While it is false, the request keeps its position in the queue.
      */
-    CompletableFuture<Void> admitRequest(String topic) {
+    CompletableFuture<Void> admitRequest(String topic, BooleanSupplier expirable) {
         if (hasCapacity(topic) && !waitingByTopic.containsKey(topic)) {
             return CompletableFuture.allOf();
         }
-        var admission = new CompletableFuture<Void>();
-        Timer timeout = loop.schedule(Backend.REQUEST_TIMEOUT.toNanos(), () -> {
-            admission.completeExceptionally(Errors.REQUEST_TIMED_OUT.exception(
-                    "a produce request for topic='%s' has waited %d s behind %d unacknowledged bytes"
-                            .formatted(topic, Backend.REQUEST_TIMEOUT.toSeconds(), usedBytes)));
-        });
-        waitingByTopic.computeIfAbsent(topic, _ -> new ArrayDeque<>()).add(new WaitingRequest(admission, timeout));
-        return admission;
+        var request = new WaitingRequest(topic, expirable);
+        waitingByTopic.computeIfAbsent(topic, _ -> new ArrayDeque<>()).add(request);
+        return request.admission;
     }
 
     /** Counts decoded records, or with a negative count, answered ones. */

@@ -11,6 +11,7 @@ final class ProducePipeline {
     private final RandomGenerator random;
     private long id;
     private boolean closed;
+    private boolean overMemoryLimit;
     private final BooleanSupplier closedCondition = this::isClosed;
 
     ProducePipeline(RandomGenerator random) {
@@ -34,6 +35,15 @@ final class ProducePipeline {
 
     void close() {
         closed = true;
+    }
+
+    boolean isOverMemoryLimit() {
+        return overMemoryLimit;
+    }
+
+    /** Lets a request with {@code acks=0} that has not been admitted time out. */
+    void markOverMemoryLimit() {
+        overMemoryLimit = true;
     }
 
     /** The client may send a failed batch through another node, and continue here before that one answers. */

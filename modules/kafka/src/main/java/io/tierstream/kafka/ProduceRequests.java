@@ -17,6 +17,7 @@ import io.tierstream.protocol.message.PartitionMessage.PartitionResult;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.model.WriterSession;
 import io.tierstream.protocol.rpc.ChangeGuard;
 import io.tierstream.protocol.runtime.Completions;
@@ -89,21 +90,62 @@ record ProduceRequests(Backend backend, ProducePipeline pipeline, Runnable unava
 
     /**
      * Returns a future that completes once the layout of each topic is known or has failed, and the loop has memory for
-     * the records. It fails only if that takes too long.
+     * the records. It fails only if that takes too long. With {@code acks=0} it has no timeout, and also waits for the token's
+     * lease and for the end of each temporary failure of a layout.
      */
     CompletableFuture<List<CompletableFuture<Layout>>> admitRequest(ProduceRequestData request) {
+        var lookup = new CompletableFuture<List<CompletableFuture<Layout>>>();
+        fetchLayouts(request, lookup);
+        return lookup.thenCompose(layouts -> backend.getLoop()
+                .getProduceMemory()
+                .admitRequest(getFirstTopic(request), () -> isExpirable(request))
+                .thenApply(_ -> layouts));
+    }
+
+    private boolean isExpirable(ProduceRequestData request) {
+        return request.acks() != 0 || pipeline.isOverMemoryLimit() || backend.isRevoked();
+    }
+
+    private void fetchLayouts(ProduceRequestData request, CompletableFuture<List<CompletableFuture<Layout>>> result) {
         List<CompletableFuture<Layout>> layouts =
                 new ArrayList<>(request.topicData().size());
-        request.topicData().forEach(topic -> layouts.add(backend.getLayouts().getLayout(topic.name())));
-        return Futures.collectResults(layouts)
-                .handle((_, _) -> getFirstTopic(request))
-                .thenCompose(backend.getLoop().getProduceMemory()::admitRequest)
-                .thenApply(_ -> layouts);
+        request.topicData().forEach(topic -> layouts.add(fetchLayout(topic.name())));
+        var _ = Futures.collectResults(layouts).whenComplete((_, error) -> {
+            if (error != null
+                    && !isExpirable(request)
+                    && layouts.stream()
+                            .anyMatch(layout -> layout.isCompletedExceptionally()
+                                    && Failures.unwrapError(layout.exceptionNow())
+                                            .isRetryable())) {
+                backend.getCluster()
+                        .getLoop()
+                        .schedule(Backend.RETRY_DELAY.toNanos(), () -> fetchLayouts(request, result));
+            } else {
+                result.complete(layouts);
+            }
+        });
+    }
+
+    private CompletableFuture<Layout> fetchLayout(String topic) {
+        try {
+            backend.checkLease();
+        } catch (TierstreamException exception) {
+            return failedFuture(exception);
+        }
+        return backend.getLayouts().getLayout(topic);
+    }
+
+    /** Returns whether {@link #appendRecords} has left batches in {@code request}, which must be admitted again. */
+    static boolean hasDeferredBatches(ProduceRequestData request) {
+        return request.acks() == 0
+                && request.topicData().stream()
+                        .anyMatch(topic -> !topic.partitionData().isEmpty());
     }
 
     /**
      * Copies the records to their writers before it returns. With {@code acks=0} the result is null, or a failure, since
-     * closing the connection is the only way to report one.
+     * closing the connection is the only way to report one. Such a request is then left with only its batches beyond
+     * {@link #MAX_DECODED_REQUEST_BYTES}.
      */
     CompletableFuture<@Nullable ApiMessage> appendRecords(
             ProduceRequestData request, List<CompletableFuture<Layout>> layouts) {
@@ -117,7 +159,15 @@ record ProduceRequests(Backend backend, ProducePipeline pipeline, Runnable unava
             CompletableFuture<Layout> layout = layoutIterator.next();
             var topicResponse = new TopicProduceResponse().setName(topic.name());
             response.responses().add(topicResponse);
-            for (PartitionProduceData partition : topic.partitionData()) {
+            List<PartitionProduceData> partitions = topic.partitionData();
+            if (!acknowledged) {
+                topic.setPartitionData(new ArrayList<>());
+            }
+            for (PartitionProduceData partition : partitions) {
+                if (!acknowledged && decodedBytes > MAX_DECODED_REQUEST_BYTES) {
+                    topic.partitionData().add(partition);
+                    continue;
+                }
                 var result = new PartitionProduceResponse()
                         .setIndex(partition.index())
                         .setBaseOffset(-1);
@@ -134,7 +184,7 @@ record ProduceRequests(Backend backend, ProducePipeline pipeline, Runnable unava
                     decodedBytes += batch.records().getLength()
                             + (original == null ? 0 : original.getLength())
                             + BATCH_OVERHEAD_BYTES;
-                    results.add(appendBatch(layout.join(), partition.index(), batch, original, abandoned)
+                    results.add(appendBatch(layout.join(), partition.index(), batch, original, abandoned, acknowledged)
                             .handle((offset, error) -> error == null
                                     ? result.setBaseOffset(offset)
                                     : setAppendError(result, topic.name(), error)));
@@ -147,6 +197,11 @@ record ProduceRequests(Backend backend, ProducePipeline pipeline, Runnable unava
                     }
                     setError(result, error);
                 }
+            }
+            if (!acknowledged
+                    && !topicResponse.partitionResponses().isEmpty()
+                    && !backend.getLoop().getHeap().producers().hasCapacity(0)) {
+                decodedBytes += Backend.KEYED_PRODUCER_BYTES;
             }
         }
         long heldBytes = decodedBytes;
@@ -196,9 +251,14 @@ record ProduceRequests(Backend backend, ProducePipeline pipeline, Runnable unava
      * its batches, so that error is sent only after the epoch has ended and no node can store a delayed copy of them.
      */
     private CompletableFuture<Long> appendBatch(
-            Layout layout, int partition, ProducedBatch batch, @Nullable Bytes original, BooleanSupplier abandoned) {
+            Layout layout,
+            int partition,
+            ProducedBatch batch,
+            @Nullable Bytes original,
+            BooleanSupplier abandoned,
+            boolean expirable) {
         if (!batch.isIdempotent()) {
-            return writeBatch(layout, partition, batch, original, false, abandoned);
+            return writeBatch(layout, partition, batch, original, false, abandoned, expirable);
         }
         var producer = new ProducerKey(layout.stream().streamId(), batch.producerId(), partition);
         var topicPartition = new TopicPartition(layout.stream().name(), partition);
@@ -206,7 +266,7 @@ record ProduceRequests(Backend backend, ProducePipeline pipeline, Runnable unava
         int refusalCount = gaps.recordArrival(topicPartition, producer, batch);
         boolean permanentGap = refusalCount >= SequenceGaps.REFUSALS_BEFORE_PERMANENT;
         boolean partitioned = layout.stream().config().isPartitioned();
-        CompletableFuture<Long> result = writeBatch(layout, partition, batch, original, permanentGap, abandoned);
+        CompletableFuture<Long> result = writeBatch(layout, partition, batch, original, permanentGap, abandoned, true);
         if (refusalCount > 0) {
             result.thenRun(() -> gaps.recordSuccess(topicPartition, producer, batch));
         }
@@ -229,15 +289,20 @@ record ProduceRequests(Backend backend, ProducePipeline pipeline, Runnable unava
             ProducedBatch batch,
             @Nullable Bytes original,
             boolean permanentGap,
-            BooleanSupplier abandoned) {
+            BooleanSupplier abandoned,
+            boolean expirable) {
         if (!layout.stream().config().isPartitioned()) {
-            return backend.getKeyedProducer(layout.stream(), batch.producerId(), partition)
+            long streamId = layout.stream().streamId();
+            ProducerKey key = batch.isIdempotent()
+                    ? new ProducerKey(streamId, batch.producerId(), partition)
+                    : ProducerKey.createUnsequenced(streamId, expirable);
+            return backend.getKeyedProducer(layout.stream(), key)
                     .appendBatch(batch, permanentGap, pipeline, abandoned)
                     .thenApply(_ -> PartitionResult.UNKNOWN_OFFSET);
         }
         PartitionWriter writer = backend.getPartitionWriter(layout, partition);
         if (!batch.isIdempotent()) {
-            return writer.appendUnsequenced(batch.eventCount(), batch.records(), original, abandoned);
+            return writer.appendUnsequenced(batch.eventCount(), batch.records(), original, abandoned, expirable);
         }
         var session =
                 new WriterSession(PartitionMessage.WRITER_ID_PREFIX + batch.producerId(), batch.producerEpoch(), false);

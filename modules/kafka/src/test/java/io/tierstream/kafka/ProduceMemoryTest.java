@@ -41,6 +41,6 @@ class ProduceMemoryTest {
     }
 
     private CompletableFuture<Void> produceBytes(String topic, long byteCount) {
-        return memory.admitRequest(topic).thenRun(() -> memory.addBytes(topic, byteCount));
+        return memory.admitRequest(topic, () -> true).thenRun(() -> memory.addBytes(topic, byteCount));
     }
 }

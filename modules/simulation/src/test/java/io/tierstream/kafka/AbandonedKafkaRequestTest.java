@@ -1,21 +1,17 @@
 package io.tierstream.kafka;
 
+import static io.tierstream.kafka.KafkaChannels.createHeader;
+import static io.tierstream.kafka.KafkaChannels.writeRequest;
 import static io.tierstream.kafka.SimulatedListeners.TOPIC;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.tierstream.client.partition.TableHandle;
 import io.tierstream.protocol.model.StreamConfig;
-import io.tierstream.protocol.security.EdgeSecurity;
 import io.tierstream.simulation.cluster.SimulatedNode;
 import io.tierstream.testkit.ExpectedFailure;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.net.SocketAddress;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -35,14 +31,11 @@ import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitReque
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
-import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.AbstractResponse;
-import org.apache.kafka.common.requests.RequestHeader;
-import org.apache.kafka.common.requests.RequestUtils;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -209,7 +202,7 @@ class AbandonedKafkaRequestTest {
 
     /** Five batches fill the window. When the first is dropped, the values 5 and 6 are sent as one batch. */
     @Test
-    void keepsTheBatchOfAClosedConnectionWhoseLaterBatchIsStillStored() {
+    void dropsAllBatchesOfAClosedConnectionAlsoAConcatenatedOne() {
         assertThat(exchangeRequest(createProduce((short) -1, 0))).containsExactly(Errors.NONE);
         listeners.cluster.getNodes().forEach(node -> node.getProcess().kill());
         EmbeddedChannel firstChannel = sendRequest(createProduce((short) -1, 9));
@@ -227,7 +220,7 @@ class AbandonedKafkaRequestTest {
         listeners.cluster.getNodes().forEach(SimulatedNode::start);
         listeners.world.runFor(Duration.ofSeconds(20));
 
-        assertThat(listeners.readValues()).containsExactly(0, 1, 2, 3, 4, 5, 6, 7);
+        assertThat(listeners.readValues()).containsExactly(0, 2, 3, 4, 6);
         openChannel.finishAndReleaseAll();
     }
 
@@ -243,6 +236,38 @@ class AbandonedKafkaRequestTest {
 
     @Test
     @ExpectedFailure(bug = "paused-node-reorders-plain-producer", message = "the last value of the partition")
+    void doesNotAppendARecordThatTheNetworkDeliversAfterLaterOnes() {
+        assertThat(exchangeRequest(createProduce((short) -1, 1))).containsExactly(Errors.NONE);
+        listeners.isolateListener(0);
+        EmbeddedChannel channel = sendRequest(createProduce((short) -1, 2));
+        listeners.world.runFor(Duration.ofMillis(100));
+        channel.finishAndReleaseAll();
+        listeners.awaitResult(listeners.sendBatch(1, -1, -1, -1, List.of(2, 3)));
+        listeners.world.getNetwork().heal();
+        listeners.world.runFor(Duration.ofSeconds(2));
+
+        assertThat(listeners.readValues()).as("the last value of the partition").endsWith(3);
+    }
+
+    /** The native writer holds the records of all connections in one queue. */
+    @Test
+    void withdrawsOnlyTheRecordsOfClosedConnectionsFromAnOrderedStream() {
+        recreateTopicAsOrderedStream();
+        assertThat(exchangeRequest(createProduce((short) -1, 0))).containsExactly(Errors.NONE);
+        listeners.cluster.getNodes().forEach(node -> node.getProcess().kill());
+        List<EmbeddedChannel> channels = IntStream.rangeClosed(1, 6)
+                .mapToObj(value -> sendRequest(createProduce((short) -1, value)))
+                .toList();
+        listeners.world.runFor(Duration.ofMillis(100));
+        Stream.of(1, 3, 4, 6).forEach(value -> channels.get(value - 1).close());
+        listeners.cluster.getNodes().forEach(SimulatedNode::start);
+
+        assertThat(exchangeRequest(createProduce((short) -1, 7))).containsExactly(Errors.NONE);
+        assertThat(listeners.readValues()).containsExactly(0, 2, 5, 7);
+        channels.forEach(EmbeddedChannel::finishAndReleaseAll);
+    }
+
+    @Test
     void doesNotAppendAnAbandonedRecordToAnOrderedStreamAfterLaterOnes() {
         recreateTopicAsOrderedStream();
 
@@ -327,27 +352,9 @@ class AbandonedKafkaRequestTest {
     }
 
     private EmbeddedChannel sendRequest(ApiMessage request) {
-        var channel = new EmbeddedChannel() {
-            @Override
-            public SocketAddress remoteAddress() {
-                return new InetSocketAddress(InetAddress.getLoopbackAddress(), 1);
-            }
-        };
-        channel.pipeline().addLast(new KafkaConnection(loop, channel, EdgeSecurity.DISABLED, groups));
+        EmbeddedChannel channel = KafkaChannels.openChannel(loop, groups);
         writeRequest(channel, request);
         return channel;
-    }
-
-    private static void writeRequest(EmbeddedChannel channel, ApiMessage request) {
-        RequestHeader header = createHeader(request);
-        ByteBuffer body = RequestUtils.serialize(header.data(), header.headerVersion(), request, header.apiVersion());
-        channel.writeInbound(Unpooled.wrappedBuffer(body));
-    }
-
-    private static RequestHeader createHeader(ApiMessage request) {
-        ApiKeys api = ApiKeys.forId(request.apiKey());
-        return new RequestHeader(
-                api, (short) (api == ApiKeys.DELETE_GROUPS ? 1 : api == ApiKeys.JOIN_GROUP ? 5 : 3), "", 1);
     }
 
     private static OffsetCommitRequestData createCommit(long offset) {

@@ -55,6 +55,34 @@ class KeyedProduceTest {
         assertThat(values).isEqualTo(createValues(0, RECORD_COUNT));
     }
 
+    /** The quota needs over 15 s for one part of the batch. */
+    @ParameterizedTest
+    @ValueSource(ints = {300, 2_000})
+    void finishesAStartedBatchUnderAnyQuota(int quotaBytesPerSecond) {
+        recreateTopicWithQuota(quotaBytesPerSecond);
+        List<Integer> values = createValues(0, 2_500);
+
+        assertThat(listeners.awaitResult(sendPlainBatch(values))).isEqualTo(Errors.NONE);
+        assertThat(listeners.readValues()).isEqualTo(values);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "quota-outlasts-producer-timeout", message = "stored records")
+    void storesABatchOnceThatTheQuotaDelaysBeyondItsProducersTimeout() {
+        recreateTopicWithQuota(2_000);
+        List<Integer> values = createValues(0, 5_000);
+        var pipeline = new ProducePipeline(new SplittableRandom(1));
+        CompletableFuture<?> firstResult = sendOnConnection(pipeline, (short) -1, values);
+        listeners.world.runFor(Duration.ofSeconds(30));
+
+        if (!firstResult.isDone()) {
+            pipeline.close();
+            assertThat(listeners.awaitResult(sendPlainBatch(values))).isEqualTo(Errors.NONE);
+        }
+
+        assertThat(listeners.readValues().size()).as("stored records").isEqualTo(values.size());
+    }
+
     @Test
     void stopsAStartedBatchWhoseConnectionHasClosedAndKeepsTheOthers() {
         recreateTopicWithQuota();
@@ -205,8 +233,12 @@ class KeyedProduceTest {
     }
 
     private void recreateTopicWithQuota() {
+        recreateTopicWithQuota(QUOTA_BYTES_PER_SECOND);
+    }
+
+    private void recreateTopicWithQuota(int quotaBytesPerSecond) {
         listeners.awaitResult(listeners.admin.deleteStream(TOPIC));
         listeners.awaitResult(
-                listeners.admin.createStream(TOPIC, StreamConfig.DEFAULT.withQuota(QUOTA_BYTES_PER_SECOND), List.of()));
+                listeners.admin.createStream(TOPIC, StreamConfig.DEFAULT.withQuota(quotaBytesPerSecond), List.of()));
     }
 }

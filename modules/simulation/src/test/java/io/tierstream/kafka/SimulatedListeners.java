@@ -117,6 +117,11 @@ final class SimulatedListeners {
                 .thenComposeAsync(session -> call.apply(loop.getBackend(session)), loop.getEventLoop());
     }
 
+    /** Holds the messages between a listener and the nodes, until the network is healed. */
+    void isolateListener(int listenerIndex) {
+        world.getNetwork().partition(List.of(processes.get(listenerIndex).getAddress()), cluster.getAddresses());
+    }
+
     /** Sends a batch of producer 0. */
     CompletableFuture<Errors> sendBatch(int listenerIndex, int epoch, int firstSequence, List<Integer> values) {
         return sendBatch(listenerIndex, 0, epoch, firstSequence, values);
@@ -148,8 +153,13 @@ final class SimulatedListeners {
     }
 
     CompletableFuture<PartitionProduceResponse> sendRequest(int listenerIndex, ProduceRequestData request) {
+        return sendRequest(listenerIndex, pipelines.get(listenerIndex), request);
+    }
+
+    CompletableFuture<PartitionProduceResponse> sendRequest(
+            int listenerIndex, ProducePipeline pipeline, ProduceRequestData request) {
         return callListener(listenerIndex, backend -> {
-                    var produce = new ProduceRequests(backend, pipelines.get(listenerIndex), () -> {});
+                    var produce = new ProduceRequests(backend, pipeline, () -> {});
                     return produce.admitRequest(request)
                             .thenCompose(layouts -> produce.appendRecords(request, layouts));
                 })

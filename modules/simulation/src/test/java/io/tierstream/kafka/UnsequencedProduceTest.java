@@ -2,9 +2,11 @@ package io.tierstream.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierstream.simulation.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,6 +43,46 @@ class UnsequencedProduceTest {
         assertThat(values).hasSize(1 + 3 * BATCH_COUNT);
         for (int index = 0; index < BATCH_COUNT; index++) {
             assertThat(responses.get(index).join().baseOffset()).isEqualTo(values.indexOf(index));
+        }
+    }
+
+    /** Five batches fill the window, so the values 5 to 8 are concatenated. The connections of 5 and 7 close in turn. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void returnsTheOffsetsOfAConcatenatedBatchAfterRemovingAbandonedParts(boolean storedBeforeClose) {
+        listeners = new SimulatedListeners(1, true);
+        listeners.awaitResult(sendValues(0, List.of(-1)));
+        List<ProducePipeline> pipelines = new ArrayList<>();
+        List<CompletableFuture<PartitionProduceResponse>> responses = new ArrayList<>();
+        for (int value = 0; value < 9; value++) {
+            pipelines.add(new ProducePipeline(new SplittableRandom(value)));
+            responses.add(listeners.sendRequest(
+                    0, pipelines.getLast(), listeners.createProduceRequest(-1, -1, -1, List.of(value))));
+        }
+        listeners.awaitResult(responses.get(4));
+        var network = listeners.world.getNetwork();
+        var listenerAddress = listeners.processes.getFirst().getAddress();
+        if (storedBeforeClose) {
+            listeners.cluster.getAddresses().forEach(node -> network.blockLink(node, listenerAddress));
+        } else {
+            listeners.cluster.getNodes().forEach(node -> node.getProcess().kill());
+        }
+        for (int value : List.of(5, 7)) {
+            listeners.world.runFor(Duration.ofSeconds(1));
+            pipelines.get(value).close();
+            network.resetConnections(listenerAddress);
+        }
+        listeners.world.runFor(Duration.ofSeconds(4));
+        network.heal();
+        if (!storedBeforeClose) {
+            listeners.cluster.getNodes().forEach(SimulatedNode::start);
+        }
+        responses.forEach(listeners::awaitResult);
+
+        List<Integer> values = listeners.readValues();
+        assertThat(values.subList(6, values.size())).isEqualTo(storedBeforeClose ? List.of(5, 6, 7, 8) : List.of(6, 8));
+        for (int value = 0; value < 9; value++) {
+            assertThat(responses.get(value).join().baseOffset()).isEqualTo(values.indexOf(value));
         }
     }
 

@@ -58,8 +58,15 @@ public final class PartitionWriter {
         final long pipelineId;
         final Bytes records;
         final @Nullable Bytes original;
-        final long startNanos;
+
+        /** The time of the arrival, or of the latest timeout that the batch has outlasted. */
+        long startNanos;
+
         final BooleanSupplier abandoned;
+
+        /** Set in the writer's own session, where the other fields describe its first revision. */
+        @Nullable
+        ConcatenatedBatch source;
 
         /** Whether the first batch of a later epoch of its producer has arrived. */
         boolean superseded;
@@ -88,6 +95,28 @@ public final class PartitionWriter {
 
         boolean isAbandoned() {
             return superseded || abandoned.getAsBoolean();
+        }
+
+        PartitionBatch createRequest(long segmentId, boolean skipsGap) {
+            Bytes sentRecords = source == null ? records : source.getRecords();
+            Bytes sentOriginal = source == null ? original : source.getOriginal();
+            return new PartitionBatch(
+                    segmentId,
+                    session,
+                    source == null ? firstSequence : (firstSequence + source.countRemovedEvents()) & Integer.MAX_VALUE,
+                    permanentGap || skipsGap,
+                    pipelineId,
+                    sentOriginal == null ? sentRecords : sentOriginal,
+                    sentOriginal != null,
+                    sentOriginal == null ? null : sentRecords);
+        }
+
+        boolean isWithdrawn() {
+            return source == null ? isAbandoned() : source.hasAbandonedPart();
+        }
+
+        boolean isExpirable() {
+            return source == null || source.isExpirable();
         }
 
         boolean isFromProducer() {
@@ -127,32 +156,45 @@ public final class PartitionWriter {
             Bytes records,
             @Nullable Bytes original,
             BooleanSupplier abandoned) {
-        var batch = new Batch(
-                session, firstSequence, permanentGap, pipelineId, records, original, loop.getNanos(), abandoned);
-        batches.add(batch);
-        if (batch.startsLaterEpoch()) {
-            startEpoch(session);
-        } else if (refusal == null) {
-            sendBatch(batch);
-        }
-        return batch.result;
+        return addBatch(new Batch(
+                session, firstSequence, permanentGap, pipelineId, records, original, loop.getNanos(), abandoned));
     }
 
     /**
      * Like {@link #append} for a producer without sequences. The writer supplies its own, so that its retries add no duplicate.
      *
-     * @param abandoned the same instance for all batches of one connection, whose order it identifies
+     * @param expirable whether the batch can fail with {@code TIMEOUT}. Only batches with the same value keep their order.
      */
     public CompletableFuture<Long> appendUnsequenced(
-            int eventCount, Bytes records, @Nullable Bytes original, BooleanSupplier abandoned) {
-        return unsequencedWindow.appendBatch(eventCount, records, original, abandoned);
+            int eventCount, Bytes records, @Nullable Bytes original, BooleanSupplier abandoned, boolean expirable) {
+        return unsequencedWindow.appendBatch(
+                new ConcatenatedBatch.Part(eventCount, records, original, abandoned), expirable);
     }
 
-    private CompletableFuture<Long> appendOwnBatch(
-            int eventCount, Bytes records, @Nullable Bytes original, BooleanSupplier abandoned) {
+    private CompletableFuture<Long> appendOwnBatch(ConcatenatedBatch source) {
         int firstSequence = (int) ownSequence & Integer.MAX_VALUE;
-        ownSequence += eventCount;
-        return append(ownSession, firstSequence, false, 0, records, original, abandoned);
+        ownSequence += source.countEvents();
+        var batch = new Batch(
+                ownSession,
+                firstSequence,
+                false,
+                0,
+                source.getRecords(),
+                source.getOriginal(),
+                loop.getNanos(),
+                source::isAbandoned);
+        batch.source = source;
+        return addBatch(batch);
+    }
+
+    private CompletableFuture<Long> addBatch(Batch batch) {
+        batches.add(batch);
+        if (batch.startsLaterEpoch()) {
+            startEpoch(batch.session);
+        } else if (refusal == null) {
+            sendBatch(batch);
+        }
+        return batch.result;
     }
 
     private void startEpoch(WriterSession session) {
@@ -178,24 +220,17 @@ public final class PartitionWriter {
     private void sendBatch(Batch batch) {
         boolean first = batch.equals(batches.peek());
         inFlightCount++;
-        boolean permanentGap = batch.permanentGap || (first && batch.session.equals(ownSession));
-        var request = new PartitionBatch(
-                segment.segmentId(),
-                batch.session,
-                batch.firstSequence,
-                permanentGap,
-                batch.pipelineId,
-                batch.original == null ? batch.records : batch.original,
-                batch.original != null,
-                batch.original == null ? null : batch.records);
+        PartitionBatch request = batch.createRequest(segment.segmentId(), first && batch.session.equals(ownSession));
         long repeatCount = client.getCluster().getContainerRepeatCount();
-        client.sendBatch(stream.streamId(), segment.containerId(), request, batch::isAbandoned)
+        client.sendBatch(stream.streamId(), segment.containerId(), request, batch::isWithdrawn)
                 .whenComplete((result, error) -> {
                     inFlightCount--;
                     Failure failure = error == null ? result.failure() : Failure.of(Failures.unwrapError(error));
                     batch.mayBeStored |= client.getCluster().getContainerRepeatCount() != repeatCount
                             || (error != null && Failures.unwrapError(error).isRetryable());
-                    if (failure == null) {
+                    if (error == null && batch.source != null && batch.source.continueRevisionSearch(result)) {
+                        sendBatch(batch);
+                    } else if (failure == null) {
                         batches.remove(batch);
                         batch.result.complete(result.offset());
                     } else if (error == null && result.offset() != PartitionResult.UNKNOWN_OFFSET) {
@@ -239,7 +274,7 @@ public final class PartitionWriter {
             failAbandonedBatches();
             long timeoutNanos = client.getCluster().getRequestTimeoutNanos();
             if (!batches.isEmpty() && loop.getNanos() - batches.element().startNanos > timeoutNanos) {
-                failBatches(new TierstreamException(
+                expireBatches(new TierstreamException(
                         ErrorCode.TIMEOUT,
                         "an append to stream='%s', partition=%d was not acknowledged within %d ms; the last refusal was %s: %s"
                                 .formatted(
@@ -270,7 +305,24 @@ public final class PartitionWriter {
     private void resendBatches() {
         failAbandonedBatches();
         refusal = null;
-        batches.forEach(this::sendBatch);
+        for (Batch batch : batches) {
+            if (batch.source != null) {
+                batch.source.removeAbandonedParts();
+            }
+            sendBatch(batch);
+        }
+    }
+
+    /** Fails all expirable batches. If others remain, the own session continues, since they may be stored in it. */
+    private void expireBatches(TierstreamException error) {
+        List<Batch> expiredBatches = batches.stream().filter(Batch::isExpirable).toList();
+        batches.removeIf(Batch::isExpirable);
+        batches.forEach(batch -> batch.startNanos = loop.getNanos());
+        if (batches.isEmpty()) {
+            renewOwnSession();
+        }
+        unsequencedWindow.failExpirableBatches(error);
+        expiredBatches.forEach(batch -> batch.result.completeExceptionally(error));
     }
 
     private void failAbandonedBatches() {
@@ -306,16 +358,22 @@ public final class PartitionWriter {
         }
     }
 
-    private void failBatches(TierstreamException error) {
+    /** Fails every unanswered batch, also those that are not expirable. */
+    public void failBatches(TierstreamException error) {
+        unsequencedWindow.failWaitingBatches(error);
         List.copyOf(batches).forEach(batch -> failBatch(batch, error));
     }
 
     private void failBatch(Batch batch, RuntimeException error) {
         batches.remove(batch);
         if (batch.session.equals(ownSession)) {
-            ownSession = client.createOwnSession(); // The old session may have a gap now.
-            ownSequence = 0;
+            renewOwnSession(); // The old session may have a gap now.
         }
         batch.result.completeExceptionally(error);
+    }
+
+    private void renewOwnSession() {
+        ownSession = client.createOwnSession();
+        ownSequence = 0;
     }
 }

@@ -331,6 +331,7 @@ final class AppendChannel implements OwnerConnection.Listener {
         int requestBytes = 0;
         long stampAgeNanos = stamp == 0 ? Long.MAX_VALUE : loop.getNanos() - stampNanos;
         for (SegmentQueue queue = sendOrder.peek(); queue != null; queue = sendOrder.peek()) {
+            queue.removeWithdrawnEvents(maxBytes);
             if (queue.hasSendableEvents()) {
                 if (stampAgeNanos > queue.getWriter().getMaxStampAgeNanos()) {
                     stampRequested = true;
@@ -450,8 +451,9 @@ final class AppendChannel implements OwnerConnection.Listener {
             queue.getWriter().handleSealedSegment(queue, refusal.successors());
         } else if (failure.code() == ErrorCode.BATCH_EXPIRED
                 && queue.getWriter().getSession().isAnonymous()
-                && !queue.hasEventsInDoubt()) {
-            stamp = 0; // The events are certainly not stored, so they may take a new stamp.
+                && (queue.getWriter().isDeliveryTimeoutDisabled() || !queue.hasEventsInDoubt())) {
+            stamp = 0; // The events are not stored, or their writer prefers a duplicate to a loss.
+            queue.clearDoubt();
             queue.onRefused(failure);
         } else if (!failure.code().isRetryable()) {
             queue.getWriter().abort(failure.toException());

@@ -85,6 +85,10 @@ public final class PendingEvent {
         return OVERHEAD_BYTES + recordLength;
     }
 
+    boolean isWithdrawn() {
+        return callback instanceof WithdrawableCallback withdrawable && withdrawable.isWithdrawn();
+    }
+
     /** Runs the caller's callback, whose failure must not affect other events. */
     void complete(@Nullable TierstreamException error) {
         next = null; // A dead event in the old generation would otherwise keep all later ones alive.

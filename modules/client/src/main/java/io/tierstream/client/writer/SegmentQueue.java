@@ -157,6 +157,53 @@ final class SegmentQueue {
         }
     }
 
+    /** Removes the withdrawn events among those that {@link #selectBatch} could select with {@code maxBytes}. */
+    void removeWithdrawnEvents(int maxBytes) {
+        if (!writer.isWithdrawalEnabled() || !hasSendableEvents()) {
+            return;
+        }
+        long scannedBytes = 0;
+        for (PendingEvent event = firstUnsent; event != null && scannedBytes <= maxBytes; event = event.next) {
+            if (event.isWithdrawn()) {
+                unlinkWithdrawnEvents(event);
+                return;
+            }
+            scannedBytes += event.getBatchBytes();
+        }
+    }
+
+    /** Moves {@code firstWithdrawn}, which is unsent, and all later withdrawn events to a list of their own, and fails them. */
+    private void unlinkWithdrawnEvents(PendingEvent firstWithdrawn) {
+        tail = null;
+        for (PendingEvent event = head; event != null && !event.equals(firstWithdrawn); event = event.next) {
+            tail = event;
+        }
+        PendingEvent lastWithdrawn = null;
+        long bufferBytes = 0;
+        for (PendingEvent event = firstWithdrawn, next; event != null; event = next) {
+            next = event.next;
+            if (!event.isWithdrawn()) {
+                tail = event;
+                continue;
+            }
+            if (tail == null) {
+                head = next;
+            } else {
+                tail.next = next;
+            }
+            if (event.equals(firstUnsent)) {
+                firstUnsent = next;
+            }
+            if (lastWithdrawn != null) {
+                lastWithdrawn.next = event;
+            }
+            lastWithdrawn = event;
+            event.next = null;
+            bufferBytes += event.getBufferBytes();
+        }
+        writer.failWithdrawnEvents(firstWithdrawn, bufferBytes);
+    }
+
     /**
      * Selects the events of the next batch, and returns its length with plain values. The batch exceeds {@code maxBytes} only if its
      * first event does. The selection has no effect until {@link #writeBatch}.
@@ -196,7 +243,9 @@ final class SegmentQueue {
                 writer.getHandle(),
                 attempt,
                 counter++,
-                (int) TimeUnit.NANOSECONDS.toSeconds(nowNanos - first.startNanos),
+                writer.isDeliveryTimeoutDisabled()
+                        ? 0
+                        : (int) TimeUnit.NANOSECONDS.toSeconds(nowNanos - first.startNanos),
                 selectedEventCount,
                 selectedBytes - AppendBatch.HEADER_BYTES - selectedEventCount * Long.BYTES);
         int sequencesIndex = output.writerIndex();
@@ -300,6 +349,13 @@ final class SegmentQueue {
             }
         }
         return false;
+    }
+
+    /** Lets all events take a new stamp. */
+    void clearDoubt() {
+        for (PendingEvent event = head; event != null; event = event.next) {
+            event.inDoubt = false;
+        }
     }
 
     /** Notes that the container has stored none of the batches in flight, since it refused the oldest. */

@@ -41,7 +41,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A segment takes an event for a duplicate when the session has stored a later sequence in a key range that covers it.
  * So the writer must never send a segment an event while withholding an earlier, unacknowledged one in that segment's
  * range. Hence a successor's queue starts with the unacknowledged events of <i>all</i> its parents, in sequence order; a
- * superseded segment is never sent to again; and an error for one accepted event ends the whole session.
+ * superseded segment is never sent to again; and an error for one accepted event ends the whole session. A withdrawn
+ * event is the exception, since it is never sent again.
  */
 public final class StreamWriter {
     private static final long LOOKUP_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -55,6 +56,8 @@ public final class StreamWriter {
     private final long deliveryTimeoutNanos;
     private final long maxStampAgeNanos;
     private boolean deliveryTimeoutAbsolute;
+    private boolean deliveryTimeoutDisabled;
+    private boolean withdrawalEnabled;
     private final int handle;
     private final EventRouter router;
     private final Prefetcher prefetcher = new Prefetcher();
@@ -120,6 +123,27 @@ public final class StreamWriter {
     /** Measures the delivery timeout from each event's acceptance, even while its queue makes progress. */
     public void makeDeliveryTimeoutAbsolute() {
         deliveryTimeoutAbsolute = true;
+    }
+
+    /**
+     * Makes an anonymous writer retry without a time limit. An event whose result has been unknown for longer than the
+     * deduplication window is sent again too, so it can be stored twice.
+     */
+    public void disableDeliveryTimeout() {
+        deliveryTimeoutDisabled = true;
+    }
+
+    boolean isDeliveryTimeoutDisabled() {
+        return deliveryTimeoutDisabled;
+    }
+
+    /** Makes the writer check each {@link WithdrawableCallback} just before it sends its events. */
+    public void enableWithdrawal() {
+        withdrawalEnabled = true;
+    }
+
+    boolean isWithdrawalEnabled() {
+        return withdrawalEnabled;
     }
 
     /** Returns the encoder of this writer's events. May be called from any thread. */
@@ -247,7 +271,7 @@ public final class StreamWriter {
     private void addEvents(List<PendingEvent> events, long startNanos) {
         lastSequence = events.get(events.size() - 1).sequence;
         pendingEventCount += events.size();
-        if (deliveryTimer == null) {
+        if (deliveryTimer == null && !deliveryTimeoutDisabled) {
             deliveryTimer = loop.schedule(deliveryTimeoutNanos, this::checkDeliveryTimeout);
         }
         prefetcher.prefetchRecords(events);
@@ -268,6 +292,18 @@ public final class StreamWriter {
         if (newDuplicateCount > 0) {
             duplicateCount = getDuplicateCount() + newDuplicateCount; // Only the loop writes it.
         }
+        releaseEvents(first, bufferBytes, null);
+    }
+
+    /** Fails the withdrawn events that are linked from {@code first}, in a task of its own, since a channel is building a request. */
+    void failWithdrawnEvents(PendingEvent first, long bufferBytes) {
+        loop.execute(() -> releaseEvents(
+                first,
+                bufferBytes,
+                new TierstreamException(ErrorCode.CLOSED, "the event was withdrawn by its caller")));
+    }
+
+    private void releaseEvents(PendingEvent first, long bufferBytes, @Nullable TierstreamException error) {
         releasedBytes.setRelease(releasedBytes.getPlain() + bufferBytes); // Only the loop writes it.
         if (!releaseTaskQueued) {
             releaseTaskQueued = true;
@@ -282,7 +318,7 @@ public final class StreamWriter {
                     request.remainingEventCount -= event.sequence <= request.lastSequence ? 1 : 0;
                 }
             }
-            event.complete(null);
+            event.complete(error);
             event = next;
         }
         completeFlushRequests();

@@ -1,0 +1,201 @@
+package io.tierstream.kafka;
+
+import static io.tierstream.kafka.SimulatedListeners.TOPIC;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.tierstream.protocol.model.StreamConfig;
+import io.tierstream.simulation.cluster.SimulatedNode;
+import io.tierstream.testkit.ExpectedFailure;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** No client repeats a batch with {@code acks=0}, so it waits without a timeout. */
+class UnacknowledgedProduceTest {
+    /** Leaves 128 KiB each for the unacknowledged records of a topic, and for closed connections. */
+    private static final long HEAP_BYTES = 2 << 20;
+
+    private final SimulatedListeners listeners = new SimulatedListeners(1, true, HEAP_BYTES);
+    private final KafkaLoop loop = listeners.loops.getFirst();
+    private final EmbeddedChannel channel = KafkaChannels.openChannel(loop, new GroupRequests(loop));
+
+    @AfterEach
+    void releaseChannel() {
+        channel.finishAndReleaseAll();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void storesABacklogUnderAQuotaAndStopsReadingItsConnection(boolean partitioned) {
+        recreateTopic(partitioned, 2_000);
+        sendBatches(4, 3_000);
+        listeners.world.runFor(Duration.ofSeconds(1));
+        sendValues(0, 12_000, 3_000);
+        sendValues(0, 15_000, 1);
+        sendValues(0, 15_001, 1);
+        assertThat(channel.config().isAutoRead()).isFalse();
+        listeners.world.runFor(Duration.ofSeconds(20));
+        channel.close();
+        listeners.world.runFor(Duration.ofSeconds(240));
+
+        assertStoredValues(15_002);
+    }
+
+    /** Without an earlier batch, the request also waits for its layout. */
+    @ParameterizedTest
+    @CsvSource({"true, 0", "true, 1", "false, 0", "false, 1"})
+    void storesBatchesAfterAnOutage(boolean partitioned, int earlierCount) {
+        recreateTopic(partitioned, 0);
+        sendBatches(earlierCount, 1);
+        listeners.world.runFor(Duration.ofSeconds(1));
+        listeners.cluster.getNodes().forEach(node -> node.getProcess().kill());
+        IntStream.range(earlierCount, 100).forEach(value -> sendValues(0, value, 1));
+        listeners.world.runFor(Duration.ofSeconds(1));
+        CompletableFuture<?> expirableResult = listeners.sendBatch(0, -1, -1, -1, List.of(-1));
+        listeners.world.runFor(Duration.ofSeconds(40));
+        assertThat(expirableResult).isDone();
+        listeners.cluster.getNodes().forEach(SimulatedNode::start);
+        listeners.world.runFor(Duration.ofSeconds(30));
+
+        assertStoredValues(100);
+    }
+
+    @Test
+    void opensItsSessionAfterTheControllerQuorumReturns() {
+        recreateTopic(false, 0);
+        listeners.cluster.getConsensus().setQuorumBlocked(true);
+        sendBatches(3, 1);
+        listeners.world.runFor(Duration.ofSeconds(40));
+        listeners.cluster.getConsensus().setQuorumBlocked(false);
+        listeners.world.runFor(Duration.ofSeconds(20));
+
+        assertStoredValues(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void storesABatchOnceWhoseAnswersAreLostBeyondTheTimeout(boolean partitioned) {
+        sendBatchWithLostAnswers(partitioned, Duration.ofSeconds(60));
+
+        assertStoredValues(3);
+    }
+
+    @Test
+    void continuesAfterAnswersAreLostBeyondTheDeduplicationWindow() {
+        sendBatchWithLostAnswers(false, Duration.ofMinutes(5));
+
+        assertThat(listeners.readValues().stream().distinct()).containsExactly(0, 1, 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void closesTheConnectionIfTheTopicIsDeletedWhileABatchWaits(boolean partitioned) {
+        recreateTopic(partitioned, 100);
+        sendBatches(2, 1_000);
+        listeners.world.runFor(Duration.ofSeconds(1));
+        listeners.isolateListener(0);
+        listeners.awaitResult(listeners.admin.deleteStream(TOPIC));
+        listeners.world.runFor(Duration.ofMinutes(2));
+        listeners.cluster.getNodes().forEach(SimulatedNode::restart);
+        listeners.world.getNetwork().heal();
+        listeners.world.runFor(Duration.ofSeconds(40));
+
+        assertThat(channel.isOpen()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void keepsTheOrderOfAConnectionThatChangesItsAcks(boolean partitioned) {
+        recreateTopic(partitioned, 0);
+        IntStream.range(0, 40).forEach(value -> sendValues(value / 10 % 2, value, 1));
+        listeners.world.runFor(Duration.ofSeconds(5));
+
+        assertStoredValues(40);
+    }
+
+    @Test
+    void storesARequestThatExceedsTheLimitOnDecompressedBytes() {
+        var records = MemoryRecords.withRecords(Compression.gzip().build(), new SimpleRecord(new byte[1 << 20]));
+        ProduceRequestData request =
+                listeners.createProduceRequest(-1, -1, -1, List.of(0)).setAcks((short) 0);
+        request.topicData()
+                .iterator()
+                .next()
+                .setPartitionData(Collections.nCopies(66, new PartitionProduceData().setRecords(records)));
+        KafkaChannels.writeRequest(channel, request);
+        listeners.world.runFor(Duration.ofSeconds(60));
+
+        long endOffset = listeners
+                .awaitResult(listeners.callListener(
+                        0,
+                        backend -> backend.getLayouts()
+                                .getLayout(TOPIC)
+                                .thenCompose(layout -> backend.getPartitions().findLastLink(layout, 0))))
+                .getEndOffset();
+        assertThat(endOffset).isEqualTo(66);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "unacknowledged-batch-expires", message = "stored records")
+    void storesTheRequestsOfAClosedConnectionBeyondTheMemoryLimit() {
+        recreateTopic(false, 10_000);
+        sendBatches(40, 1_000);
+        channel.close();
+        listeners.world.runFor(Duration.ofSeconds(150));
+
+        assertStoredValues(40_000);
+    }
+
+    private void sendBatchWithLostAnswers(boolean partitioned, Duration duration) {
+        recreateTopic(partitioned, 0);
+        sendValues(0, 0, 1);
+        listeners.world.runFor(Duration.ofSeconds(1));
+        var address = listeners.processes.getFirst().getAddress();
+        listeners
+                .cluster
+                .getAddresses()
+                .forEach(node -> listeners.world.getNetwork().blockLink(node, address));
+        sendValues(0, 1, 1);
+        listeners.world.runFor(duration);
+        sendValues(0, 2, 1);
+        listeners.world.getNetwork().resetConnections(address);
+        listeners.world.getNetwork().heal();
+        listeners.world.runFor(Duration.ofSeconds(20));
+    }
+
+    private void assertStoredValues(int recordCount) {
+        List<Integer> values = listeners.readValues();
+        assertThat(values.size()).as("stored records").isEqualTo(recordCount);
+        assertThat(values).isEqualTo(IntStream.range(0, recordCount).boxed().toList());
+    }
+
+    private void sendBatches(int batchCount, int batchSize) {
+        IntStream.range(0, batchCount).forEach(index -> sendValues(0, index * batchSize, batchSize));
+    }
+
+    private void sendValues(int acks, int firstValue, int count) {
+        List<Integer> values =
+                IntStream.range(firstValue, firstValue + count).boxed().toList();
+        KafkaChannels.writeRequest(
+                channel, listeners.createProduceRequest(-1, -1, -1, values).setAcks((short) acks));
+    }
+
+    private void recreateTopic(boolean partitioned, int quotaBytesPerSecond) {
+        StreamConfig config = partitioned ? StreamConfig.DEFAULT.withPartitions(1) : StreamConfig.DEFAULT;
+        listeners.awaitResult(listeners.admin.deleteStream(TOPIC));
+        listeners.awaitResult(listeners.admin.createStream(TOPIC, config.withQuota(quotaBytesPerSecond), List.of()));
+    }
+}
