@@ -18,6 +18,8 @@ import io.tierstream.protocol.rpc.ChangeGuard;
 import io.tierstream.protocol.runtime.Completions;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -44,6 +46,9 @@ import org.apache.kafka.common.requests.OffsetFetchResponse;
 /** Serves OffsetCommit and OffsetFetch. A commit is acknowledged once the journal has committed it. */
 record CommittedOffsets(Backend backend, GroupCoordinator coordinator) {
     private static final int MAX_METADATA_LENGTH = 4096;
+
+    /** An estimate for a partition's entries in a set and in the response. */
+    private static final int REQUESTED_PARTITION_BYTES = 96;
 
     CompletableFuture<OffsetCommitResponseData> commitOffsets(OffsetCommitRequestData request, ChangeGuard guard) {
         Map<String, CompletableFuture<Layout>> layouts =
@@ -85,43 +90,68 @@ record CommittedOffsets(Backend backend, GroupCoordinator coordinator) {
      * partitions. A list of all offsets is for a tool, which may copy them to another topic, so it has no {@link LeaderEpochs}.
      */
     CompletableFuture<OffsetFetchResponseData> fetchOffsets(OffsetFetchRequestData request, ClientKind clientKind) {
-        return coordinator.fetchTable(request.groupId()).thenCompose(table -> {
-            Set<String> requestedTopics = request.topics() == null
-                    ? null
-                    : request.topics().stream()
-                            .map(OffsetFetchRequestTopic::name)
-                            .collect(Collectors.toSet());
-            List<CommittedOffset> offsets = GroupTables.decodeOffsets(table.entries()).stream()
-                    .filter(offset -> requestedTopics == null || requestedTopics.contains(offset.topic()))
-                    .toList();
-            Map<String, CompletableFuture<Layout>> layouts =
-                    fetchLayouts(offsets.stream().map(CommittedOffset::topic));
-            return waitForLayouts(layouts)
-                    .thenCompose(_ -> Futures.collectResults(offsets.stream()
-                            .filter(offset -> isCurrent(offset, requireNonNull(layouts.get(offset.topic()))))
-                            .map(offset -> limitToRestoredEnd(offset, requireNonNull(layouts.get(offset.topic()))))
-                            .toList()))
-                    .thenApply(current -> {
-                        Map<String, Map<Integer, CommittedOffset>> offsetsByTopic = new TreeMap<>();
-                        current.forEach(offset -> offsetsByTopic
-                                .computeIfAbsent(offset.topic(), _ -> new TreeMap<>())
-                                .put(offset.partition(), offset));
-                        var response = new OffsetFetchResponseData();
-                        if (request.topics() == null) {
-                            offsetsByTopic.forEach((topic, committed) ->
-                                    response.topics().add(describeTopic(topic, committed.keySet(), committed, false)));
-                        } else {
-                            request.topics()
-                                    .forEach(topic -> response.topics()
+        return HeapReservation.buildResponse(
+                backend.getLoop(), reservation -> fetchOffsets(request, clientKind, reservation));
+    }
+
+    private CompletableFuture<OffsetFetchResponseData> fetchOffsets(
+            OffsetFetchRequestData request, ClientKind clientKind, HeapReservation reservation) {
+        return backend.getLoop()
+                .submitTableRead(() -> coordinator.fetchTable(backend, request.groupId()))
+                .thenCompose(table -> {
+                    Map<String, Set<Integer>> requestedPartitions = collectPartitions(request, reservation);
+                    List<CommittedOffset> offsets = GroupTables.decodeOffsets(table.entries()).stream()
+                            .filter(offset -> request.topics() == null
+                                    || requestedPartitions
+                                            .getOrDefault(offset.topic(), Set.of())
+                                            .contains(offset.partition()))
+                            .toList();
+                    offsets.forEach(offset -> reservation.addEntry(
+                            offset.topic().length() + offset.metadata().length()));
+                    Map<String, CompletableFuture<Layout>> layouts =
+                            fetchLayouts(offsets.stream().map(CommittedOffset::topic));
+                    return waitForLayouts(layouts)
+                            .thenCompose(_ -> Futures.collectResults(offsets.stream()
+                                    .filter(offset -> isCurrent(offset, requireNonNull(layouts.get(offset.topic()))))
+                                    .map(offset ->
+                                            limitToRestoredEnd(offset, requireNonNull(layouts.get(offset.topic()))))
+                                    .toList()))
+                            .thenApply(current -> {
+                                Map<String, Map<Integer, CommittedOffset>> offsetsByTopic = new TreeMap<>();
+                                current.forEach(offset -> offsetsByTopic
+                                        .computeIfAbsent(offset.topic(), _ -> new TreeMap<>())
+                                        .put(offset.partition(), offset));
+                                var response = new OffsetFetchResponseData();
+                                if (request.topics() == null) {
+                                    offsetsByTopic.forEach((topic, committed) -> response.topics()
+                                            .add(describeTopic(topic, committed.keySet(), committed, false)));
+                                } else {
+                                    requestedPartitions.forEach((topic, partitions) -> response.topics()
                                             .add(describeTopic(
-                                                    topic.name(),
-                                                    topic.partitionIndexes(),
-                                                    offsetsByTopic.getOrDefault(topic.name(), Map.of()),
+                                                    topic,
+                                                    partitions,
+                                                    offsetsByTopic.getOrDefault(topic, Map.of()),
                                                     clientKind == ClientKind.JAVA)));
-                        }
-                        return response;
-                    });
-        });
+                                }
+                                return response;
+                            });
+                });
+    }
+
+    /** A repeated partition is answered once, since each answer can have {@link #MAX_METADATA_LENGTH} characters. */
+    private static Map<String, Set<Integer>> collectPartitions(
+            OffsetFetchRequestData request, HeapReservation reservation) {
+        Map<String, Set<Integer>> partitionsByTopic = new LinkedHashMap<>();
+        if (request.topics() != null) {
+            for (OffsetFetchRequestTopic topic : request.topics()) {
+                reservation.addBytes((long) REQUESTED_PARTITION_BYTES
+                        * topic.partitionIndexes().size());
+                partitionsByTopic
+                        .computeIfAbsent(topic.name(), _ -> new LinkedHashSet<>())
+                        .addAll(topic.partitionIndexes());
+            }
+        }
+        return partitionsByTopic;
     }
 
     /** Offsets of an earlier generation are kept, since a restore may not have created their topics yet. */

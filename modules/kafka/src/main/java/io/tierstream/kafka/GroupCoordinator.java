@@ -238,7 +238,7 @@ final class GroupCoordinator {
         }
         CompletableFuture<LoadedGroup> group = groups.computeIfAbsent(
                 groupId,
-                _ -> fetchTable(groupId)
+                _ -> fetchTable(backend, groupId)
                         .thenApply(table -> new LoadedGroup(groupId, table))
                         .whenComplete((_, error) -> heap.addBytes(error == null ? 0 : -GROUP_OVERHEAD_BYTES)));
         scheduleTick();
@@ -250,14 +250,16 @@ final class GroupCoordinator {
         });
     }
 
-    CompletableFuture<Table> fetchTable(String groupId) {
-        return TableHandle.fetchTable(backend.getCluster(), CONTAINER_ID, TABLE_PREFIX + groupId);
+    CompletableFuture<Table> fetchTable(Backend requester, String groupId) {
+        return TableHandle.fetchTable(requester.getCluster(), CONTAINER_ID, TABLE_PREFIX + groupId);
     }
 
     /** Lists the stored groups that this node coordinates. */
     CompletableFuture<List<ListedGroup>> listGroups() {
-        return backend.getCluster()
-                .callContainer(CONTAINER_ID, new ScanTables(TABLE_PREFIX, GroupSnapshot.TABLE_KEY), TableValues.class)
+        return backend.getLoop()
+                .submitTableRead(() -> backend.getCluster()
+                        .callContainer(
+                                CONTAINER_ID, new ScanTables(TABLE_PREFIX, GroupSnapshot.TABLE_KEY), TableValues.class))
                 .thenApply(result -> result.values().stream()
                         .filter(entry -> isCoordinator(entry.key()))
                         .map(this::describeGroup)

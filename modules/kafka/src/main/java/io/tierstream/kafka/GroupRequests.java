@@ -124,9 +124,12 @@ final class GroupRequests {
                                                 && matchesFilter(group.groupType(), data.typesFilter()))
                                         .toList()));
             case DescribeGroupsRequestData data ->
-                Futures.collectResults(data.groups().stream()
-                                .map(groupId -> describeGroup(coordinator, groupId))
-                                .toList())
+                HeapReservation.buildResponse(
+                                backend.getLoop(),
+                                reservation -> Futures.collectResults(data.groups().stream()
+                                        .distinct()
+                                        .map(groupId -> describeGroup(coordinator, groupId, reservation))
+                                        .toList()))
                         .thenApply(groups -> new DescribeGroupsResponseData().setGroups(groups));
             case DeleteGroupsRequestData data ->
                 Futures.collectResults(data.groupsNames().stream()
@@ -173,11 +176,12 @@ final class GroupRequests {
     }
 
     private static CompletableFuture<DescribeGroupsResponseData.DescribedGroup> describeGroup(
-            GroupCoordinator coordinator, String groupId) {
+            GroupCoordinator coordinator, String groupId, HeapReservation reservation) {
         var result = new DescribeGroupsResponseData.DescribedGroup().setGroupId(groupId);
         return coordinator
                 .useGroup(groupId, group -> {
                     GroupSnapshot snapshot = group.membership.createSnapshot();
+                    snapshot.members().forEach(_ -> reservation.addEntry(0)); // The strings are those of the group.
                     GroupState state = group.exists() ? group.membership.getState() : GroupState.DEAD;
                     for (MemberSnapshot member : snapshot.members()) {
                         MemberSettings settings = member.settings();

@@ -16,8 +16,11 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.apache.kafka.common.protocol.Errors;
 
 /** What the Kafka connections of one event loop share. Confined to that loop. */
 final class KafkaLoop {
@@ -37,6 +40,7 @@ final class KafkaLoop {
     private final ReadMemory readMemory;
     private final ProduceMemory produceMemory;
     private final ListenerHeap heap;
+    private final OperationQueue tableReads;
     private final PauseDetector pauses;
     private final IdleConnectionLimiter idleConnections;
     private final Map<Long, Backend> backendsByToken = new HashMap<>();
@@ -52,6 +56,7 @@ final class KafkaLoop {
         this.readMemory = readMemory;
         this.produceMemory = new ProduceMemory(loop, heap.produceBytes() / config.loopCount());
         this.heap = heap;
+        this.tableReads = new OperationQueue(loop, Errors.COORDINATOR_LOAD_IN_PROGRESS);
         this.pauses = new PauseDetector(loop);
         this.idleConnections = IdleConnectionLimiter.createForListener(loop, config.loopCount());
         loop.execute(this::sweepBackends);
@@ -85,6 +90,11 @@ final class KafkaLoop {
 
     ListenerHeap getHeap() {
         return heap;
+    }
+
+    /** Limits the concurrent reads of the groups' tables, whose sizes are not known in advance. */
+    <T> CompletableFuture<T> submitTableRead(Supplier<CompletableFuture<T>> read) {
+        return tableReads.submitOperation(loop.getNanos() + Backend.REQUEST_TIMEOUT.toNanos(), read);
     }
 
     /** Makes space for a producer by closing one that has no batch in flight. Returns false if there is none. */

@@ -12,7 +12,8 @@ record ListenerHeap(
         HeapLimit producers,
         HeapLimit groups,
         HeapLimit gaps,
-        HeapLimit closedConnections) {
+        HeapLimit closedConnections,
+        HeapLimit groupResponses) {
     static ListenerHeap divideHeap(long maxHeapBytes) {
         return new ListenerHeap(
                 maxHeapBytes / 8,
@@ -21,6 +22,7 @@ record ListenerHeap(
                 new HeapLimit("the producers of ordered and hashed streams", maxHeapBytes / 16),
                 new HeapLimit("consumer groups", maxHeapBytes / 32),
                 new HeapLimit("the gaps in producers' sequences", maxHeapBytes / 64),
-                new HeapLimit("the waiting requests of closed connections", maxHeapBytes / 16));
+                new HeapLimit("the waiting requests of closed connections", maxHeapBytes / 16),
+                new HeapLimit("the responses of group requests", maxHeapBytes / 32));
     }
 }

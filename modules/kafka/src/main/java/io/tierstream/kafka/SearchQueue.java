@@ -1,9 +1,6 @@
 package io.tierstream.kafka;
 
-import static java.util.concurrent.CompletableFuture.failedFuture;
-
 import io.tierstream.protocol.runtime.EventLoop;
-import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.Errors;
@@ -13,18 +10,16 @@ import org.apache.kafka.common.protocol.Errors;
  * were left, so each request makes progress. Confined to its event loop.
  */
 final class SearchQueue {
-    /** Each search can hold a decoded slice. */
-    private static final int MAX_PARALLEL_SEARCHES = 4;
-
     private final EventLoop loop;
     private final long deadlineNanos;
-    private final CompletableFuture<?>[] latestSearches = new CompletableFuture<?>[MAX_PARALLEL_SEARCHES];
-    private int searchCount;
+
+    /** Each search can hold a decoded slice. */
+    private final OperationQueue searches;
 
     SearchQueue(EventLoop loop) {
         this.loop = loop;
         this.deadlineNanos = loop.getNanos() + Backend.REQUEST_TIMEOUT.toNanos();
-        Arrays.fill(latestSearches, CompletableFuture.allOf());
+        this.searches = new OperationQueue(loop, Errors.NOT_LEADER_OR_FOLLOWER);
     }
 
     long getRemainingNanos() {
@@ -32,14 +27,6 @@ final class SearchQueue {
     }
 
     <T> CompletableFuture<T> submitSearch(Supplier<CompletableFuture<T>> search) {
-        int index = searchCount++ % MAX_PARALLEL_SEARCHES;
-        CompletableFuture<T> result = latestSearches[index].thenComposeAsync(
-                _ -> getRemainingNanos() > 0
-                        ? search.get()
-                        : failedFuture(Errors.NOT_LEADER_OR_FOLLOWER.exception(
-                                "the search did not start within " + Backend.REQUEST_TIMEOUT)),
-                loop);
-        latestSearches[index] = result.handle((_, _) -> true);
-        return result;
+        return searches.submitOperation(deadlineNanos, search);
     }
 }

@@ -11,7 +11,11 @@ import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.rpc.ChangeGuard;
 import io.tierstream.protocol.security.EdgeSecurity;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.message.DescribeGroupsRequestData;
+import org.apache.kafka.common.message.DescribeGroupsResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
 import org.apache.kafka.common.message.JoinGroupResponseData;
@@ -19,14 +23,20 @@ import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopic;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.message.SyncGroupRequestData.SyncGroupRequestAssignment;
 import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.protocol.MessageUtil;
 import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.DescribeGroupsRequest;
 import org.apache.kafka.common.requests.JoinGroupRequest;
 import org.apache.kafka.common.requests.OffsetCommitRequest;
+import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.SyncGroupRequest;
 import org.junit.jupiter.api.Test;
@@ -95,6 +105,52 @@ class GroupCoordinatorTest {
                 .containsExactly(GroupSnapshot.TABLE_KEY, TOPIC + "/0");
     }
 
+    @Test
+    void answersARepeatedGroupOrPartitionOnce() {
+        var description = (DescribeGroupsResponseData) sendRequest(0, createDescribeRequest(1_000));
+        var offsets = (OffsetFetchResponseData) sendRequest(0, createOffsetFetch(1_000));
+
+        assertThat(description.groups().size()).isOne();
+        assertThat(offsets.topics().getFirst().partitions().size()).isOne();
+    }
+
+    /** Other requests hold the whole limit but one byte, so only the first of two simultaneous requests has capacity. */
+    @Test
+    void refusesResponsesBeyondTheLimitOnTheirHeap() {
+        JoinGroupResponseData member = joinGroup(0);
+        syncGroup(0, member, 1);
+        commitOffset(0, member, TOPIC);
+        HeapLimit heap = listeners.loops.getFirst().getHeap().groupResponses();
+        heap.addBytes((32 << 20) - 1);
+
+        for (AbstractRequest request : List.of(createDescribeRequest(1), createOffsetFetch(1))) {
+            List<CompletableFuture<ApiMessage>> responses =
+                    List.of(submitRequest(0, request), submitRequest(0, request));
+
+            assertThat(responses.stream()
+                            .map(listeners::awaitResult)
+                            .map(response -> response instanceof DescribeGroupsResponseData description
+                                    ? description.groups().getFirst().errorCode()
+                                    : ((OffsetFetchResponseData) response).errorCode()))
+                    .containsExactlyInAnyOrder(Errors.NONE.code(), Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
+            listeners.world.runFor(Duration.ofSeconds(1));
+            assertThat(heap.hasCapacity(1)).isTrue();
+        }
+    }
+
+    private static AbstractRequest createDescribeRequest(int repeatCount) {
+        return new DescribeGroupsRequest.Builder(
+                        new DescribeGroupsRequestData().setGroups(Collections.nCopies(repeatCount, GROUP_ID)))
+                .build((short) 4);
+    }
+
+    private static AbstractRequest createOffsetFetch(int repeatCount) {
+        var topic =
+                new OffsetFetchRequestTopic().setName(TOPIC).setPartitionIndexes(Collections.nCopies(repeatCount, 0));
+        var data = new OffsetFetchRequestData().setGroupId(GROUP_ID).setTopics(List.of(topic));
+        return OffsetFetchRequest.parse(MessageUtil.toByteBufferAccessor(data, (short) 5), (short) 5);
+    }
+
     private JoinGroupResponseData joinGroup(int listenerIndex) {
         var request = new JoinGroupRequestData()
                 .setGroupId(GROUP_ID)
@@ -135,8 +191,12 @@ class GroupCoordinatorTest {
     }
 
     private ApiMessage sendRequest(int listenerIndex, AbstractRequest request) {
+        return listeners.awaitResult(submitRequest(listenerIndex, request));
+    }
+
+    private CompletableFuture<ApiMessage> submitRequest(int listenerIndex, AbstractRequest request) {
         var header = new RequestHeader(request.apiKey(), request.version(), "client", 0);
-        return listeners.awaitResult(coordinators
+        return coordinators
                 .get(listenerIndex)
                 .submitRequest(
                         EdgeSecurity.DISABLED.authenticate(null),
@@ -144,6 +204,6 @@ class GroupCoordinatorTest {
                         "host",
                         request,
                         ClientKind.OTHER,
-                        ChangeGuard.NONE));
+                        ChangeGuard.NONE);
     }
 }
