@@ -15,12 +15,11 @@ It also identified a connection by its `abandoned` condition, which is one insta
 
 The case now stores 350 of 350, with a median latency of 14 to 19 ms.
 
-**Still open.** A batch larger than the window waits for one batch of each other connection, and expires if that takes 15 s. With `acks=0`, it is then dropped.
+A batch larger than the window waits for one batch of each other connection, and times out if that takes 15 s. With `acks=0`, it [keeps waiting](unacknowledged-batch-expires.md).
 
 **Tests.** In `KeyedProduceTest`: `storesSmallBatchesPromptlyDuringAnotherConnectionsBacklog` and `keepsAnotherConnectionsBatchWhenABatchWithoutAcksExpires`.
 `storesTheBacklogsOfSeveralConnectionsOnceAndInOrder` guards the earlier fix.
 
-**Cost.** Several connections can have two windows in flight, so the smallest limit is about 64 KiB instead of 32 KiB. A quota that needs 15 s for that still fails the session.
-That is a lower bound: a model tester saw duplicates at 20 KB/s, with and without this fix. At 7 to 10 KB/s on a loaded machine, four producers
-stored 1,512 duplicates with it and 1,040 without. The cause of that difference is not known.
+**Cost.** Several connections can have two windows in flight, so the smallest limit is about 64 KiB instead of 32 KiB. The duplicates under quotas that need 15 s for that were
+[another bug](quota-outlasts-producer-timeout.md).
 Each arrival and acknowledgement scans the connections that have unsent batches.

@@ -7,8 +7,7 @@
 **Cause.** [An earlier fix](paused-node-reorders-plain-producer.md) drops the batches of a closed connection, but had to keep one that was concatenated with a
 waiting producer's. It dropped the connection's earlier batches all the same.
 
-**Fix.** `UnsequencedWindow.canDropBatch` keeps a batch while a later batch of one of its connections is kept, transitively. So a prefix of each connection is stored.
+**Fix.** All batches of a closed connection are dropped together, since its parts are now removed from a concatenated batch. The first fix kept them all instead,
+which stored them late.
 
-**Test.** `AbandonedKafkaRequestTest.keepsTheBatchOfAClosedConnectionWhoseLaterBatchIsStillStored`.
-
-**Cost.** Up to four more sent batches of a partition can be stored after their connection has closed.
+**Test.** `AbandonedKafkaRequestTest.dropsAllBatchesOfAClosedConnectionAlsoAConcatenatedOne`.

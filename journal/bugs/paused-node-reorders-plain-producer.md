@@ -13,12 +13,18 @@ A batch that has already reached its `PartitionWriter` is not sent, or sent agai
 all producers of the loop. Renewing it, as after other failures, would have failed their batches too, and lost those with `acks=0`. So the session
 continues, and its next batch skips the gap.
 
-**Still open.** A batch is still stored late if it is in a socket to its container, if it was concatenated with a waiting producer's, or if its stream
-is ordered or hashed, where the native writer has merged its events with those of other producers. Closing these would not restore the order:
-[no broker can recognize](resend-without-sequence-duplicates.md) a request that the network delivers late.
+A concatenated batch is sent again without its abandoned parts. The shorter revision ends at the same sequence, so the partition stores at most one revision.
+`ConcatenatedBatch` then finds out which, to return the right offsets.
+
+In an ordered or hashed stream, the native writer asks each event's `WithdrawableCallback` just before it sends or resends the event, and fails only the withdrawn ones.
+
+**Still open.** A batch is still stored late if it has left the listener: it is in a socket to its container, or in that container's uncommitted log. No fix is possible.
+Some message is the last one before the append, whatever checks precede it, and the network can delay that message beyond the producer's timeout. The container then receives the same bytes as
+for a producer that still waits, and [nothing links them](resend-without-sequence-duplicates.md) to the records that went through another node.
 
 **Tests.** In `AbandonedKafkaRequestTest`: `appendsARecordThatWaitedThroughAPauseOnlyIfItsProducerExpectsNoAnswer`,
-`doesNotRepeatAPlainBatchWhoseConnectionHasClosedAndKeepsTheOthers` and `doesNotAppendARecordThatHadReachedItsWriterBeforeAPauseAfterLaterOnes`.
-`doesNotAppendAnAbandonedRecordToAnOrderedStreamAfterLaterOnes` is the expected failure.
+`doesNotRepeatAPlainBatchWhoseConnectionHasClosedAndKeepsTheOthers`, `doesNotAppendARecordThatHadReachedItsWriterBeforeAPauseAfterLaterOnes`,
+`doesNotAppendAnAbandonedRecordToAnOrderedStreamAfterLaterOnes` and `withdrawsOnlyTheRecordsOfClosedConnectionsFromAnOrderedStream`.
+`doesNotAppendARecordThatTheNetworkDeliversAfterLaterOnes` is the expected failure. In `UnsequencedProduceTest`: `returnsTheOffsetsOfAConcatenatedBatchAfterRemovingAbandonedParts`.
 
-**Cost.** After a pause of 2 s, such producers reconnect and send again.
+**Cost.** After a pause of 2 s, such producers reconnect and send again. A concatenated batch that has lost parts takes up to one more round trip for each revision.

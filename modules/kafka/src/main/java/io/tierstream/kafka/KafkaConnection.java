@@ -56,8 +56,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One client's socket: framing, flow control and the order of requests and responses. Produce requests are pipelined,
- * and reach their writers in order. Any other request starts when all earlier ones are answered, as in Kafka. Confined to
- * its event loop.
+ * and reach their writers in order. Any other request starts when all earlier ones are answered, as in Kafka. Metadata
+ * does not wait for batches with {@code acks=0}. Confined to its event loop.
  */
 final class KafkaConnection extends ChannelInboundHandlerAdapter {
     private static final Logger LOGGER = LoggerFactory.getLogger(KafkaConnection.class);
@@ -274,13 +274,21 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
         if (draining && channel.isActive()) {
             return false;
         }
-        if (exchanges.isEmpty()) {
+        if (exchanges.isEmpty() || canOvertakeExchanges(frame)) {
             return channel.isWritable() || !channel.isActive();
         }
         return isProduce(frame)
                 && exchanges.getLast().header.apiKey() == ApiKeys.PRODUCE
                 && exchanges.size() < MAX_PIPELINED_REQUESTS
                 && !awaitingAdmission;
+    }
+
+    /** A producer whose Metadata request times out behind its batches would close the connection, and lose its unsent records. */
+    private boolean canOvertakeExchanges(ByteBuf frame) {
+        return !producerExpectsResponses
+                && !awaitingAdmission
+                && exchanges.element().header.apiKey() == ApiKeys.PRODUCE
+                && frame.getShort(frame.readerIndex()) == ApiKeys.METADATA.id;
     }
 
     private static boolean isProduce(ByteBuf frame) {
@@ -315,7 +323,12 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
             throw Errors.UNSUPPORTED_VERSION.exception(
                     "api=%s, version=%d is not supported".formatted(header.apiKey(), header.apiVersion()));
         }
-        exchanges.add(new Exchange(header, heapBytes, response));
+        var exchange = new Exchange(header, heapBytes, response);
+        if (header.apiKey() == ApiKeys.PRODUCE) {
+            exchanges.addLast(exchange);
+        } else {
+            exchanges.addFirst(exchange); // Any others have no response.
+        }
         heap.addBytes(heapBytes);
         response.whenComplete((_, _) -> queueAdvance());
     }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -71,6 +72,19 @@ class UnacknowledgedProduceTest {
         listeners.world.runFor(Duration.ofSeconds(30));
 
         assertStoredValues(100);
+    }
+
+    @Test
+    void answersMetadataWhileBatchesWait() {
+        recreateTopic(false, 2_000);
+        sendValues(0, 0, 2_000);
+        KafkaChannels.writeRequest(channel, new MetadataRequestData());
+        sendValues(0, 2_000, 1);
+        listeners.world.runFor(Duration.ofSeconds(3));
+        assertThat(channel.outboundMessages()).hasSize(1);
+        listeners.world.runFor(Duration.ofSeconds(60));
+
+        assertStoredValues(2_001);
     }
 
     @Test

@@ -1,0 +1,22 @@
+# A small quota duplicated the records of a Kafka producer without idempotence
+
+**Found by** a model tester of [the fix for starved connections](backlog-starves-light-producer.md).
+
+**Symptom.** Four `kcat` processes sent 520 records of 1 KB to an ordered stream with a quota of 7 KB/s. There was no fault, and 150 were stored twice.
+
+**Cause.** The listener failed batches that were stored in part: the native writer's timeout was absolute, and `KeyedWindow` expired a started batch 15 s after its latest part.
+
+**Fix.** The listener never fails a started batch for a quota. The writer's timeout runs from its last progress, which includes pacing. A timer expires the batches that
+have not started, and ends the session after a pause of 15 s. The absolute timeout also stopped the backlog of a producer that had left, whose records are now
+[withdrawn](paused-node-reorders-plain-producer.md) instead. The case stores no duplicate. A partition admits a batch whole, and did not have the bug.
+
+**Still open.** If the producer's own request timeout passes first, it closes the connection and repeats a batch that is stored in part. At 2 KB/s, `kcat` timed out after 60 s, and
+3 of 160 records were stored twice, instead of 22. These fixes were considered, and not built:
+
+- An earlier response would acknowledge records that are not stored.
+- Skipping the stored prefix of the repeat would [deduplicate by content](resend-without-sequence-duplicates.md).
+- A quota that admits a batch whole, in all its containers, needs a change of the append protocol.
+
+**Tests.** In `KeyedProduceTest`: `finishesAStartedBatchUnderAnyQuota`. `storesABatchOnceThatTheQuotaDelaysBeyondItsProducersTimeout` is the expected failure.
+
+**Cost.** A session with unanswered batches has a timer that runs once a second.

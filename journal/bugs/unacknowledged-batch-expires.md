@@ -1,0 +1,28 @@
+# A Kafka batch with `acks=0` was dropped after waiting 15 s
+
+**Found by** a model tester of the fix for [the quota livelock](quota-livelocks-plain-producer.md).
+
+**Symptom.** `kcat` sent 6,000 records of 1 KB with `acks=0` under a quota of 100 KB/s. An ordered stream stored 2,040, and a partitioned one 1,959.
+
+**Cause.** Each wait had the timeout of a producer that receives the error and retries: those for a layout, for memory, for a session, in `KeyedWindow` and in both writers.
+An expired token lease, the limit on open producers and the limit on a request's decompressed bytes relied on a retry too.
+
+**Fix.** None of these fails a batch with `acks=0`. The node stops reading the connection at 64 requests, or when `ProduceMemory` is full. Only a permanent error, such as
+a deleted topic or a revoked token, ends the wait.
+
+- In ordered and hashed streams, these producers have a session of their own, so that the timeouts of the others do not end it.
+- A `PartitionWriter` expires only its other batches, and keeps its session.
+- A connection that changes its `acks` waits for its earlier batches, which keeps its order. Metadata does not wait for them, since its timeout would close the connection.
+
+**Still open.** The producer takes a batch for sent once its socket has accepted it, so flow control ends when it closes the connection.
+
+- Any number of closed connections can leave requests behind. They may hold 1/16 of the heap. Beyond that, a connection's waiting requests are dropped 15 s after its close, with a warning.
+  The [limit on all connections' buffers](../../docs/security.md#limits) applies too.
+- If a producer exits with an unanswered request, the response makes its kernel reset the connection and discard the unsent records. On a loaded machine,
+  3 of 16 `kcat` processes lost records; the two whose logs were read had Metadata requests outstanding. The node cannot see that close, which is queued behind the records.
+- A node that stops loses the batches that wait in it.
+
+**Tests.** `UnacknowledgedProduceTest`. `storesTheRequestsOfAClosedConnectionBeyondTheMemoryLimit` is the expected failure. No test covers the lease, the revocation or the limit on open producers.
+
+**Cost.** Such a backlog holds its memory and uses the quota until it is stored. In a partition it can be 5 MiB ahead of other producers' batches, which time out and retry if that takes 15 s.
+In an ordered or hashed stream, a record whose answer was lost for over 3 minutes can be stored twice. A producer that reconnects can overtake its own backlog.
