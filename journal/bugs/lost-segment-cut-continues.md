@@ -11,3 +11,6 @@
 **Test.** `RestoredStateTest.cutWithAFromTimeInALostFirstSegmentFailsPermanently`.
 
 **Cost.** None.
+
+A cut at offset 0 of a lost segment that the restore recreates as empty does continue, like one at the end of a partly restored segment. The restore seals
+both, so no offset names another event. `cutInALostFirstSegmentNeitherSkipsNorRepeatsAnEvent` passed without a change.

@@ -3,6 +3,7 @@ package io.tierstream.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tierstream.client.Event;
 import io.tierstream.client.GroupStart;
 import io.tierstream.client.ReaderOptions;
 import io.tierstream.client.StreamDescription;
@@ -30,6 +31,7 @@ import io.tierstream.protocol.model.TierstreamException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -265,6 +267,45 @@ class RestoredStateTest {
 
         assertThatThrownBy(() -> scenario.readEvents(STREAM_NAME, ReaderOptions.DEFAULT.withFromCut(cut)))
                 .hasMessageContaining("lost in a restore");
+    }
+
+    /** A restore recreates some lost first segments as empty, and omits the others. */
+    @ParameterizedTest
+    @ValueSource(longs = {Long.MIN_VALUE, 1})
+    void cutInALostFirstSegmentNeitherSkipsNorRepeatsAnEvent(long fromMicros) {
+        scenario = new RestoreScenario(1, Duration.ofMinutes(10), Duration.ofMinutes(10), 3);
+        List<String> keys = List.of("a", "b", "c", "d", "e", "f", "g", "h");
+        List<Bytes> keyBytes = keys.stream().map(Bytes::ofUtf8).toList();
+        Layout layout = scenario.awaitResult(
+                scenario.getAdmin().createStream(STREAM_NAME, StreamConfig.DEFAULT, keyBytes.subList(1, keys.size())));
+        scenario.appendEvents(STREAM_NAME, keyBytes);
+        int flushedContainerId = layout.segments().getLast().containerId();
+        scenario.flushContainer(layout.stream().streamId(), flushedContainerId);
+        replaceAndRestoreCluster();
+        scenario.appendEvents(STREAM_NAME, keyBytes);
+        scenario.appendEvents(STREAM_NAME, keyBytes);
+
+        List<Integer> continuedLostOffsets = new ArrayList<>();
+        for (int index = 0; index < keys.size(); index++) {
+            SegmentInfo segment = layout.segments().get(index);
+            ReaderOptions options = ReaderOptions.DEFAULT.withKey(keys.get(index));
+            List<Event> allEvents = scenario.readEvents(STREAM_NAME, options);
+            for (int offset = 0; offset < 2; offset++) {
+                var cut = GroupStart.Cut.ofStream(
+                        layout.stream(), List.of(new SegmentPosition(segment, offset)), fromMicros);
+                try {
+                    assertThat(scenario.readEvents(STREAM_NAME, options.withFromCut(cut)))
+                            .usingRecursiveComparison()
+                            .isEqualTo(allEvents.subList(offset, allEvents.size()));
+                    if (segment.containerId() != flushedContainerId) {
+                        continuedLostOffsets.add(offset);
+                    }
+                } catch (CompletionException error) {
+                    assertThat(error).hasMessageFindingMatch("lost in a restore|beyond its endOffset=0");
+                }
+            }
+        }
+        assertThat(continuedLostOffsets).containsOnly(0);
     }
 
     @Test
