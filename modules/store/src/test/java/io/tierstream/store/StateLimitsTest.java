@@ -12,6 +12,7 @@ import io.tierstream.protocol.message.GroupMessage.Groups;
 import io.tierstream.protocol.message.GroupMessage.ListGroups;
 import io.tierstream.protocol.message.GroupMessage.MemberInfo;
 import io.tierstream.protocol.message.GroupMessage.Progress;
+import io.tierstream.protocol.message.GroupMessage.ProgressResult;
 import io.tierstream.protocol.message.GroupMessage.ReportProgress;
 import io.tierstream.protocol.message.GroupMessage.SkipExpiredSegments;
 import io.tierstream.protocol.message.Message;
@@ -31,6 +32,7 @@ import io.tierstream.protocol.model.SegmentPosition;
 import io.tierstream.protocol.model.WriterSession;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -49,6 +51,9 @@ class StateLimitsTest extends StoreFixture {
                             0),
                     0))
             .toList();
+
+    private static final List<SegmentPosition> ROOT_POSITIONS =
+            List.of(new SegmentPosition(new SegmentInfo(ROOT, KeyRange.ALL, 0), 0));
 
     /** The first is in the parent of all {@link #POSITIONS} but the last. */
     private static final List<SegmentPosition> PARTLY_EXPIRED_POSITIONS = List.of(
@@ -76,10 +81,47 @@ class StateLimitsTest extends StoreFixture {
         int groupCount = createGroupsUntilRefused();
 
         assertThat(groupCount).isBetween(1, 4);
-        assertThat(createGroup(groupCount).toString()).contains("INVALID_ARGUMENT", "journal.capacity");
+        assertThat(createGroup(groupCount).toString()).contains("THROTTLED", "journal.capacity");
         assertThat(deleteGroup(0)).isEqualTo(new Success());
         world.runFor(Duration.ofSeconds(1));
         assertThat(createGroup(groupCount)).isEqualTo(new Success());
+    }
+
+    @Test
+    void refusesAGroupRetryablyUntilTheReservationsOfOtherContainersEnd() {
+        journal.capacityBytes = 8 << 20;
+        journal.freeBytes = journal.capacityBytes;
+        journal.otherReservedBytes = CheckpointSpace.MIN_LIMIT_BYTES;
+        int groupCount = createGroupsUntilRefused();
+
+        assertThat(createGroup(groupCount).toString()).contains("THROTTLED", "journal.capacity");
+        journal.otherReservedBytes = 0;
+        assertThat(createGroup(groupCount)).isEqualTo(new Success());
+    }
+
+    @Test
+    void refusesAGroupPermanentlyIfItsContainerAloneExceedsTheCheckpointReserve() {
+        createTable("alice/0");
+        createTable("bob/0");
+        journal.capacityBytes = 16 << 20;
+        journal.freeBytes = journal.capacityBytes;
+
+        assertThat(createGroup(0).toString()).contains("INVALID_ARGUMENT", "journal.capacity");
+    }
+
+    @Test
+    void delaysGrowthWhileTheGroupsOfOtherContainersFillTheHeap() {
+        connect().sendRequest(new CreateGroup(createKey(0), ROOT_POSITIONS));
+
+        addHeapBytesOfOtherContainers(1L << 30);
+        assertThat(createGroup(1).toString()).contains("THROTTLED", "heapBytes");
+        assertThat(reportWideSplit(0).received.getMessages(ProgressResult.class))
+                .containsExactly(new ProgressResult(false));
+
+        addHeapBytesOfOtherContainers(-(1L << 30));
+        assertThat(createGroup(1)).isEqualTo(new Success());
+        assertThat(reportWideSplit(0).received.getMessages(ProgressResult.class))
+                .containsExactly(new ProgressResult(true));
     }
 
     @Test
@@ -108,23 +150,11 @@ class StateLimitsTest extends StoreFixture {
 
     @Test
     void failsTheMemberWhoseProgressPastASplitWouldExhaustTheHeap() {
-        List<SegmentInfo> successors =
-                POSITIONS.stream().map(SegmentPosition::segment).toList();
-        createGroups(List.of(new SegmentPosition(new SegmentInfo(ROOT, KeyRange.ALL, 0), 0)));
+        createGroups(ROOT_POSITIONS);
         List<Failure> failures = List.of();
         int groupCount = 0;
         while (failures.isEmpty() && groupCount < MAX_GROUP_COUNT) {
-            TestConnection member = connect();
-            member.send(
-                    new AttachMember(createKey(groupCount++), new MemberInfo(1, "", 10_000), true, GroupFilter.ALL));
-            long generation = member.received
-                    .getMessages(Assignment.class)
-                    .getLast()
-                    .grants()
-                    .getFirst()
-                    .generation();
-            member.send(new ReportProgress(List.of(new Progress(ROOT, generation, 0, true, successors)), false));
-            failures = member.received.getMessages(Failure.class);
+            failures = reportWideSplit(groupCount++).received.getMessages(Failure.class);
         }
 
         assertThat(groupCount).isGreaterThan(4);
@@ -175,6 +205,28 @@ class StateLimitsTest extends StoreFixture {
         return connect()
                 .openWriter(new WriterSession("w".repeat(200) + index, 1, true))
                 .append(ROOT, "a:1");
+    }
+
+    private TestConnection reportWideSplit(int groupIndex) {
+        List<SegmentInfo> successors =
+                POSITIONS.stream().map(SegmentPosition::segment).toList();
+        TestConnection member = connect();
+        member.send(new AttachMember(createKey(groupIndex), new MemberInfo(1, "", 10_000), true, GroupFilter.ALL));
+        long generation = member.received
+                .getMessages(Assignment.class)
+                .getLast()
+                .grants()
+                .getFirst()
+                .generation();
+        member.send(new ReportProgress(List.of(new Progress(ROOT, generation, 0, true, successors)), false));
+        return member;
+    }
+
+    /** The fixture has only one container. */
+    private void addHeapBytesOfOtherContainers(long byteCount) {
+        assertThat(store)
+                .extracting("environment.groupMemory.usedBytes")
+                .isInstanceOfSatisfying(AtomicLong.class, usedBytes -> usedBytes.addAndGet(byteCount));
     }
 
     private void createGroups(List<SegmentPosition> positions) {

@@ -185,14 +185,27 @@ final class GroupCoordinator {
                 .toList();
         GroupValidation.checkProgress(group, current);
         long growthBytes = group.estimateHeapGrowth(current);
-        heapGrowthCheck.accept(growthBytes);
-        boolean saved = current.isEmpty() || (log.hasSpace() && (growthBytes <= 0 || log.hasCheckpointSpace()));
+        boolean saved = current.isEmpty()
+                || (hasHeapSpace(growthBytes) && log.hasSpace() && (growthBytes <= 0 || log.hasCheckpointSpace()));
         if (saved && !current.isEmpty()) {
             current.forEach(progress -> measureProgress(group, progress));
             log.appendRecord(key, new ProgressSaved(current));
         }
         log.sendAfterCommit(connection, new ProgressResult(saved));
         assignSegments();
+    }
+
+    /** Returns false if {@code heapGrowthCheck} refuses {@code growthBytes} retryably, and throws a permanent refusal. */
+    private boolean hasHeapSpace(long growthBytes) {
+        try {
+            heapGrowthCheck.accept(growthBytes);
+            return true;
+        } catch (TierstreamException exception) {
+            if (!exception.isRetryable()) {
+                throw exception;
+            }
+            return false;
+        }
     }
 
     void removeMember(long memberId) {

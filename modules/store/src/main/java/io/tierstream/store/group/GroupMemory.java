@@ -22,13 +22,17 @@ public final class GroupMemory {
         usedBytes.addAndGet(byteCountChange);
     }
 
-    /** Returns the limit for a stream whose groups take {@code streamBytes}. It leaves a part to the other streams. */
-    long computeStreamLimitBytes(long streamBytes) {
-        return Math.max(0, limitBytes - usedBytes.get() + streamBytes) / 4 * 3;
+    long getUsedBytes() {
+        return usedBytes.get();
+    }
+
+    /** Returns the limit for a stream if the groups of the others take {@code otherStreamBytes}. It leaves a part to those. */
+    long computeStreamLimitBytes(long otherStreamBytes) {
+        return Math.max(0, limitBytes - otherStreamBytes) / 4 * 3;
     }
 
     /** Returns the higher limit for groups that follow splits. A stream with small groups never reaches it. */
-    long computeProgressLimitBytes(long streamBytes) {
-        return Math.max(limitBytes / SMALL_STREAM_DIVISOR, 2 * limitBytes - usedBytes.get() + streamBytes);
+    long computeProgressLimitBytes(long otherStreamBytes) {
+        return Math.max(limitBytes / SMALL_STREAM_DIVISOR, 2 * limitBytes - otherStreamBytes);
     }
 }

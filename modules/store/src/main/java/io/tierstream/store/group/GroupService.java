@@ -258,9 +258,10 @@ public final class GroupService {
         long streamBytes = catalog.getGroups(key.streamId()).stream()
                 .mapToLong(group -> group.getSize().heapBytes())
                 .sum();
-        long limitBytes = limitFunction.applyAsLong(streamBytes);
+        long limitBytes = limitFunction.applyAsLong(memory.getUsedBytes() - streamBytes);
         if (streamBytes + growthBytes > limitBytes) {
-            throw GroupValidation.createError(
+            throw createGrowthError(
+                    streamBytes + growthBytes <= limitFunction.applyAsLong(countedHeapBytes - streamBytes),
                     "group='%s' would raise the stream's groups to heapBytes=%d, over the limit of %d; delete groups, or raise the heap size"
                             .formatted(key.name(), streamBytes + growthBytes, limitBytes));
         }
@@ -268,11 +269,18 @@ public final class GroupService {
 
     private void checkGrowth(GroupKey key, GroupSize growth) {
         checkHeapGrowth(key, growth.heapBytes(), memory::computeStreamLimitBytes);
-        String excess = context.budget()
-                .describeCheckpointExcess(context.state().getGroupAndTableBytes(), growth.checkpointBytes());
+        long usedBytes = context.state().getGroupAndTableBytes();
+        String excess = context.budget().describeCheckpointExcess(usedBytes, growth.checkpointBytes());
         if (!excess.isEmpty()) {
-            throw GroupValidation.createError("group='%s' %s".formatted(key.name(), excess));
+            throw createGrowthError(
+                    usedBytes + growth.checkpointBytes() <= context.budget().getCheckpointGrowthLimitBytes(),
+                    "group='%s' %s".formatted(key.name(), excess));
         }
+    }
+
+    /** A refusal is {@code retryable} if the growth fits without a tiering backlog and the containers that a failover may have added. */
+    private static TierstreamException createGrowthError(boolean retryable, String message) {
+        return new TierstreamException(retryable ? ErrorCode.THROTTLED : ErrorCode.INVALID_ARGUMENT, message);
     }
 
     private void setCountedHeapBytes(long heapBytes) {

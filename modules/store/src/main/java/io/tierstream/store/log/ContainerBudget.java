@@ -176,7 +176,12 @@ public final class ContainerBudget {
         return describeExcess(usedBytes, growthBytes, GROWTH_LIMIT_PERCENT);
     }
 
-    /** Does the same for the state that running writers and readers add, which is refused last. */
+    /** Returns the limit of {@link #describeCheckpointExcess} in a journal without other reservations. */
+    public long getCheckpointGrowthLimitBytes() {
+        return getCheckpointSpace().computeLimitBytes(GROWTH_LIMIT_PERCENT);
+    }
+
+    /** Like {@link #describeCheckpointExcess}, for the state that running writers and readers add, which is refused last. */
     public String describeCheckpointOverflow(long usedBytes) {
         return describeExcess(usedBytes, 1, CheckpointSpace.MAX_PERCENT);
     }
