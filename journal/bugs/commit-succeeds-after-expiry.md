@@ -13,3 +13,5 @@ poll. A commit of a redelivered event does not report the expiry a second time, 
 **Tests.** `MemberDeliveryTest.failsEveryCommitOfAnEventThatAnExpiryLeftUncommitted` and `failsTheCommitOfTheRemainderOfAnExpiredPoll`.
 
 **Cost.** A map entry for each such segment. If another member takes the segment over, retries of that `commit(event)` keep failing.
+
+[repeated-commit-succeeds-after-expiry](repeated-commit-succeeds-after-expiry.md) was the remainder.

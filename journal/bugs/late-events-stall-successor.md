@@ -12,7 +12,7 @@
   soon as an event from the origin on arrives behind them. Within a second, the order of two segments' appends says nothing, as in an import.
 - The same mistake elsewhere: before the pace had started, a late event at the start of a segment's second batch moved the origin. Only its first event does now.
 
-[late-events-stall-takeover](late-events-stall-takeover.md) is the remainder.
+[late-events-stall-takeover](late-events-stall-takeover.md) was the remainder.
 
 **Tests.** In `MemberAssignmentTest`: `lateEventsOfASuccessorDoNotDelayTheMemberThatReadItsPredecessor`, `successorWithALateEventKeepsTheLagOfItsPredecessor`,
 `lateEventsOfATakenOverSegmentDoNotDelayTheNext` and `lateEventInASecondBatchDoesNotMoveTheOriginBeforeTheStart`. `pacesATakenOverSegmentOfAnImport` guards the earlier fix.

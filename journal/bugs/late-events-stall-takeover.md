@@ -1,15 +1,22 @@
-# Late events can stall a paced member that has not read their predecessors
+# Late events stalled a paced member that had not read their predecessors
 
-**Open.** The remainder of [late-events-stall-successor](late-events-stall-successor.md), found while fixing it.
+**Found by** a model while fixing [late-events-stall-successor](late-events-stall-successor.md).
 
-**Symptom.** A member that paces by event time takes over a segment at a position where late events follow. It waits out the gaps between them if no event
-from its origin on has arrived behind them, or if the first was appended no more than a second after the origin's event. A member without other segments takes its origin
-from the first late event, as a new reader does. No event is lost or reordered.
+**Symptom.** A member that paced by event time took over a segment at a position where late events followed, and waited out the gaps between them.
+A member without other segments took its origin from the first late event. No event was lost or reordered.
 
-**Cause.** An event is late relative to the events before it, which another member has read. A group's position holds no event time, so the new member
-sees the same events as for a segment that is merely older, which [must be paced](paced-event-time-takeover.md).
+**Cause.** An event is late relative to the events before it, which another member had read. A group's position held no event time, so the new member
+saw the same events as for a segment that is merely older, which [must be paced](paced-event-time-takeover.md).
 
-**Tried.** Append times tell the two apart only in part. Releasing every event that was appended after the origin's would leave all of a key-by-key import unpaced.
-A full fix stores the greatest delivered event time with each position and passes it to successors, which changes the group's records and messages.
+**Fix.** In a group that selects by event time, each commit carries the greatest processed event time. The coordinator stores it with the position, passes the
+greatest of the predecessors' to a successor, and sends it with each assignment. `Pacer` releases events up to that time at once, and takes no earlier origin or lag from them.
+An unpaced member omits event times after the append time, since one wrong clock would otherwise make all following events late.
 
-**Test.** `MemberAssignmentTest.lateEventsAtTheTailOfATakenOverSegmentDoNotDelayEachOther` is expected to fail.
+A position has no such time after a creation, reset, restore, upgrade or skip of expired segments. Until its first commit, it is paced as before.
+
+**Failed attempt.** Append times tell late events from older ones only in part. Releasing every event that was appended after the origin's would leave all of a key-by-key import unpaced.
+
+**Tests.** `PacedMemberTest.lateEventsDoNotDelayTheNextMember` and `pacesTheEventsThatThePreviousMemberPolledButDidNotCommit`.
+`MemberAssignmentTest.lateEventsAtTheTailOfATakenOverSegmentDoNotDelayEachOther` has no coordinator, so its assignments now carry the time.
+
+**Cost.** An optional field in `Progress` and `SegmentState` of format version 3, and in `Grant`. A member keeps up to 256 event times for each segment with unprocessed events.

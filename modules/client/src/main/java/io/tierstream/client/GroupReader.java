@@ -38,7 +38,8 @@ public interface GroupReader extends EventReader {
     /**
      * Counts all polled events as processed, and blocks until they are committed. It fails with {@code TIMEOUT} after
      * {@link ClientOptions#requestTimeout}, and with {@code MEMBER_EXPIRED} if the session has expired and some may be
-     * delivered again. The member remains usable in both cases.
+     * delivered again. The member remains usable in both cases. After an expiry, it fails until a poll returns an event or
+     * another member has committed those events, so continue to poll instead of retrying.
      */
     void commit();
 

@@ -20,6 +20,8 @@ final class AssignedSegment {
     /** An earlier assignment of this member may have delivered the events before this offset. */
     final long redeliveryEndOffset;
 
+    final EventTimeWatermark watermark = new EventTimeWatermark();
+
     long polledOffset;
     /** The offset that follows the last polled event. The events from there to {@code polledOffset} were skipped. */
     long polledEventsEndOffset;
@@ -61,6 +63,7 @@ final class AssignedSegment {
     /** Skipped events count as processed together with the polled events before them. */
     void markProcessed(long endOffset) {
         processedOffset = Math.max(processedOffset, endOffset >= polledEventsEndOffset ? polledOffset : endOffset);
+        watermark.markProcessed(processedOffset);
     }
 
     Progress createProgress() {
@@ -71,6 +74,7 @@ final class AssignedSegment {
                 processedOffset,
                 released,
                 released ? successors : List.of(),
-                processedOffset == polledOffset ? reachedMicros : null);
+                processedOffset == polledOffset ? reachedMicros : null,
+                watermark.getProcessedMicros());
     }
 }

@@ -13,6 +13,7 @@ import io.tierstream.client.reader.EventFilter;
 import io.tierstream.protocol.message.GroupMessage.GroupFilter;
 import io.tierstream.protocol.message.GroupMessage.GroupKey;
 import io.tierstream.protocol.message.GroupMessage.LeaveGroup;
+import io.tierstream.protocol.message.GroupMessage.SegmentState;
 import io.tierstream.protocol.message.GroupMessage.SkipExpiredSegments;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.KeyRange;
@@ -24,6 +25,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -204,7 +206,7 @@ public final class GroupMember {
     }
 
     public CompletableFuture<Void> commit() {
-        return commitEvents(assignment::markProcessed);
+        return verifyExpiredOffsets(commitEvents(assignment::markProcessed));
     }
 
     public CompletableFuture<Void> commit(Event lastEvent) {
@@ -238,7 +240,30 @@ public final class GroupMember {
             TierstreamException expiry = Objects.requireNonNull(session.getLastExpiry());
             departure = leaveGroup().thenCompose(ignored -> CompletableFuture.failedFuture(expiry));
         }
-        return close();
+        if (departure == null) {
+            departure = verifyExpiredOffsets(leaveGroup());
+        }
+        return departure;
+    }
+
+    /**
+     * Returns the outcome of {@code commit}, but fails if all its events precede an expiry, and the group has not passed them.
+     * It does not fail a commit that saves later events, since an application that discards them on that error would skip them.
+     */
+    private CompletableFuture<Void> verifyExpiredOffsets(CompletableFuture<Void> commit) {
+        Map<Long, Long> endOffsets = assignment.getExpiredEndOffsets();
+        if (endOffsets.isEmpty()) {
+            return commit;
+        }
+        TierstreamException expiry = Objects.requireNonNull(session.getLastExpiry());
+        return commit.thenCompose(ignored -> stream.fetchSnapshot(key.name())).thenAccept(group -> {
+            if (group.segments().stream()
+                    .map(SegmentState::position)
+                    .anyMatch(position -> position.offset() < endOffsets.getOrDefault(position.getSegmentId(), 0L))) {
+                throw expiry;
+            }
+            assignment.confirmExpiredOffsets(endOffsets);
+        });
     }
 
     public CompletableFuture<Void> close() {

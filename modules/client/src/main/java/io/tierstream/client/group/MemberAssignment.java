@@ -54,6 +54,7 @@ final class MemberAssignment implements SegmentReader.Listener {
     private final long toMicros;
     private final int maxPollEventCount;
     private final boolean announcing;
+    private final boolean paced;
     private final GroupFilter groupFilter;
     private final LongObjectMap<AssignedSegment> segments = new LongObjectHashMap<>();
     private final Deque<Entry> queue = new ArrayDeque<>();
@@ -67,6 +68,9 @@ final class MemberAssignment implements SegmentReader.Listener {
 
     /** By segment id, the queued {@link SkipEntry} that no event of its segment follows, and that takes its later positions. */
     private final LongObjectMap<SkipEntry> trailingSkips = new LongObjectHashMap<>();
+
+    /** The ends of {@code uncommittedRanges} at the last expiry, until the next event is polled. */
+    private Map<Long, Long> expiredEndOffsets = Map.of();
 
     private long nextEntryNumber;
     /** How many events of the queue's first entry earlier polls have consumed. */
@@ -113,6 +117,7 @@ final class MemberAssignment implements SegmentReader.Listener {
         this.toMicros = TimeBounds.of(null, selection.toTime()).toMicros();
         this.maxPollEventCount = options.maxPollEventCount();
         this.announcing = options.listener() != null;
+        this.paced = selection.speed() != null;
         var filter = new EventFilter(selection, stream.getStream().config().routing());
         this.groupFilter = filter.createGroupFilter();
         this.routingRange = filter.getRoutingRange();
@@ -157,6 +162,7 @@ final class MemberAssignment implements SegmentReader.Listener {
     boolean removeAllSegments() {
         List<AssignedSegment> lostSegments = List.copyOf(segments.values());
         lostSegments.forEach(uncommittedRanges::recordExpiry);
+        expiredEndOffsets = uncommittedRanges.copyEndOffsets();
         lostSegments.forEach(this::endAssignment);
         return lostSegments.stream().anyMatch(segment -> segment.polledOffset > segment.savedOffset);
     }
@@ -177,7 +183,23 @@ final class MemberAssignment implements SegmentReader.Listener {
             entry.batch().releaseAction().run();
             applyLeadingMarkers();
         }
+        if (!events.isEmpty()) {
+            expiredEndOffsets = Map.of();
+        }
         return events;
+    }
+
+    /** Returns the end of the events that expiries left uncommitted, by segment id. It is empty once a later event is polled. */
+    Map<Long, Long> getExpiredEndOffsets() {
+        return expiredEndOffsets;
+    }
+
+    /** Records that the group has reached {@code endOffsets}, a result of {@link #getExpiredEndOffsets}. */
+    void confirmExpiredOffsets(Map<Long, Long> endOffsets) {
+        endOffsets.forEach(uncommittedRanges::removeOffsetsBefore);
+        if (endOffsets.equals(expiredEndOffsets)) {
+            expiredEndOffsets = Map.of();
+        }
     }
 
     boolean hasQueuedEvents() {
@@ -348,7 +370,7 @@ final class MemberAssignment implements SegmentReader.Listener {
         if (grant.fromMicros() != null) {
             seekingSegments.put(segment.segmentId, segment);
         }
-        reader.paceAssignedSegment(segment.segmentId);
+        reader.paceAssignedSegment(segment.segmentId, grant.maxEventTimeMicros());
         reader.startSegment(
                 segment.info, segment.polledOffset, Objects.requireNonNullElse(grant.fromMicros(), Long.MIN_VALUE));
         recordChange(segment, Kind.ASSIGNED);
@@ -398,6 +420,11 @@ final class MemberAssignment implements SegmentReader.Listener {
             if (segment != null && segment.isReading() && entry.number() >= segment.firstEntryNumber) {
                 unprocessedEvents.addEvent(segment, event);
                 selected.add(event);
+                // A future event time that no member has waited for would make all following events late.
+                if (groupFilter.eventTimes() != null
+                        && (paced || event.eventTimeMicros() <= event.appendTimeMicros())) {
+                    segment.watermark.addPolledEvent(event);
+                }
             }
         }
     }

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Delays events so that one second of their append or event time passes in {@code 1 / speed} seconds. No event is early; one
@@ -59,6 +60,9 @@ final class Pacer {
 
     /** Those of them whose first event was appended after the origin's event, although its event time is older. */
     private final Set<Long> lateSegmentIds = new HashSet<>();
+
+    /** The greatest event time before the position of an assigned segment. Its events up to that time are late. */
+    private final Map<Long, Long> watermarkMicrosBySegment = new HashMap<>();
 
     private boolean tickScheduled;
     private boolean started;
@@ -165,7 +169,10 @@ final class Pacer {
     }
 
     /** After the start, paces a segment from its own first event if that precedes the origin, until it is discarded. */
-    void addAssignedSegment(long segmentId) {
+    void addAssignedSegment(long segmentId, @Nullable Long maxEventTimeMicros) {
+        if (byEventTime && maxEventTimeMicros != null) {
+            watermarkMicrosBySegment.put(segmentId, maxEventTimeMicros);
+        }
         if (started) {
             newSegmentIds.add(segmentId);
         }
@@ -222,6 +229,7 @@ final class Pacer {
     /** Drops the events and actions of a segment. */
     void discardSegment(long segmentId) {
         newSegmentIds.remove(segmentId);
+        watermarkMicrosBySegment.remove(segmentId);
         lagMicrosBySegment.remove(segmentId);
         maxLagMicrosBySegment.remove(segmentId);
         earlySegmentIds.remove(segmentId);
@@ -270,8 +278,18 @@ final class Pacer {
                 && (byEventTime || cursor.getLastAppendTimeMicros() < startTimeMicros);
     }
 
+    /** A late event has the time of its segment's watermark, so that it sets no earlier origin and no longer lag. */
     private long getTimeMicros(Event event) {
-        return byEventTime ? event.eventTimeMicros() : event.appendTimeMicros();
+        return byEventTime ? Math.max(event.eventTimeMicros(), getWatermarkMicros(event)) : event.appendTimeMicros();
+    }
+
+    private long getWatermarkMicros(Event event) {
+        return watermarkMicrosBySegment.getOrDefault(event.segmentId(), Long.MIN_VALUE);
+    }
+
+    private boolean isEventDue(Event event, double elapsedMicros) {
+        long timeMicros = getTimeMicros(event);
+        return isDue(timeMicros, elapsedMicros) || timeMicros == getWatermarkMicros(event);
     }
 
     private double computeElapsedMicros(long leadNanos) {
@@ -315,7 +333,7 @@ final class Pacer {
             if (queue.element() instanceof Events entry) {
                 Deque<Event> events = entry.events();
                 List<Event> due = new ArrayList<>();
-                while (!events.isEmpty() && isDue(getTimeMicros(events.element()), elapsedMicros)) {
+                while (!events.isEmpty() && isEventDue(events.element(), elapsedMicros)) {
                     due.add(events.remove());
                 }
                 if (events.isEmpty()) {

@@ -92,10 +92,14 @@ public final class SegmentReader {
                 : new Pacer(cluster.getLoop(), speed, filter.getEventTimes() != null, origin, listener::onEvents);
     }
 
-    /** Keeps the older events of a newly assigned segment from delaying the others, until {@link #stopSegment}. */
-    public void paceAssignedSegment(long segmentId) {
+    /**
+     * Keeps the older events of a newly assigned segment from delaying the others, until {@link #stopSegment}.
+     *
+     * @param maxEventTimeMicros the greatest event time before the segment's position, or null if it is unknown
+     */
+    public void paceAssignedSegment(long segmentId, @Nullable Long maxEventTimeMicros) {
         if (pacer != null) {
-            pacer.addAssignedSegment(segmentId);
+            pacer.addAssignedSegment(segmentId, maxEventTimeMicros);
         }
     }
 

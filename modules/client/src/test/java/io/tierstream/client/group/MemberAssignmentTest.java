@@ -22,7 +22,6 @@ import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.SegmentPosition;
 import io.tierstream.protocol.model.TierstreamException;
-import io.tierstream.testkit.ExpectedFailure;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -42,6 +41,7 @@ class MemberAssignmentTest implements MemberAssignment.Listener {
             .segments()
             .get(0);
     private MemberAssignment assignment = createAssignment(ReaderOptions.DEFAULT);
+    private Long grantedMaxEventTimeMicros;
 
     @Test
     void finishesASealedSegmentOnlyWhenItsEventsAreProcessed() {
@@ -226,13 +226,13 @@ class MemberAssignmentTest implements MemberAssignment.Listener {
     }
 
     @Test
-    @ExpectedFailure(bug = "late-events-stall-takeover", message = "a=1800")
     void lateEventsAtTheTailOfATakenOverSegmentDoNotDelayEachOther() {
         storeTimedEvent("a", 3600);
         List<FakeSegment> segments = fixture.cluster.scaleSegments(List.of(segment), "m");
         storeTimedEvent("z", 3601);
         fixture.cluster.appendTimeMicros += 2_000_000;
         storeTimedEvents("a", 0, 1800);
+        grantedMaxEventTimeMicros = 3_600_000_000L;
         startReplayAndTakeOver(segments, "z=3601");
 
         assertThat(takeEventsAfterOneSecond()).containsExactly("a=0", "a=1800");
@@ -337,7 +337,7 @@ class MemberAssignmentTest implements MemberAssignment.Listener {
     }
 
     private void addGrant(FakeSegment assigned) {
-        var grant = new Grant(new SegmentPosition(assigned.info, 0), 1, null);
+        var grant = new Grant(new SegmentPosition(assigned.info, 0), 1, null, grantedMaxEventTimeMicros);
         assignment.applyAssignment(new Assignment(false, List.of(grant), List.of()));
     }
 

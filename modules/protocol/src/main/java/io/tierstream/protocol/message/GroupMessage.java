@@ -147,19 +147,29 @@ public sealed interface GroupMessage extends Message {
      *
      * @param fromMicros the group's {@link StartTime}, until the position has advanced to it
      * @param reachedMicros the latest of {@link Progress#reachedMicros}
+     * @param maxEventTimeMicros the greatest {@link Progress#maxEventTimeMicros} of the segment and its finished ancestors
      */
     record SegmentState(
             SegmentPosition position,
             @Nullable Long memberId,
             long generation,
             @Since(2) @Nullable Long fromMicros,
-            @Since(2) @Nullable Long reachedMicros) {
+            @Since(2) @Nullable Long reachedMicros,
+            @Since(3) @Nullable Long maxEventTimeMicros) {
         public static SegmentState ofUnassigned(SegmentPosition position, @Nullable Long fromMicros) {
-            return new SegmentState(position, null, 0, fromMicros, null);
+            return new SegmentState(position, null, 0, fromMicros, null, null);
         }
 
         public SegmentState withAssignment(@Nullable Long newMemberId, long newGeneration) {
-            return new SegmentState(position, newMemberId, newGeneration, fromMicros, reachedMicros);
+            return new SegmentState(
+                    position, newMemberId, newGeneration, fromMicros, reachedMicros, maxEventTimeMicros);
+        }
+
+        /** Returns this state with a {@code maxEventTimeMicros} of at least {@code timeMicros}, unless that is null. */
+        public SegmentState raiseMaxEventTime(@Nullable Long timeMicros) {
+            return timeMicros == null || (maxEventTimeMicros != null && maxEventTimeMicros >= timeMicros)
+                    ? this
+                    : new SegmentState(position, memberId, generation, fromMicros, reachedMicros, timeMicros);
         }
 
         public boolean isAssignedTo(long otherMemberId) {
@@ -191,6 +201,8 @@ public sealed interface GroupMessage extends Message {
      * @param released whether the member gives up the segment
      * @param successors empty unless the segment is released because it is sealed at {@code offset}
      * @param reachedMicros the member's end time, once no selected event before it remains in the segment or its descendants
+     * @param maxEventTimeMicros the greatest event time that the assignment has delivered before {@code offset}; null if there
+     *     is none, or the group does not select by event time
      */
     record Progress(
             long segmentId,
@@ -198,9 +210,10 @@ public sealed interface GroupMessage extends Message {
             long offset,
             boolean released,
             List<SegmentInfo> successors,
-            @Since(2) @Nullable Long reachedMicros) {
+            @Since(2) @Nullable Long reachedMicros,
+            @Since(3) @Nullable Long maxEventTimeMicros) {
         public Progress(long segmentId, long generation, long offset, boolean released, List<SegmentInfo> successors) {
-            this(segmentId, generation, offset, released, successors, null);
+            this(segmentId, generation, offset, released, successors, null, null);
         }
     }
 
@@ -221,9 +234,18 @@ public sealed interface GroupMessage extends Message {
     @TypeId(174)
     record Assignment(boolean complete, List<Grant> grants, List<Long> revokedSegmentIds) implements GroupMessage {}
 
-    /** The member skips the segment's events before {@code fromMicros}; see {@link StartTime}. */
+    /**
+     * The member skips the segment's events before {@code fromMicros}; see {@link StartTime}.
+     *
+     * @param maxEventTimeMicros see {@link SegmentState}. The events up to this time are late, and are not paced.
+     */
     record Grant(
             SegmentPosition position,
             long generation,
-            @Nullable Long fromMicros) {}
+            @Nullable Long fromMicros,
+            @Nullable Long maxEventTimeMicros) {
+        public Grant(SegmentPosition position, long generation, @Nullable Long fromMicros) {
+            this(position, generation, fromMicros, null);
+        }
+    }
 }

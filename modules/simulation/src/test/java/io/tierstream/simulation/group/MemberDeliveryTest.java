@@ -118,6 +118,66 @@ class MemberDeliveryTest extends GroupFixture {
         assertThat(describeGroup().lagEventCount()).isEqualTo(2);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void failsEveryRetryOfACommitAfterAnExpiry(boolean manualCommit) {
+        createStream(List.of());
+        storeKeys(List.of("a", "a"));
+        var member = new Member(EXPIRING.withManualCommit(manualCommit));
+        member.pollOnce();
+        world.runFor(EXPIRY_DELAY);
+        assertMemberExpired(member.member.commit());
+
+        assertMemberExpired(member.member.commit());
+        assertMemberExpired(member.member.commitAndClose());
+
+        assertThat(member.member.getTermination()).isDone();
+        assertThat(describeGroup().lagEventCount()).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void failsCommitsAfterEmptyPollsUntilAnotherMemberHasCommittedTheEvents(boolean closes) {
+        createStream(List.of("b"));
+        storeKeys(List.of("a", "b"));
+        var expired = new Member(EXPIRING);
+        assertThat(expired.pollOnce()).hasSize(2);
+        awaitResult(scaleStream(List.of(), List.of("b")));
+        var next = new Member(GroupOptions.DEFAULT);
+        world.runFor(EXPIRY_DELAY);
+        List<Event> events = next.pollOnce();
+        for (int pollCount = 0; pollCount < 10; pollCount++) {
+            assertThat(expired.pollOnce()).isEmpty();
+        }
+        if (closes) {
+            assertMemberExpired(expired.member.commitAndClose());
+            return;
+        }
+
+        assertMemberExpired(expired.member.commit());
+        awaitResult(next.member.commit(events.getFirst()));
+        assertMemberExpired(expired.member.commit());
+        awaitResult(next.member.commit());
+        awaitResult(expired.member.commit());
+    }
+
+    @Test
+    void commitsAPartOfTheRedeliveryAfterAnExpiry() {
+        createStream(List.of());
+        storeKeys(List.of("a", "a"));
+        var member = new Member(EXPIRING.withManualCommit(true).withMaxPollEventCount(1));
+        member.pollOnce();
+        member.pollOnce();
+        world.runFor(EXPIRY_DELAY);
+        assertMemberExpired(member.member.commit());
+        world.runFor(SECOND);
+
+        assertThat(member.pollOnce()).hasSize(1);
+        awaitResult(member.member.commit());
+
+        assertThat(describeGroup().lagEventCount()).isEqualTo(1);
+    }
+
     @Test
     void failsTheFinalCommitOfATerminatedMember() {
         createStream(List.of());

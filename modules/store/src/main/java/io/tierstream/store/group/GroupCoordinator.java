@@ -431,7 +431,8 @@ final class GroupCoordinator {
 
     private static List<Grant> createGrants(List<SegmentState> segments) {
         return segments.stream()
-                .map(segment -> new Grant(segment.position(), segment.generation(), segment.fromMicros()))
+                .map(segment -> new Grant(
+                        segment.position(), segment.generation(), segment.fromMicros(), segment.maxEventTimeMicros()))
                 .toList();
     }
 

@@ -210,7 +210,7 @@ public final class GroupState {
     }
 
     void saveProgress(Progress progress) {
-        SegmentState previous = getSegment(progress.segmentId());
+        SegmentState previous = getSegment(progress.segmentId()).raiseMaxEventTime(progress.maxEventTimeMicros());
         SegmentInfo segment = previous.position().segment();
         if (progress.successors().isEmpty()) {
             var saved = new SegmentState(
@@ -218,15 +218,24 @@ public final class GroupState {
                     previous.memberId(),
                     previous.generation(),
                     progress.offset() > previous.position().offset() ? null : previous.fromMicros(),
-                    progress.reachedMicros() == null ? previous.reachedMicros() : progress.reachedMicros());
+                    progress.reachedMicros() == null ? previous.reachedMicros() : progress.reachedMicros(),
+                    previous.maxEventTimeMicros());
             putSegment(progress.released() ? saved.withAssignment(null, 0) : saved);
             return;
         }
         segments.remove(progress.segmentId());
         boundaryBytes -= countBoundaryBytes(segment);
         for (SegmentInfo successor : frontier.finishSegment(segment, progress.successors())) {
-            putSegment(SegmentState.ofUnassigned(new SegmentPosition(successor, 0), null));
+            putSegment(createSuccessorState(successor, previous));
         }
+    }
+
+    /** Keeps what {@code successor} has inherited from other predecessors. */
+    private SegmentState createSuccessorState(SegmentInfo successor, SegmentState predecessor) {
+        SegmentState known = segments.get(successor.segmentId());
+        return SegmentState.ofUnassigned(new SegmentPosition(successor, 0), null)
+                .raiseMaxEventTime(known == null ? null : known.maxEventTimeMicros())
+                .raiseMaxEventTime(predecessor.maxEventTimeMicros());
     }
 
     private static GroupSize computeSize(GroupKey key, int positionCount, long boundaryBytes) {

@@ -1,0 +1,16 @@
+# A paced member stalled behind an empty parent segment
+
+**Found by** a model, as a lead. Reproduced in the simulator.
+
+**Symptom.** The oldest event of an untiered stream was in a descendant of empty segments. It was not delivered while 30,000 later events of other segments were delayed.
+
+**Cause.** Those events filled the container's credit window before the successor was assigned, so the container could not push its event.
+[paced-read-successor-stall](paced-read-successor-stall.md) had fixed this only for tiered slices.
+
+**Fix.** After a new subscription, the `TailChannel` of a paced reader grants credit for one push beyond the window. The container sends its oldest entry first.
+The channel grants twice as much whenever the last push has been released, and so stops when it has caught up with the delayed events.
+
+**Test.** `PacedMemberTest.readsTheSuccessorOfAnEmptyParentBeforeTheLaterEventsOfAnotherSegment`.
+
+**Cost.** Up to two more windows, within the documented three buffers of a paced reader. A successor still waits if delayed events fill those too.
+So does one in an HTTP read, whose memory is the node's.
