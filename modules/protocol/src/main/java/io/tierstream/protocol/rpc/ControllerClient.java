@@ -55,7 +55,10 @@ public final class ControllerClient {
     private final List<Address> candidates = new ArrayList<>();
     private final Map<Route, RequestChannel> channels = new LinkedHashMap<>();
     private final Route.Selector routes;
-    private Address target;
+
+    /** The presumed leader, at which each new call starts. */
+    private Address initialTarget;
+
     private String clusterId = "";
     private boolean redirected;
     private boolean closed;
@@ -70,7 +73,7 @@ public final class ControllerClient {
     public ControllerClient(EventLoop loop, List<Address> endpoints, Route.Selector routes) {
         this.routes = routes;
         this.loop = loop;
-        this.target = endpoints.get(0);
+        this.initialTarget = endpoints.get(0);
         addEndpoints(endpoints);
     }
 
@@ -121,6 +124,12 @@ public final class ControllerClient {
     private final class Call extends RetryingCall {
         private final Set<Address> leaderlessVoters = new HashSet<>();
         private final Map<Address, Deadline> deadlines = new HashMap<>();
+        private final Map<Address, Message> failuresByNode = new HashMap<>();
+
+        /** Not shared, so that this call visits every candidate whatever happens to the others. */
+        private Address target = initialTarget;
+
+        private @Nullable Address namedLeader;
         private @Nullable Message leaderlessAnswer;
         private Message lastFailure =
                 new Failure(ErrorCode.UNAVAILABLE, "it did not reach the node before its deadline");
@@ -194,7 +203,7 @@ public final class ControllerClient {
             } else if (response instanceof ClockReading reading) {
                 renewDeadline(address, reading);
             } else if (!(response instanceof LeaderlessLayout)) {
-                target = address;
+                initialTarget = address;
                 handleResult(response);
             }
         }
@@ -204,6 +213,8 @@ public final class ControllerClient {
             addEndpoints(redirect.voters());
             if (redirect.leaderIndex() >= 0) {
                 target = redirect.voters().get(redirect.leaderIndex());
+                initialTarget = target;
+                namedLeader = target;
                 if (leaderlessAnswer instanceof Layout) { // It may be old, however slowly that leader answers.
                     leaderlessAnswer = null;
                     leaderlessVoters.clear();
@@ -224,6 +235,9 @@ public final class ControllerClient {
             if (response instanceof Redirect redirect) {
                 followRedirect(redirect);
                 result = new Failure(ErrorCode.UNAVAILABLE, "the controller has no leader");
+                if (redirect.leaderIndex() < 0 && redirect.voters().contains(address)) {
+                    namedLeader = null;
+                }
             } else if (response instanceof ClusterStatus status
                     && status.leaderNodeId() == ClusterView.NO_NODE
                     && leaderlessVoters.add(address)) {
@@ -240,12 +254,27 @@ public final class ControllerClient {
                         ? new Failure(ErrorCode.UNAVAILABLE, "the controller has no leader")
                         : newest;
             }
-            lastFailure = isRetryable(result) ? result : lastFailure;
-            if (isRetryable(result) && target.equals(address)) {
+            if (isRetryable(result)) {
+                handleFailure(address, result, response);
+            } else {
+                initialTarget = address;
+                handleResult(result);
+            }
+        }
+
+        /** Continues at the next candidate. A timeout reports the leader's failure rather than a follower's redirect. */
+        private void handleFailure(Address address, Message failure, Message response) {
+            failuresByNode.put(address, failure);
+            lastFailure = failuresByNode.getOrDefault(namedLeader, failure);
+            if (target.equals(address)) {
                 target = candidates.get((candidates.indexOf(target) + 1) % candidates.size());
             }
-            boolean timedOut = isRetryable(result) && getElapsedNanos() >= timeoutNanos;
-            handleResult(timedOut && leaderlessAnswer != null ? leaderlessAnswer : result);
+            boolean timedOut = getElapsedNanos() >= timeoutNanos;
+            boolean mayBeLeader = response instanceof Failure refusal && refusal.code() != ErrorCode.TIMEOUT;
+            if (initialTarget.equals(address) && (timedOut || !mayBeLeader)) {
+                initialTarget = target;
+            }
+            handleResult(timedOut && leaderlessAnswer != null ? leaderlessAnswer : lastFailure);
         }
     }
 }

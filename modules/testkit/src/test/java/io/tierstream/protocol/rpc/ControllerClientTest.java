@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.message.ControllerMessage.LeaderlessLayout;
+import io.tierstream.protocol.message.ControllerMessage.ListStreams;
 import io.tierstream.protocol.message.ControllerMessage.Redirect;
 import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.model.Address;
@@ -107,6 +108,47 @@ class ControllerClientTest extends RpcFixture {
         sendRequest();
 
         assertThat(awaitOnlyResult(Duration.ofMillis(200))).isEqualTo(createLayout(2));
+    }
+
+    @Test
+    void refusalOfOneCallDoesNotSendOthersAwayFromTheLeader() {
+        client.addEndpoints(voters);
+        second.getProcess().pause();
+        first.setResponder(request -> request.equals(REQUEST) ? request : new Failure(ErrorCode.THROTTLED, "full"));
+        client.sendRequest(new ListStreams("refused"), ControllerClient.NO_TIMEOUT, ignored -> {});
+        world.runFor(Duration.ofMillis(20));
+
+        sendRequest();
+
+        assertThat(awaitOnlyResult(Duration.ofMillis(50))).isEqualTo(REQUEST);
+    }
+
+    @Test
+    void asksEveryVoterBeforeItAcceptsALeaderlessLayoutWhileOtherCallsFail() {
+        client.addEndpoints(voters);
+        first.setResponder(
+                request -> request.equals(REQUEST) ? new LeaderlessLayout(createLayout(1)) : new Redirect(voters, -1));
+        second.setResponder(
+                request -> request.equals(REQUEST) ? createLayout(2) : new Failure(ErrorCode.THROTTLED, "full"));
+        client.sendRequest(new ListStreams("refused"), ControllerClient.NO_TIMEOUT, ignored -> {});
+
+        for (int count = 0; count < 300; count++) {
+            world.runFor(Duration.ofMillis(7));
+            sendRequest();
+            assertThat(awaitOnlyResult(TIMEOUT)).isEqualTo(createLayout(2));
+        }
+    }
+
+    @Test
+    void timeoutReportsTheRefusalOfTheLeader() {
+        client.addEndpoints(voters);
+        first.setResponder(request -> new Failure(ErrorCode.THROTTLED, "the journal is full"));
+        second.setResponder(request -> new Redirect(voters, 0));
+
+        for (int count = 0; count < 10; count++) {
+            sendRequest();
+            awaitOnlyFailure(TIMEOUT.plusSeconds(1), ErrorCode.TIMEOUT, "the journal is full");
+        }
     }
 
     private static Layout createLayout(long streamId) {
