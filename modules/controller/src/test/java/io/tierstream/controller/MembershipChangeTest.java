@@ -152,10 +152,7 @@ class MembershipChangeTest {
             leader.process.pause();
             cluster.world.runFor(Duration.ofSeconds(2));
             leader.process.resume();
-            if (cluster.awaitResult(change) instanceof Failure) { // The paused leader can be the added node.
-                cluster.waitForState(leader, NodeState.UP);
-                assertSuccess(new ChangeVoters(cluster.createToken(), List.of(nodeId), List.of(nodeId - 3)));
-            }
+            assertThat(cluster.awaitResult(change)).isEqualTo(new Success());
         }
         cluster.runUntil(() -> plainNode.agent.getView().voterIds().equals(List.of(4, 5, 6)));
         TestCluster.VOTER_IDS.forEach(
@@ -228,9 +225,40 @@ class MembershipChangeTest {
         assertSuccess(new ChangeVoters(cluster.createToken(), List.of(4, 5), List.of()));
         killNode(1);
         killNode(2);
-        assertRefusal(new ChangeVoters(cluster.createToken(), List.of(), List.of(5)), "only [3, 4] of them are up");
+        assertThat(cluster.callNode(
+                        cluster.getLeader(), new ChangeVoters(cluster.createToken(), List.of(), List.of(5))))
+                .asString()
+                .contains("UNAVAILABLE", "only [3, 4] of them are up");
         assertSuccess(new ChangeVoters(cluster.createToken(), List.of(), List.of(1, 2)));
         assertThat(getStatus().view().voterIds()).containsExactly(3, 4, 5);
+    }
+
+    @Test
+    void additionOfAVoterContinuesOnceItsNodeReturns() {
+        startStandby(4);
+        killNode(4);
+        var result = cluster.sendRequest(new ChangeVoters(cluster.createToken(), List.of(4), List.of(1)));
+        cluster.world.runFor(Duration.ofSeconds(2));
+
+        startStandby(4);
+
+        assertThat(cluster.awaitResult(result)).isEqualTo(new Success());
+    }
+
+    @Test
+    void removalOfAVoterContinuesOnceTheOthersHaveAMajority() {
+        startStandby(4);
+        startStandby(5);
+        assertSuccess(new ChangeVoters(cluster.createToken(), List.of(4, 5), List.of()));
+        killNode(1);
+        killNode(2);
+        var result = cluster.sendRequest(new ChangeVoters(cluster.createToken(), List.of(), List.of(5)));
+        cluster.world.runFor(Duration.ofSeconds(5));
+        assertThat(cluster.consensus.getVoterIds()).hasSize(5);
+
+        cluster.startNode(1);
+
+        assertThat(cluster.awaitResult(result)).isEqualTo(new Success());
     }
 
     private Set<List<Integer>> listVoterSteps(List<Integer> addedIds, List<Integer> removedIds) {

@@ -11,11 +11,13 @@ import io.tierstream.protocol.message.Message.Success;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ClusterView.Member;
+import io.tierstream.protocol.model.ClusterView.NodeState;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.NodeInfo.Role;
 import io.tierstream.protocol.model.Problem;
 import io.tierstream.protocol.model.ProblemCode;
 import io.tierstream.protocol.model.RaftVoter;
+import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.runtime.ConsensusLog;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -131,6 +133,10 @@ public final class VoterManager {
             if (!getIds(voters).contains(nodeId)) {
                 NodeSession session = sessions.get(nodeId);
                 Address address = session == null ? null : session.heartbeat.raftAddress();
+                if (address == null && isEligibleVoter(nodeId)) {
+                    throw new TierstreamException(
+                            ErrorCode.UNAVAILABLE, "nodeId=%d cannot become a voter until it is up".formatted(nodeId));
+                }
                 if (address == null || cluster.getView().findMember(nodeId) == null) {
                     throw Validation.createError(
                             ("nodeId=%d cannot become a voter: it must be up with the controller role; start it with its own"
@@ -165,8 +171,7 @@ public final class VoterManager {
         return nextVoters;
     }
 
-    private static void checkChange(
-            List<RaftVoter> voters, List<RaftVoter> newVoters, Map<Integer, NodeSession> sessions) {
+    private void checkChange(List<RaftVoter> voters, List<RaftVoter> newVoters, Map<Integer, NodeSession> sessions) {
         String refusal = "the voters %s cannot change to %s: ".formatted(getIds(voters), getIds(newVoters));
         List<Integer> runningIds = findRunningIds(newVoters, sessions);
         long keptCount = newVoters.stream().filter(voters::contains).count();
@@ -174,7 +179,11 @@ public final class VoterManager {
             throw Validation.createError(
                     refusal + "after the loss of its disk, the only configured voter would found a second cluster");
         } else if (runningIds.size() <= newVoters.size() / 2) {
-            throw Validation.createError(
+            boolean temporary = keptCount > newVoters.size() / 2
+                    && newVoters.size() >= MIN_VOTER_COUNT
+                    && getIds(newVoters).stream().filter(this::isEligibleVoter).count() > newVoters.size() / 2;
+            throw new TierstreamException(
+                    temporary ? ErrorCode.UNAVAILABLE : ErrorCode.INVALID_ARGUMENT,
                     refusal + "the quorum would be lost, since only %s of them are up".formatted(runningIds));
         } else if (keptCount <= newVoters.size() / 2) {
             throw Validation.createError(refusal + "the current voters must remain a majority; use several steps");
@@ -184,6 +193,14 @@ public final class VoterManager {
                     + "fewer than %d voters tolerate no failure; add a voter in the same change"
                             .formatted(MIN_VOTER_COUNT));
         }
+    }
+
+    /** Returns whether a node can vote once its fault has healed, so that a refusal for its absence is retryable. */
+    private boolean isEligibleVoter(int nodeId) {
+        Member member = cluster.getView().findMember(nodeId);
+        return member != null
+                && member.state() != NodeState.LOST
+                && member.node().roles().contains(Role.CONTROLLER);
     }
 
     private static List<Integer> findRunningIds(List<RaftVoter> voters, Map<Integer, NodeSession> sessions) {
