@@ -94,11 +94,7 @@ class OutdatedExtentsTest {
         cluster.commitEntries(cluster.recoverOwner(0), 5, 100);
         Runnable rollBack = cluster.controller.backUpContainer(Generations.LOST_ID_COUNT);
         List<Node> failedNodes = List.of(cluster.addNode(), cluster.addNode());
-        for (Node node : failedNodes) {
-            node.process.kill();
-            node.info = node.info.withFailedJournal();
-            node.setState(NodeState.UP);
-        }
+        failJournals(failedNodes);
         rollBack.run();
 
         TestOwner next = assertRecoveryWaits(cluster, "an answer from journal nodes [3, 4]");
@@ -106,6 +102,41 @@ class OutdatedExtentsTest {
         failedNodes.getLast().restart();
         cluster.awaitRecovery(next);
         assertThat(next.recoveredIndex).isEqualTo(5);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "two-failed-journals-block-declared-loss", message = "whose journals have failed")
+    void recoversBesideTwoFailedJournalsThatHoldNoEntry() {
+        var cluster = new TestCluster(1, 3, CONFIG);
+        cluster.commitEntries(cluster.recoverOwner(0), 5, 100);
+        Runnable rollBack = cluster.controller.backUpContainer(Generations.LOST_ID_COUNT);
+        failJournals(List.of(cluster.addNode(), cluster.addNode()));
+        rollBack.run();
+
+        assertRecoveryEndsAt(cluster, 5);
+    }
+
+    /** The intact journals have the same entries as in the previous test. */
+    @Test
+    void waitsForTwoFailedJournalsThatAloneHoldTheLastEntry() {
+        var cluster = new TestCluster(1, 3, CONFIG);
+        TestOwner owner = cluster.recoverOwner(0);
+        cluster.commitEntries(owner, 5, 100);
+        Runnable rollBack = cluster.controller.backUpContainer(Generations.LOST_ID_COUNT);
+        List<Node> addedNodes = List.of(cluster.addNode(), cluster.addNode());
+        cluster.nodes.subList(0, 2).forEach(node -> node.setState(NodeState.DRAINING));
+        cluster.awaitActiveReplicas(2, 3, 4);
+        cluster.getNode(2).stop();
+        cluster.commitEntries(owner, 1, 100);
+        failJournals(addedNodes);
+        cluster.nodes.subList(0, 3).forEach(Node::restart);
+        rollBack.run();
+
+        TestOwner next = assertRecoveryWaits(cluster, "whose journals have failed");
+
+        addedNodes.getLast().restart();
+        cluster.awaitRecovery(next);
+        assertThat(next.recoveredIndex).isEqualTo(6);
     }
 
     @Test
@@ -124,11 +155,7 @@ class OutdatedExtentsTest {
         cluster.nodes.forEach(Node::restart);
         rollBack.run();
 
-        TestOwner next = cluster.openOwner(0, 0);
-        cluster.world.runFor(Duration.ofSeconds(10));
-
-        assertThat(next.recovered ? "" : next.log.getAwaitedCondition()).isEmpty();
-        assertThat(next.recoveredIndex).isEqualTo(15);
+        assertRecoveryEndsAt(cluster, 15);
     }
 
     @Test
@@ -287,11 +314,7 @@ class OutdatedExtentsTest {
         corruptFirstLocalEntry(cluster, cluster.recoverOwner(1), PAYLOAD_OFFSET);
         cluster.controller.backUpContainer(Generations.LOST_ID_COUNT).run();
 
-        TestOwner next = cluster.openOwner(0, 0);
-        cluster.world.runFor(Duration.ofSeconds(10));
-
-        assertThat(next.recovered ? "" : next.log.getAwaitedCondition()).isEmpty();
-        assertThat(next.recoveredIndex).isEqualTo(5);
+        assertRecoveryEndsAt(cluster, 5);
     }
 
     @Test
@@ -330,6 +353,21 @@ class OutdatedExtentsTest {
         disk.flipBit(DATA_FILE_NAME, position + corruptOffset);
         cluster.world.getNetwork().heal();
         cluster.nodes.forEach(Node::restart);
+    }
+
+    private static void failJournals(List<Node> nodes) {
+        for (Node node : nodes) {
+            node.process.kill();
+            node.info = node.info.withFailedJournal();
+            node.setState(NodeState.UP);
+        }
+    }
+
+    private static void assertRecoveryEndsAt(TestCluster cluster, long expectedIndex) {
+        TestOwner owner = cluster.openOwner(0, 0);
+        cluster.world.runFor(Duration.ofSeconds(10));
+        assertThat(owner.recovered ? "" : owner.log.getAwaitedCondition()).isEmpty();
+        assertThat(owner.recoveredIndex).isEqualTo(expectedIndex);
     }
 
     private static TestOwner assertRecoveryWaits(TestCluster cluster, String expectedCondition) {
