@@ -36,6 +36,17 @@ class ProbationTest {
     }
 
     @Test
+    void drainWithAnUnreadyContainerDoesNotDelayTheMovesOfASlowStore() {
+        TestNode drained = cluster.startNode(4);
+        cluster.awaitBalancedOwnership();
+        cluster.containers.isRecoveryBlocked = containerId -> containerId == 0;
+        cluster.world.runFor(Duration.ofSeconds(1));
+        drained.agent.startDrain(() -> {});
+
+        startProbation(victim);
+    }
+
+    @Test
     void restartEndsProbation() {
         startProbation(victim);
         victim.process.kill();
