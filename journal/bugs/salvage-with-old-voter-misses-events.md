@@ -20,7 +20,7 @@ could be a majority. That tester also found that a declared loss in a log of an 
 
 **Rejected.** Skipping epochs alone finds no later extent. Skipping them only when a node proves a rollback would spare the wait below, but that node can be down.
 
-**What remains.** [salvage-misses-later-streams](salvage-misses-later-streams.md), [salvage-waits-for-corrupt-first-entry](salvage-waits-for-corrupt-first-entry.md) and [salvage-waits-for-replaced-disks](salvage-waits-for-replaced-disks.md). The owner cannot know that its last entries are missing if a majority of an
+**What remains.** [salvage-waits-for-corrupt-first-entry](salvage-waits-for-corrupt-first-entry.md) and [salvage-waits-for-replaced-disks](salvage-waits-for-replaced-disks.md). The owner cannot know that its last entries are missing if a majority of an
 unlisted extent is wiped, is declared lost (with at most a minority of failed disks), or joined after the copy and does not run. A second salvage from the same copy gets the same epochs, and its containers do not start.
 
 **Tests.** `OutdatedExtentsTest`, `OldControllerLogTest`, `RollbackTest.declaredLossSkipsTheEpochsAndSegmentIdsOfTheLostLogOnce`.

@@ -169,6 +169,9 @@ public final class Controller {
             setLeader(agent.getNodeId());
             LOG.info("nodeId={} leads the controller", leaderNodeId);
             leader = new Leader(loop, config, leaderNodeId, state, detector, probation, log, containers);
+            if (lossAccepted) {
+                leader.submitCommand(new Command.BeginSalvage(), _ -> {});
+            }
             leader.submitCommand(new Command.BeginLeadership(loop.getRandom().nextLong(), lossAccepted), result -> {
                 if (lossAccepted && result instanceof Success) {
                     lossAccepted = false;

@@ -99,6 +99,7 @@ final class Leader {
     private final RetentionManager retention;
     private final LineageMarker marker;
     private final MarkCollector markCollector;
+    private final StreamSalvager salvager;
 
     Leader(
             EventLoop loop,
@@ -133,6 +134,7 @@ final class Leader {
         this.retention = new RetentionManager(loop, state, clock, containers, proposer);
         this.marker = new LineageMarker(state.getStreams(), containers);
         this.markCollector = new MarkCollector(loop, state.getStreams(), containers);
+        this.salvager = new StreamSalvager(loop, state, containers, proposer);
         this.autoScaler = new AutoScaler(
                 loop,
                 config.scaling(),
@@ -232,6 +234,7 @@ final class Leader {
     void reconcileView() {
         membership.reconcileView();
         voters.reconcileView();
+        salvager.reconcileCatalog();
     }
 
     void onEntryApplied(long entryId, List<Message> results) {
@@ -264,6 +267,7 @@ final class Leader {
         clock.close();
         retention.close();
         markCollector.close();
+        salvager.close();
         updates.close();
         proposer.close();
         streamRequests.close();
@@ -298,7 +302,9 @@ final class Leader {
 
     /** A stopping leader could exit between a seal and the activation, and those keys would wait for the election. */
     private void submitAutomaticEpoch(Command.StartEpoch epoch, Consumer<Message> callback) {
-        if (!streamRequests.hasBlockedRequest(epoch.streamId()) && !detector.isStopping(state.getView(), nodeId)) {
+        if (!streamRequests.hasBlockedRequest(epoch.streamId())
+                && !state.getStreams().getSalvage().isUnverified(epoch.streamId())
+                && !detector.isStopping(state.getView(), nodeId)) {
             admission.submitEpoch(epoch, epoch, () -> false, () -> {}, callback);
         }
     }
@@ -326,6 +332,7 @@ final class Leader {
     }
 
     private Streams listStreams(String afterName) {
+        state.getStreams().getSalvage().checkCatalogIsComplete();
         List<StreamInfo> page = new ArrayList<>();
         // A java.util.stream over this view would first count all its elements.
         Iterator<StreamState> streams =

@@ -5,6 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.Message.Success;
+import io.tierstream.protocol.message.RestoreMessage.ListStoredStreams;
+import io.tierstream.protocol.message.RestoreMessage.ListUnfinishedSegments;
+import io.tierstream.protocol.message.RestoreMessage.ManifestStream;
+import io.tierstream.protocol.message.RestoreMessage.ManifestStreams;
+import io.tierstream.protocol.message.RestoreMessage.UnfinishedSegment;
+import io.tierstream.protocol.message.RestoreMessage.UnfinishedSegments;
 import io.tierstream.protocol.message.RetentionMessage.ExpireStream;
 import io.tierstream.protocol.message.RetentionMessage.GetRetentionReport;
 import io.tierstream.protocol.message.RetentionMessage.ListMarkedStreams;
@@ -28,6 +34,7 @@ import io.tierstream.protocol.model.CheckpointSpace;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Handoff;
 import io.tierstream.protocol.model.KeyRange;
+import io.tierstream.protocol.model.LineageMark;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.WriterEntry;
@@ -80,6 +87,9 @@ final class FakeContainers {
     long maxClusterTimeMicros;
 
     int checkpointCount;
+
+    /** The first segments, by stream id and container id. */
+    private final Map<Long, Map<Integer, List<SegmentInfo>>> partialLayouts = new TreeMap<>();
 
     private final SimulatedWorld world;
     private final Map<Integer, Long> lastReportNanos = new TreeMap<>();
@@ -169,12 +179,41 @@ final class FakeContainers {
             case GetSegmentTails _ -> {
                 return new SegmentTails(List.of());
             }
+            case ListStoredStreams(long afterStreamId) -> {
+                return listStreams(containerId, afterStreamId);
+            }
+            case ListUnfinishedSegments(long streamId) -> {
+                return new UnfinishedSegments(segments.values().stream()
+                        .filter(segment ->
+                                segment.stream.streamId() == streamId && segment.info.containerId() == containerId)
+                        .map(segment -> new UnfinishedSegment(
+                                segment.info, segment.status == Status.PENDING, segment.successors))
+                        .toList());
+            }
             case ListMarkedStreams _ -> {
                 return new MarkedStreams(List.of());
             }
             default -> throw new AssertionError("unexpected request " + request);
         }
         return new Success();
+    }
+
+    private ManifestStreams listStreams(int containerId, long afterStreamId) {
+        Map<Long, ManifestStream> page = new TreeMap<>();
+        for (FakeSegment segment : segments.values()) {
+            if (segment.info.containerId() == containerId && segment.stream.streamId() > afterStreamId) {
+                page.computeIfAbsent(
+                        segment.stream.streamId(),
+                        streamId -> new ManifestStream(
+                                segment.stream,
+                                new LineageMark(
+                                        Long.MIN_VALUE,
+                                        partialLayouts.get(streamId).getOrDefault(containerId, List.of())),
+                                false,
+                                false));
+            }
+        }
+        return new ManifestStreams(null, List.copyOf(page.values()));
     }
 
     private FakeSegment getSegment(int containerId, long segmentId) {
@@ -185,6 +224,11 @@ final class FakeContainers {
 
     private void createSegments(int containerId, CreateSegments request) {
         streamsByContainer.putIfAbsent(containerId, request.stream());
+        if (request.active()) {
+            partialLayouts
+                    .computeIfAbsent(request.stream().streamId(), _ -> new TreeMap<>())
+                    .put(containerId, request.segments());
+        }
         for (SegmentInfo info : request.segments()) {
             if (request.active() && info.containerId() != containerId) {
                 continue;

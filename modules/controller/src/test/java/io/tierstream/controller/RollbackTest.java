@@ -3,16 +3,30 @@ package io.tierstream.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.protocol.message.ControllerMessage.ClusterStatus;
+import io.tierstream.protocol.message.ControllerMessage.CreateStream;
 import io.tierstream.protocol.message.ControllerMessage.DeclareNodeLost;
 import io.tierstream.protocol.message.ControllerMessage.GetClusterStatus;
+import io.tierstream.protocol.message.ControllerMessage.GetCurrentLayout;
 import io.tierstream.protocol.message.ControllerMessage.GetLayout;
+import io.tierstream.protocol.message.ControllerMessage.Layout;
+import io.tierstream.protocol.message.ControllerMessage.ListStreams;
 import io.tierstream.protocol.message.ControllerMessage.Redirect;
+import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Success;
+import io.tierstream.protocol.message.RestoreMessage.ListUnfinishedSegments;
+import io.tierstream.protocol.message.SegmentMessage.ActivateSegment;
+import io.tierstream.protocol.message.SegmentMessage.CreateSegments;
+import io.tierstream.protocol.message.SegmentMessage.SealSegment;
+import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ClusterView.NodeState;
 import io.tierstream.protocol.model.Generations;
+import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.testkit.ExpectedFailure;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -109,6 +123,109 @@ class RollbackTest {
                 .isFalse();
     }
 
+    @Test
+    void catalogIsUnavailableUntilTheContainersOfTheLostLogExist() {
+        cluster.startNode(5);
+        cluster.awaitBalancedOwnership();
+        Layout expected = cluster.createStream("wide", "bcdefghijklmnopqrstuvwxyz".split("", 25));
+        assertThat(expected.containerIds()).contains(8);
+        cluster.nodes.get(5).process.kill();
+        rollBackAndDeclareLoss();
+
+        for (Message request : List.of(
+                new ListStreams(""),
+                new GetCurrentLayout("wide", false),
+                new CreateStream(1, "wide", StreamConfig.DEFAULT, List.of()))) {
+            assertThat(cluster.callNode(cluster.getLeader(), request))
+                    .asString()
+                    .contains("UNAVAILABLE", "store.loop-count");
+        }
+        cluster.startNode(5);
+        assertThat(cluster.getLayout("wide").segments()).isEqualTo(expected.segments());
+    }
+
+    @Test
+    void catalogAwaitsAContainerThatOnlyAJournalKnows() {
+        cluster.startNode(5);
+        cluster.awaitBalancedOwnership();
+        cluster.nodes.get(5).process.kill();
+        rollBackAndDeclareLoss();
+
+        assertThat(cluster.getLayout("payroll").segments()).hasSize(1);
+        assertThat(cluster.callNode(cluster.getLeader(), new ListStreams("")))
+                .asString()
+                .contains("UNAVAILABLE");
+    }
+
+    @Test
+    void scaleWaitsForTheSegmentsOfTheLostLogAlsoUnderTheNextLeader() {
+        cluster.callController(cluster.createScaleRequest("fleet", TestCluster.toKeys("m"), List.of()));
+        cluster.containers.refusedRequests = request -> request instanceof ListUnfinishedSegments;
+        rollBackAndDeclareLoss();
+        var result = cluster.sendRequest(cluster.createScaleRequest("fleet", TestCluster.toKeys("t"), List.of()));
+        restartVoters(() -> {});
+        assertThat(result).isNotDone();
+
+        cluster.containers.refusedRequests = _ -> false;
+
+        assertThat(TestCluster.getStarts((Layout) cluster.awaitResult(result))).containsExactly("", "m", "t");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void finishesAMergeThatTheLostLogHasBegun(boolean allParentsSealed) {
+        long lastParentId =
+                cluster.createStream("merged", "m").segments().getLast().segmentId();
+        cluster.containers.refusedRequests = request -> allParentsSealed
+                ? request instanceof ActivateSegment
+                : request instanceof SealSegment seal && seal.segmentId() == lastParentId;
+        var _ = cluster.sendAttempt(
+                cluster.getLeader(), cluster.createScaleRequest("merged", List.of(), TestCluster.toKeys("m")));
+        cluster.world.runFor(Duration.ofSeconds(1));
+        assertThat(cluster.containers.getSegments(FakeContainers.Status.SEALED)).hasSize(allParentsSealed ? 2 : 1);
+        rollBackAndDeclareLoss();
+
+        cluster.containers.refusedRequests = _ -> false;
+        cluster.world.runFor(Duration.ofSeconds(10));
+
+        assertThat(cluster.containers.isSettled()).isTrue();
+        assertThat(cluster.getLayout("merged").segments()).hasSize(1);
+    }
+
+    @Test
+    void salvagesALayoutOfSeveralParts() {
+        for (int round = 0; round < 3; round++) {
+            String prefix = Integer.toString(round).repeat(1000);
+            cluster.callController(cluster.createScaleRequest(
+                    "payroll",
+                    IntStream.range(0, 200)
+                            .mapToObj(index -> Bytes.ofUtf8(prefix + index))
+                            .toList(),
+                    List.of()));
+        }
+        Layout expected = cluster.getLayout("payroll");
+
+        rollBackAndDeclareLoss();
+
+        assertThat(cluster.getLayout("payroll").segments()).hasSize(601).isEqualTo(expected.segments());
+    }
+
+    @Test
+    @ExpectedFailure(bug = "salvage-omits-half-created-stream", message = "STREAM_NOT_FOUND")
+    void salvagesAStreamThatOnlySomeContainersHaveCreated() {
+        var creationCount = new AtomicInteger();
+        cluster.containers.refusedRequests =
+                request -> request instanceof CreateSegments && creationCount.incrementAndGet() > 1;
+        var _ = cluster.sendAttempt(
+                cluster.getLeader(),
+                new CreateStream(1, "half", StreamConfig.DEFAULT, TestCluster.toKeys("g", "m", "t")));
+        cluster.runUntil(() -> creationCount.get() > 1);
+        rollBackAndDeclareLoss();
+        cluster.containers.refusedRequests = _ -> false;
+
+        assertThat(cluster.callController(new GetCurrentLayout("half", false))).isInstanceOf(Layout.class);
+    }
+
     /** A voter with an empty disk counts as alive only once it has caught up, which is after the election. */
     @Test
     void declarationThatRestoredTheQuorumSucceedsIfItsVoterReturnsBetweenTwoAttempts() {
@@ -157,6 +274,13 @@ class RollbackTest {
 
         assertThat(((ClusterStatus) cluster.callController(new GetClusterStatus())).awaited())
                 .isEmpty();
+    }
+
+    private void rollBackAndDeclareLoss() {
+        restartVoters(rollBack);
+        assertThat(cluster.callController(new DeclareNodeLost(cluster.createToken(), cluster.consensus.getLeaderId())))
+                .isEqualTo(new Success());
+        cluster.world.runFor(Duration.ofSeconds(5));
     }
 
     private ClusterView getView() {

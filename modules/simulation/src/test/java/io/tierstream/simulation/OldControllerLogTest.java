@@ -1,19 +1,21 @@
 package io.tierstream.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tierstream.client.Event;
 import io.tierstream.client.ReaderOptions;
+import io.tierstream.client.StreamUpdate;
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.reader.UntieredReader;
-import io.tierstream.testkit.ExpectedFailure;
+import io.tierstream.protocol.model.LineageMark;
 import io.tierstream.testkit.SimulatedProcess;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Simulated nodes save no position, so a blocked quorum takes the place of the guard until the loss is declared. */
 class OldControllerLogTest {
@@ -45,7 +47,6 @@ class OldControllerLogTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "salvage-misses-later-streams", message = "the streams after the rollback")
     void returnsUntieredEventsOfLaterStreams() {
         Runnable rollBack = scenario.getCluster().getConsensus().backUpStorage();
         scenario.createStream(STREAM_NAME, 1);
@@ -71,16 +72,101 @@ class OldControllerLogTest {
     }
 
     @Test
-    void failsForAStreamThatWasCreatedAgain() {
+    void returnsOnlyTheNewEventsOfAStreamThatWasCreatedAgain() {
         scenario.createStream(STREAM_NAME, 1);
+        scenario.appendEvents(STREAM_NAME);
         Runnable rollBack = scenario.getCluster().getConsensus().backUpStorage();
         scenario.deleteStream(STREAM_NAME);
         scenario.createStream(STREAM_NAME, 1);
         scenario.appendEvents(STREAM_NAME);
+        List<Event> expected = scenario.readEvents(STREAM_NAME);
 
         restartCluster(rollBack, true);
 
-        assertThatThrownBy(this::readUntieredEvents).hasMessageContaining("deleted");
+        assertUntieredEvents(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, true", "true, false", "true, true"})
+    void returnsUntieredEventsWithoutTheIndexOfEarlierSegments(boolean createdLater, boolean truncated) {
+        Runnable earlyRollBack = scenario.getCluster().getConsensus().backUpStorage();
+        scenario.createStream(STREAM_NAME, 3);
+        Runnable lateRollBack = scenario.getCluster().getConsensus().backUpStorage();
+        for (int count = 0; count <= LineageMark.INTERVAL_EPOCHS; count++) {
+            scenario.scaleStream(STREAM_NAME);
+            scenario.appendEvents(STREAM_NAME);
+            scenario.awaitResult(scenario.getAdmin().flushStream(STREAM_NAME));
+        }
+        if (truncated) {
+            scenario.truncateStream(STREAM_NAME);
+        }
+        scenario.world.runFor(Duration.ofSeconds(30));
+        scenario.setObjectStoreOutage(true);
+        for (int count = 0; count < 3; count++) {
+            scenario.appendEvents(STREAM_NAME);
+            scenario.scaleStream(STREAM_NAME);
+        }
+        List<Event> expected = readUntieredEvents();
+        assertThat(expected).hasSize(18);
+
+        restartCluster(createdLater ? earlyRollBack : lateRollBack, true);
+
+        assertUntieredEvents(expected);
+    }
+
+    @Test
+    void eventsAfterAScaleOfAnOutdatedLayoutAreRead() {
+        scenario.createStream(STREAM_NAME, 1);
+        Runnable rollBack = scenario.getCluster().getConsensus().backUpStorage();
+        scenario.scaleStream(STREAM_NAME);
+        scenario.appendEvents(STREAM_NAME);
+        restartCluster(rollBack, true);
+
+        scenario.scaleStream(STREAM_NAME);
+        scenario.appendEvents(STREAM_NAME);
+
+        assertThat(readUntieredEvents()).hasSize(12);
+        assertThat(scenario.readEvents(STREAM_NAME)).hasSize(12);
+    }
+
+    @Test
+    void deletedStreamsDoNotReturn() {
+        scenario.setObjectStoreOutage(true);
+        scenario.createStream("earlier", 2);
+        Runnable rollBack = scenario.getCluster().getConsensus().backUpStorage();
+        for (String name : List.of("later", STREAM_NAME)) {
+            scenario.createStream(name, 2);
+            scenario.appendEvents(name);
+        }
+        scenario.deleteStream("earlier");
+        scenario.deleteStream("later");
+        restartCluster(rollBack, true);
+        assertThat(scenario.listStreams()).containsExactly(STREAM_NAME);
+
+        scenario.deleteStream(STREAM_NAME);
+        restartCluster(() -> {}, true);
+
+        assertThat(scenario.listStreams()).isEmpty();
+    }
+
+    @Test
+    void keepsTheSettingsOfTheLostLog() {
+        scenario.createStream(STREAM_NAME, 1);
+        Runnable rollBack = scenario.getCluster().getConsensus().backUpStorage();
+        var expected = scenario
+                .awaitResult(scenario.getAdmin().updateStream(STREAM_NAME, new StreamUpdate(null, 4_000_000L, null)))
+                .stream();
+
+        restartCluster(rollBack, true);
+
+        assertThat(scenario.listStreams()).containsExactly(STREAM_NAME);
+        assertThat(scenario.awaitResult(scenario.getAdmin().getLayout(STREAM_NAME)).stream())
+                .isEqualTo(expected);
+    }
+
+    private void assertUntieredEvents(List<Event> expected) {
+        assertThat(scenario.listStreams()).containsExactly(STREAM_NAME);
+        assertThat(RestoreScenario.groupByKey(readUntieredEvents())).isEqualTo(RestoreScenario.groupByKey(expected));
     }
 
     private void assertAllEventsAreReadAfterRollback(Runnable changeAfterBackup, boolean lossDeclared) {
@@ -106,7 +192,7 @@ class OldControllerLogTest {
     }
 
     private List<Event> readUntieredEvents() {
-        SimulatedProcess process = scenario.world.startProcess("operator");
+        SimulatedProcess process = scenario.world.startProcess("operator" + scenario.world.getNanos());
         var client = new ClusterClient(
                 process.createEventLoop(), scenario.getCluster().getAddresses(), Duration.ofSeconds(30));
         return ScriptedCluster.collectEvents(

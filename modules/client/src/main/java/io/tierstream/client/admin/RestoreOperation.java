@@ -17,16 +17,14 @@ import io.tierstream.protocol.message.RestoreMessage.FinishRestore;
 import io.tierstream.protocol.message.RestoreMessage.ListManifestStreams;
 import io.tierstream.protocol.message.RestoreMessage.ListSegmentIds;
 import io.tierstream.protocol.message.RestoreMessage.LowerRestoreTime;
-import io.tierstream.protocol.message.RestoreMessage.ManifestStream;
 import io.tierstream.protocol.message.RestoreMessage.ManifestStreams;
 import io.tierstream.protocol.message.RestoreMessage.RecreateSegments;
 import io.tierstream.protocol.message.RestoreMessage.RewindGroups;
 import io.tierstream.protocol.message.RestoreMessage.SegmentIds;
-import io.tierstream.protocol.message.RestoreMessage.StageLayoutPart;
-import io.tierstream.protocol.message.RestoreMessage.StagedLayout;
+import io.tierstream.protocol.message.StreamParts;
 import io.tierstream.protocol.model.Generations;
+import io.tierstream.protocol.model.LayoutParts;
 import io.tierstream.protocol.model.LineageMark;
-import io.tierstream.protocol.model.PartialLayouts;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.SegmentPosition;
 import io.tierstream.protocol.model.StreamInfo;
@@ -58,7 +56,7 @@ final class RestoreOperation {
     private final Map<Integer, Long> timesByContainer = new TreeMap<>();
 
     /** Each stream's part in each container. Of two streams with one name, the later is restored first. */
-    private final NavigableMap<Long, Map<Integer, ManifestStream>> streams = new TreeMap<>(Comparator.reverseOrder());
+    private final NavigableMap<Long, StreamParts> streams = new TreeMap<>(Comparator.reverseOrder());
 
     private final Set<String> seenNames = new HashSet<>();
     private final Map<String, RestoredStream> restoredStreams = new TreeMap<>();
@@ -129,10 +127,7 @@ final class RestoreOperation {
                     if (timeMicros != null) {
                         timesByContainer.put(containerId, timeMicros);
                     }
-                    page.streams()
-                            .forEach(part -> streams.computeIfAbsent(
-                                            part.stream().streamId(), id -> new TreeMap<>())
-                                    .put(containerId, part));
+                    StreamParts.addPage(streams, containerId, page.streams());
                     return page.streams().isEmpty()
                             ? CompletableFuture.completedFuture(null)
                             : listStreams(
@@ -152,57 +147,35 @@ final class RestoreOperation {
                 : Futures.collectResults(batch).thenCompose(ignored -> restoreRemainingStreams());
     }
 
-    private CompletableFuture<Void> restoreStream(Map<Integer, ManifestStream> parts) {
-        StreamInfo stream = parts.values().stream()
-                .map(ManifestStream::stream)
-                .max(Comparator.comparingLong(StreamInfo::configVersion))
-                .orElseThrow();
+    private CompletableFuture<Void> restoreStream(StreamParts parts) {
+        StreamInfo stream = parts.findLatestInfo();
+        Set<Integer> containerIds = parts.partsByContainer().keySet();
         // A deleted stream does not take the name: in format version 2, it can have preceded the restore of its
         // namesake.
-        if (parts.values().stream().anyMatch(ManifestStream::deleted) || !seenNames.add(stream.name())) {
-            return dropStream(stream, parts.keySet());
+        if (parts.hasDeletedPart() || !seenNames.add(stream.name())) {
+            return dropStream(stream, containerIds);
         }
         if (existingNamesById.containsKey(stream.streamId())) {
             reportExistingStream(stream.name());
             return CompletableFuture.completedFuture(null);
         }
-        LineageMark start = findStart(
-                stream, parts.values().stream().map(ManifestStream::start).toList());
+        LineageMark start = parts.findStart();
         if (start.segments().isEmpty()) { // The stream is newer than the manifests of all its first segments.
             omittedNames.add(stream.name());
-            return dropStream(stream, parts.keySet());
+            return dropStream(stream, containerIds);
         }
         var search = new FrontierSearch(cluster, stream.streamId(), start, timesByContainer);
         return search.findFrontier()
                 .thenCompose(
-                        found -> found ? addStream(stream, parts, start, search) : dropStream(stream, parts.keySet()));
-    }
-
-    /** Returns the latest truncation, or else the first segments as far as {@code starts} name them. */
-    private static LineageMark findStart(StreamInfo stream, List<LineageMark> starts) {
-        LineageMark latest = Collections.max(
-                starts,
-                Comparator.comparingLong(LineageMark::timeMicros).thenComparingLong(LineageMark::getSegmentIdLimit));
-        if (latest.timeMicros() != Long.MIN_VALUE) {
-            return latest;
-        }
-        List<List<SegmentInfo>> parts =
-                starts.stream().map(LineageMark::segments).toList();
-        return new LineageMark(
-                Long.MIN_VALUE, PartialLayouts.mergeParts(parts, stream.config().partitionCount()));
+                        found -> found ? addStream(stream, parts, start, search) : dropStream(stream, containerIds));
     }
 
     private CompletableFuture<Void> addStream(
-            StreamInfo stream, Map<Integer, ManifestStream> parts, LineageMark start, FrontierSearch search) {
+            StreamInfo stream, StreamParts parts, LineageMark start, FrontierSearch search) {
         long completeBeforeMicros = search.computeCompleteTime();
         restoredStreams.put(stream.name(), new RestoredStream(stream.name(), convertTime(completeBeforeMicros)));
-        int homeContainerId = parts.entrySet().stream()
-                .filter(part -> part.getValue().hasGroups())
-                .map(Map.Entry::getKey)
-                .findFirst()
-                .orElse(start.segments().get(0).containerId());
-        Set<Integer> containerIds = new TreeSet<>(parts.keySet());
-        start.segments().forEach(segment -> containerIds.add(segment.containerId()));
+        int homeContainerId = parts.findHomeContainerId(start);
+        Set<Integer> containerIds = parts.collectContainerIds(start);
         var request = new AddRestoredStream(
                 stream,
                 search.getOperationCount() + (start.timeMicros() == Long.MIN_VALUE ? 0 : LineageMark.INTERVAL_EPOCHS),
@@ -217,26 +190,10 @@ final class RestoreOperation {
                 .thenCompose(ignored -> discardSegments(stream.streamId(), containerIds, search))
                 .thenCompose(ignored -> LayoutParts.split(search.getFrontier())
                         .sendInOrder((index, part) -> discardMarks(stream, part)))
-                .thenCompose(ignored -> stageLayouts(request))
+                .thenCompose(ignored -> request.stageLayouts(
+                        cluster.getLoop().getRandom(), part -> cluster.callController(part, Success.class)))
                 .thenCompose(staged -> cluster.callController(staged, Success.class))
                 .thenRun(() -> {});
-    }
-
-    /** Returns the request to send, once the controller has the layouts that do not fit into it. */
-    private CompletableFuture<AddRestoredStream> stageLayouts(AddRestoredStream request) {
-        List<SegmentInfo> startSegments = request.start().segments();
-        LayoutParts<SegmentInfo> layouts =
-                LayoutParts.split(Stream.concat(startSegments.stream(), request.frontier().stream())
-                        .toList());
-        if (layouts.parts().size() == 1) {
-            return CompletableFuture.completedFuture(request);
-        }
-        var staged = new StagedLayout(
-                cluster.getLoop().getRandom().nextLong(), layouts.parts().size(), startSegments.size());
-        return layouts.sendInOrder((index, part) -> cluster.callController(
-                        new StageLayoutPart(request.stream().streamId(), staged.stagingId(), index, part),
-                        Success.class))
-                .thenApply(ignored -> request.withLayouts(List.of(), List.of(), staged));
     }
 
     /** The groups' manifest can be older than an earlier restore, whose rewind is then repeated first. */

@@ -25,7 +25,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
@@ -117,7 +116,10 @@ public final class ScalingPolicy {
             Bytes end = successor.range().end();
             history.greatestSampledKey = end != null ? sample.lower(end) : sample.isEmpty() ? null : sample.last();
             histories.put(successor.segmentId(), history);
-            scheduleMergeCheck(Objects.requireNonNull(catalog.findSegment(successor.segmentId())), nowNanos);
+            Segment segment = catalog.findSegment(successor.segmentId());
+            if (segment != null) { // The successors of a resumed activation enter the layout after it.
+                scheduleMergeCheck(segment, nowNanos);
+            }
         }
     }
 

@@ -238,7 +238,13 @@ public final class ClusterState {
     }
 
     void finishRestore(long generation) {
-        if (pendingRestore != null && generation > 0 && generation == getGeneration()) {
+        if (generation > 0 && generation == getGeneration()) {
+            clearPendingRestore();
+        }
+    }
+
+    void clearPendingRestore() {
+        if (pendingRestore != null) {
             pendingRestore = null;
             replaceView(view.clusterId(), view.members(), view.containers(), view.voterIds());
         }

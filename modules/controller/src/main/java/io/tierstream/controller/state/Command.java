@@ -8,9 +8,11 @@ import io.tierstream.protocol.message.RestoreMessage.BeginRestore;
 import io.tierstream.protocol.message.RestoreMessage.StageLayoutPart;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ClusterView.Member;
+import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.LineageMark;
 import io.tierstream.protocol.model.Permission;
 import io.tierstream.protocol.model.Priority;
+import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.StreamConfig;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -155,7 +157,34 @@ public sealed interface Command {
     @TypeId(35)
     record StageLayout(StageLayoutPart part) implements Command {}
 
-    /** The first command of a leader. {@code lossAccepted} says that an operator has declared a voter's log lost. */
+    /** Precedes a {@link BeginLeadership} that accepts a loss, in the same entry. The catalog is then compared with the containers. */
+    @TypeId(41)
+    record BeginSalvage() implements Command {}
+
+    /**
+     * Adds a stream of a lost log, or merges later settings, truncations, segments and containers into a known one.
+     *
+     * @param verified whether the frontier of {@code request} is the latest layout in the containers
+     */
+    @TypeId(42)
+    record SalvageStream(AddRestoredStream request, boolean verified) implements Command {}
+
+    /** Continues a scaling operation of a lost log. A later {@link SalvageStream} changes the layout. */
+    @TypeId(43)
+    record ResumeActivation(long streamId, List<SegmentInfo> parents, List<SegmentInfo> successors) implements Command {
+        /** Returns the keys of {@code segments}, which are consecutive. */
+        public static KeyRange computeRange(List<SegmentInfo> segments) {
+            return new KeyRange(
+                    segments.getFirst().range().start(),
+                    segments.getLast().range().end());
+        }
+    }
+
+    /** Records that the catalog has the streams of the first {@code containerCount} containers. */
+    @TypeId(44)
+    record FinishStreamListing(int containerCount) implements Command {}
+
+    /** In the first entry of a leader. {@code lossAccepted} says that an operator has declared a voter's log lost. */
     @TypeId(40)
     record BeginLeadership(long leadershipId, boolean lossAccepted) implements Command {}
 }

@@ -100,7 +100,7 @@ public final class MetadataState {
         return clock;
     }
 
-    /** Applies {@code command} and returns its result. After a {@code Failure}, only the two histories can have changed. */
+    /** Applies {@code command} and returns its result. After a {@code Failure}, only the two histories and the staged layouts can have changed. */
     public Message applyCommand(Command command) {
         int containerCount = getView().containers().size();
         if (!(command instanceof Command.Barrier)) {
@@ -110,6 +110,11 @@ public final class MetadataState {
             switch (command) {
                 case Command.Barrier _ -> {}
                 case Command.BeginLeadership begin -> beginLeadership(begin);
+                case Command.BeginSalvage _ -> streams.beginSalvage();
+                case Command.SalvageStream salvage -> salvageStream(salvage);
+                case Command.ResumeActivation resume -> streams.resumeActivation(resume);
+                case Command.FinishStreamListing(int listedCount) ->
+                    streams.getSalvage().finishListing(listedCount);
                 case Command.UpdateCluster update -> cluster.updateCluster(update, streams.isUnused());
                 case Command.MarkNodeLost(int nodeId) -> cluster.markNodeLost(nodeId, streams.isUnused());
                 case Command.SetDraining(int nodeId, boolean draining) -> cluster.setDraining(nodeId, draining);
@@ -123,7 +128,8 @@ public final class MetadataState {
                 case Command.EnterGeneration(BeginRestore request) -> enterGeneration(request);
                 case Command.RestoreStream(AddRestoredStream request) -> addRestoredStream(request, containerCount);
                 case Command.StageLayout(StageLayoutPart part) -> {
-                    if (streams.findStream(part.streamId()) == null) {
+                    if (streams.findStream(part.streamId()) == null
+                            || streams.getSalvage().hasBegun()) {
                         stagedLayouts.addPart(part);
                     }
                 }
@@ -225,6 +231,17 @@ public final class MetadataState {
         if (streams.findStream(streamId) == null) {
             streams.addRestoredStream(stagedLayouts.resolveRequest(request), containerCount);
             stagedLayouts.removeParts(streamId);
+        }
+    }
+
+    /** A log that precedes the first stream awaits a restore if {@code restore.cluster-id} is set, as it is for a salvage. */
+    private void salvageStream(Command.SalvageStream command) {
+        AddRestoredStream request = stagedLayouts.resolveRequest(command.request());
+        stagedLayouts.removeParts(request.stream().streamId());
+        boolean unused = streams.isUnused();
+        streams.salvageStream(request, command.verified());
+        if (unused && !streams.isUnused()) {
+            cluster.clearPendingRestore();
         }
     }
 

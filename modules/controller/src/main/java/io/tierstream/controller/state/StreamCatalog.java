@@ -10,6 +10,7 @@ import io.tierstream.controller.state.Command.StartEpoch;
 import io.tierstream.controller.state.Command.UserRequest;
 import io.tierstream.controller.state.Operation.Phase;
 import io.tierstream.controller.state.StreamState.ScaleRecord;
+import io.tierstream.protocol.codec.Since;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.message.RestoreMessage.AddRestoredStream;
 import io.tierstream.protocol.model.Bytes;
@@ -57,6 +58,7 @@ public final class StreamCatalog {
     private final Map<Integer, Integer> segmentCountsByContainer = new HashMap<>();
     private final NavigableMap<Long, Operation> operations = new TreeMap<>();
     private final MetadataState.Observer observer;
+    private SalvageState salvage;
     private long nextStreamId;
     private long nextSegmentId;
     private long nextOperationId;
@@ -68,12 +70,14 @@ public final class StreamCatalog {
             long nextSegmentId,
             long nextOperationId,
             List<StreamState.Snapshot> streams,
-            List<Operation> operations) {
-        static final Snapshot EMPTY = new Snapshot(1, 1, 1, List.of(), List.of());
+            List<Operation> operations,
+            @Since(3) SalvageState.@Nullable Snapshot salvage) {
+        static final Snapshot EMPTY = new Snapshot(1, 1, 1, List.of(), List.of(), null);
     }
 
     StreamCatalog(Snapshot snapshot, MetadataState.Observer observer) {
         this.observer = observer;
+        salvage = new SalvageState(snapshot.salvage);
         nextStreamId = snapshot.nextStreamId;
         nextSegmentId = snapshot.nextSegmentId;
         nextOperationId = snapshot.nextOperationId;
@@ -81,12 +85,20 @@ public final class StreamCatalog {
         snapshot.operations.forEach(operation -> operations.put(operation.operationId(), operation));
     }
 
+    /** The result is valid until the next command. */
+    public SalvageState getSalvage() {
+        return salvage;
+    }
+
     public @Nullable StreamState findStream(String name) {
         return streamsByName.get(name);
     }
 
-    /** Returns a stream, or throws {@code STREAM_NOT_FOUND}. */
+    /** Returns a stream, or throws {@code STREAM_NOT_FOUND}, or {@code UNAVAILABLE} while a salvage may still add it. */
     public StreamState getStream(String name) {
+        if (!streamsByName.containsKey(name)) {
+            salvage.checkCatalogIsComplete();
+        }
         return requireStream(streamsByName.get(name), "name='" + name + "'");
     }
 
@@ -144,6 +156,11 @@ public final class StreamCatalog {
                         && Generations.getGeneration(
                                         operation.parents().getFirst().segmentId())
                                 < Generations.getGeneration(nextSegmentId));
+    }
+
+    public boolean isActivating(long streamId) {
+        return operations.values().stream()
+                .anyMatch(operation -> operation.streamId() == streamId && operation.phase() == Phase.ACTIVATE);
     }
 
     /** Returns whether no stream has ever been created, and no restore has begun. */
@@ -246,6 +263,7 @@ public final class StreamCatalog {
             throw new TierstreamException(
                     ErrorCode.STREAM_EXISTS, "stream name='%s' already exists".formatted(command.name()));
         }
+        salvage.checkCatalogIsComplete();
         checkNameIsReleased(command.name());
         checkSuccessors(command.segments(), KeyRange.ALL, containerCount);
 
@@ -311,6 +329,7 @@ public final class StreamCatalog {
         if (request != null && stream.findScaleRecord(request.requestToken()) != null) {
             return;
         }
+        salvage.checkLayoutIsVerified(command.streamId());
         checkEpoch(stream, command, containerCount);
         if (request != null && request.boundariesRequired()) {
             checkBoundariesExist(stream, command, request.boundaries());
@@ -338,7 +357,127 @@ public final class StreamCatalog {
 
     /** The containers can hold streams that a lost log has created. */
     void skipLostStreamIds() {
-        nextStreamId = (nextStreamId / STREAM_ID_BLOCK_SIZE + 2) * STREAM_ID_BLOCK_SIZE;
+        nextStreamId = computeEndLostStreamId();
+    }
+
+    private long computeEndLostStreamId() {
+        return (nextStreamId / STREAM_ID_BLOCK_SIZE + 2) * STREAM_ID_BLOCK_SIZE;
+    }
+
+    void beginSalvage() {
+        salvage.beginSalvage(
+                nextStreamId,
+                computeEndLostStreamId(),
+                streamsByName.values().stream()
+                        .map(stream -> stream.getInfo().streamId())
+                        .toList());
+    }
+
+    /** Ignores a stream that this log has deleted. */
+    void salvageStream(AddRestoredStream request, boolean verified) {
+        StreamInfo info = request.stream();
+        checkCoverage(request.frontier(), KeyRange.ALL);
+        boolean added = salvage.isLostStreamId(info.streamId());
+        if (added) {
+            addLostStream(request);
+        }
+        StreamState stream = findStream(info.name());
+        if (stream == null || stream.getInfo().streamId() != info.streamId()) {
+            return;
+        }
+
+        int previousContainerCount = stream.getContainerIds().size();
+        stream.addContainerIds(request.containerIds());
+        if (salvage.isUnverified(info.streamId())) {
+            advanceLayout(stream, request.frontier());
+        }
+        if (verified) {
+            salvage.endVerification(info.streamId());
+        }
+
+        // The lost log may have delivered a change to only some containers, and this one has omitted those that it did
+        // not know.
+        boolean containersAdded = added || stream.getContainerIds().size() > previousContainerCount;
+        boolean reconfigured = info.configVersion() > stream.getInfo().configVersion();
+        if (reconfigured) {
+            stream.setInfo(info.withNonce(stream.getInfo().nonce()));
+        }
+        if (reconfigured || containersAdded) {
+            startConfigDelivery(stream);
+        }
+        boolean truncated = request.start().timeMicros() > stream.getStart().timeMicros();
+        if (truncated) {
+            advanceStart(
+                    new Command.AdvanceStart(info.streamId(), request.start().timeMicros(), request.start(), null));
+        } else if (containersAdded && stream.getStart().timeMicros() != Long.MIN_VALUE) {
+            startOperation(stream, Phase.EXPIRE, List.of(), stream.getStart());
+        }
+        checkpointBytes += stream.updateCheckpointBytes();
+    }
+
+    void resumeActivation(Command.ResumeActivation command) {
+        checkCoverage(command.parents(), Command.ResumeActivation.computeRange(command.successors()));
+        if (salvage.isUnverified(command.streamId())) {
+            StreamInfo info = getStream(command.streamId()).getInfo();
+            observer.onOperationStarted(addOperation(info, Phase.ACTIVATE, command.parents(), command.successors()));
+        }
+    }
+
+    private void addLostStream(AddRestoredStream request) {
+        StreamInfo info = request.stream();
+        if (streamsByName.containsKey(info.name())) {
+            throw Validation.createConflict(
+                    "another stream has the name='%s' of streamId=%d".formatted(info.name(), info.streamId()));
+        }
+        checkNameIsReleased(info.name());
+        salvage.recordAddedStream(info.streamId());
+        boolean userLayout =
+                request.start().timeMicros() == Long.MIN_VALUE || info.config().isPartitioned();
+        List<Segment> segments = request.frontier().stream()
+                .map(segment -> new Segment(
+                        segment,
+                        info.streamId(),
+                        0,
+                        userLayout || segment.range().start().getLength() == 0))
+                .toList();
+        restoreStream(request, segments);
+    }
+
+    /** Replaces the latest segments of {@code stream}, if {@code layout} is a later one. */
+    private void advanceLayout(StreamState stream, List<SegmentInfo> layout) {
+        if (layout.stream()
+                .allMatch(info -> info.segmentId()
+                        <= stream.getSegmentAt(info.range().start()).getId())) {
+            return;
+        }
+        List<Segment> previousSegments = List.copyOf(stream.getSegments());
+        for (Segment previous : previousSegments) {
+            stream.removeSegment(previous);
+            unindexSegment(previous.info());
+        }
+        for (SegmentInfo info : layout) {
+            var segment = new Segment(info, stream.getInfo().streamId(), 0, false);
+            stream.putSegment(segment);
+            indexSegment(segment);
+        }
+        previousSegments.stream()
+                .filter(Segment::userBoundary)
+                .forEach(previous -> markUserBoundary(stream, previous.getStart()));
+        stream.incrementEpoch();
+    }
+
+    private static void checkCoverage(List<SegmentInfo> layout, KeyRange range) {
+        Bytes expectedStart = range.start();
+        for (SegmentInfo segment : layout) {
+            if (!segment.range().start().equals(expectedStart)) {
+                throw Validation.createError(
+                        "segment=%s does not begin at expectedStart='%s'".formatted(segment, expectedStart));
+            }
+            expectedStart = segment.range().end();
+        }
+        if (!Objects.equals(expectedStart, range.end())) {
+            throw Validation.createError("no segment begins at expectedStart='%s'".formatted(expectedStart));
+        }
     }
 
     void enterGeneration(long generation) {
@@ -347,6 +486,7 @@ public final class StreamCatalog {
         }
         nextStreamId = Generations.getFirstId(generation);
         nextSegmentId = nextStreamId;
+        salvage = new SalvageState(null); // The manifests replace the state of every container.
     }
 
     /** The new segments keep positions that the lost cluster has handed out from ever naming other events. */
@@ -376,16 +516,7 @@ public final class StreamCatalog {
                         0,
                         info.config().isPartitioned() || segment.range().start().getLength() == 0))
                 .toList();
-        restoreStream(new StreamState.Snapshot(
-                info,
-                0,
-                request.epoch() + 1,
-                request.homeContainerId(),
-                request.start(),
-                false,
-                segments,
-                request.containerIds(),
-                List.of()));
+        restoreStream(request, segments);
         StreamState stream = getStream(info.streamId());
         List<Operation> started = new ArrayList<>();
         for (int index = 0; index < successors.size(); index++) {
@@ -424,10 +555,8 @@ public final class StreamCatalog {
         streamsByName.remove(command.name());
         reservedNames.add(command.name());
         List<SegmentInfo> segments = stream.getLayout(false).segments();
-        for (SegmentInfo segment : segments) {
-            segmentsById.remove(segment.segmentId());
-            segmentCountsByContainer.merge(segment.containerId(), -1, Integer::sum);
-        }
+        segments.forEach(this::unindexSegment);
+        salvage.endVerification(command.streamId());
         stream.markDeleted();
         startOperation(stream, Phase.DELETE, segments, null);
     }
@@ -478,7 +607,8 @@ public final class StreamCatalog {
     Snapshot captureSnapshot() {
         List<StreamState.Snapshot> streams =
                 streamsById.values().stream().map(StreamState::captureSnapshot).toList();
-        return new Snapshot(nextStreamId, nextSegmentId, nextOperationId, streams, getOperations());
+        return new Snapshot(
+                nextStreamId, nextSegmentId, nextOperationId, streams, getOperations(), salvage.captureSnapshot());
     }
 
     private static StreamState requireStream(@Nullable StreamState stream, String description) {
@@ -639,6 +769,19 @@ public final class StreamCatalog {
         return operation;
     }
 
+    private void restoreStream(AddRestoredStream request, List<Segment> segments) {
+        restoreStream(new StreamState.Snapshot(
+                request.stream(),
+                0,
+                request.epoch() + 1,
+                request.homeContainerId(),
+                request.start(),
+                false,
+                segments,
+                request.containerIds(),
+                List.of()));
+    }
+
     private void restoreStream(StreamState.Snapshot snapshot) {
         var stream = new StreamState(snapshot);
         if (snapshot.deleted()) {
@@ -649,6 +792,11 @@ public final class StreamCatalog {
         streamsById.put(snapshot.info().streamId(), stream);
         snapshot.segments().forEach(this::indexSegment);
         checkpointBytes += stream.updateCheckpointBytes();
+    }
+
+    private void unindexSegment(SegmentInfo segment) {
+        segmentsById.remove(segment.segmentId());
+        segmentCountsByContainer.merge(segment.containerId(), -1, Integer::sum);
     }
 
     private void indexSegment(Segment segment) {

@@ -185,6 +185,10 @@ public final class StreamState {
         epoch++;
     }
 
+    void addContainerIds(List<Integer> addedIds) {
+        containerIds.addAll(addedIds);
+    }
+
     void putSegment(Segment segment) {
         if (segmentsByStart.put(segment.getStart(), segment) == null) {
             layoutBytes += SegmentInfo.estimateBytes(segment.getStart());

@@ -61,6 +61,6 @@ class MetadataInvariantsTest {
                 List.of(),
                 List.of());
         return new StreamCatalog(
-                new StreamCatalog.Snapshot(2, 3, 1, List.of(stream), List.of()), new MetadataState.Observer() {});
+                new StreamCatalog.Snapshot(2, 3, 1, List.of(stream), List.of(), null), new MetadataState.Observer() {});
     }
 }

@@ -11,14 +11,19 @@ import io.tierstream.protocol.message.ControllerMessage.Extents;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.Message.Success;
+import io.tierstream.protocol.message.RestoreMessage.AddRestoredStream;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ClusterView.Member;
 import io.tierstream.protocol.model.ClusterView.NodeState;
+import io.tierstream.protocol.model.KeyRange;
+import io.tierstream.protocol.model.LineageMark;
 import io.tierstream.protocol.model.NodeInfo;
 import io.tierstream.protocol.model.NodeInfo.Role;
 import io.tierstream.protocol.model.Priority;
+import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.StreamConfig;
+import io.tierstream.protocol.model.StreamInfo;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Supplier;
@@ -73,6 +78,42 @@ class MetadataStateTest {
         assertThat(catalog.isUnused()).isFalse();
         assertThat(streamId).as("a Kafka leader epoch has 23 bits for it").isBetween(1L << 19, 1L << 22);
         assertThat(List.of(1L, 2L, streamId - 1, streamId)).noneMatch(catalog::isDeleted);
+    }
+
+    @Test
+    void salvageAddsAStreamOnceAlsoAcrossSnapshots() {
+        MetadataState state = createStateWithContainer();
+        List<SegmentInfo> layout = List.of(new SegmentInfo(7, KeyRange.ALL, 0));
+        var command = new Command.SalvageStream(
+                new AddRestoredStream(
+                        new StreamInfo(5, "fleet", StreamConfig.DEFAULT, 1),
+                        0,
+                        0,
+                        new LineageMark(Long.MIN_VALUE, layout),
+                        layout,
+                        List.of(0),
+                        null),
+                false);
+        state.applyCommand(command);
+        assertThat(state.getStreams().findStream(5))
+                .as("without a declared loss")
+                .isNull();
+
+        state.applyCommand(new Command.BeginSalvage());
+        state.applyCommand(new Command.BeginLeadership(1, true));
+        state.restoreSnapshot(state.captureSnapshot().get());
+        state.applyCommand(command);
+        state.restoreSnapshot(state.captureSnapshot().get());
+        assertThat(state.getStreams().getSalvage().getUnverifiedStreamIds()).containsExactly(5L);
+
+        state.applyCommand(new Command.RemoveStream("fleet", 5));
+        state.getStreams()
+                .getOperations()
+                .forEach(operation ->
+                        state.applyCommand(new Command.FinishPhase(operation.operationId(), operation.phase())));
+        state.restoreSnapshot(state.captureSnapshot().get());
+        assertThat(state.applyCommand(command)).isNotInstanceOf(Failure.class);
+        assertThat(state.getStreams().findStream(5)).as("after its deletion").isNull();
     }
 
     @Test

@@ -5,6 +5,8 @@ import io.tierstream.journal.EntryChecks;
 import io.tierstream.journal.replica.EntryStore.Purpose;
 import io.tierstream.protocol.message.JournalMessage.AppendEntry;
 import io.tierstream.protocol.message.JournalMessage.ConfirmSession;
+import io.tierstream.protocol.message.JournalMessage.ContainerCount;
+import io.tierstream.protocol.message.JournalMessage.CountContainers;
 import io.tierstream.protocol.message.JournalMessage.Entries;
 import io.tierstream.protocol.message.JournalMessage.EntryInfo;
 import io.tierstream.protocol.message.JournalMessage.Fence;
@@ -83,15 +85,23 @@ final class ReplicaServer {
         List.copyOf(peers).forEach(Peer::close);
     }
 
-    /** Checks the sender, fences the earlier owners of its container, and returns that container. */
-    private ContainerEntries admitOwner(Origin origin) {
-        if (!origin.clusterId().equals(store.getClusterId()) || origin.replicaNodeId() != self.nodeId()) {
+    private void checkDestination(String clusterId, int replicaNodeId) {
+        if (!clusterId.equals(store.getClusterId()) || replicaNodeId != self.nodeId()) {
             throw new TierstreamException(
                     ErrorCode.INVALID_ARGUMENT,
                     "a request for nodeId=%d of clusterId=%s reached nodeId=%d of clusterId=%s"
-                            .formatted(
-                                    origin.replicaNodeId(), origin.clusterId(), self.nodeId(), store.getClusterId()));
+                            .formatted(replicaNodeId, clusterId, self.nodeId(), store.getClusterId()));
         }
+    }
+
+    private ContainerCount countContainers(CountContainers request) {
+        checkDestination(request.clusterId(), request.replicaNodeId());
+        return new ContainerCount(store.getEntryIndex().countFencedContainers());
+    }
+
+    /** Checks the sender, fences the earlier owners of its container, and returns that container. */
+    private ContainerEntries admitOwner(Origin origin) {
+        checkDestination(origin.clusterId(), origin.replicaNodeId());
         ContainerEntries container = store.getEntryIndex().getContainer(origin.containerId());
         if (origin.ownerEpoch() < container.fenceEpoch) {
             throw new TierstreamException(
@@ -140,6 +150,7 @@ final class ReplicaServer {
                     respond.accept(new ReplicaProgress(disk.getStalledNanos()));
                 }
                 case WriteEntries write -> writeCopies(admitOwner(write.origin()), write, respond);
+                case CountContainers count -> respond.accept(countContainers(count));
                 case RelayTruncation relay -> truncationRelay.accept(relay, respond);
                 default -> throw createUnexpectedMessageError(body);
             }

@@ -2,14 +2,19 @@ package io.tierstream.protocol.message;
 
 import io.tierstream.protocol.codec.Since;
 import io.tierstream.protocol.codec.TypeId;
+import io.tierstream.protocol.model.LayoutParts;
 import io.tierstream.protocol.model.LineageMark;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.SegmentPosition;
 import io.tierstream.protocol.model.StreamInfo;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The steps by which a client restores a new cluster from a bucket, in their order. Each may be repeated. */
+/** The steps by which a client restores a new cluster from a bucket, in their order, and the listings of a salvage. Each may be repeated. */
 public sealed interface RestoreMessage extends Message {
     /**
      * Asks any container to take the bucket over, after which no cluster changes it. The result is {@link BucketClaimed}.
@@ -45,6 +50,24 @@ public sealed interface RestoreMessage extends Message {
     /** Waits until a container has loaded its manifest, and lists its streams. The result is {@link ManifestStreams}. */
     @TypeId(213)
     record ListManifestStreams(long generation, long afterStreamId) implements RestoreMessage {}
+
+    /** Lists a container's streams of all generations, for a controller that has lost a log. The result is {@link ManifestStreams}. */
+    @TypeId(230)
+    record ListStoredStreams(long afterStreamId) implements RestoreMessage {}
+
+    /** Asks a container for its segments of a stream that can still change. The result is {@link UnfinishedSegments}. */
+    @TypeId(231)
+    record ListUnfinishedSegments(long streamId) implements RestoreMessage {}
+
+    @TypeId(232)
+    record UnfinishedSegments(List<UnfinishedSegment> segments) implements RestoreMessage {}
+
+    /** {@code successors} is empty unless the segment is sealed. */
+    record UnfinishedSegment(SegmentInfo info, boolean pending, List<SegmentInfo> successors) {
+        public boolean isActive() {
+            return !pending && successors.isEmpty();
+        }
+    }
 
     /** One page, empty at the end. {@code completeBeforeMicros} is null if the container had no manifest. */
     @TypeId(214)
@@ -138,6 +161,21 @@ public sealed interface RestoreMessage extends Message {
             List<Integer> containerIds,
             @Since(3) @Nullable StagedLayout staged)
             implements RestoreMessage {
+        /** Returns the request to send, once {@code sender} has delivered the layouts that do not fit into it. */
+        public CompletableFuture<AddRestoredStream> stageLayouts(
+                RandomGenerator random, Function<StageLayoutPart, CompletableFuture<?>> sender) {
+            LayoutParts<SegmentInfo> layouts = LayoutParts.split(
+                    Stream.concat(start.segments().stream(), frontier.stream()).toList());
+            if (layouts.parts().size() == 1) {
+                return CompletableFuture.completedFuture(this);
+            }
+            var layout = new StagedLayout(
+                    random.nextLong(), layouts.parts().size(), start.segments().size());
+            return layouts.sendInOrder((index, part) ->
+                            sender.apply(new StageLayoutPart(stream.streamId(), layout.stagingId(), index, part)))
+                    .thenApply(ignored -> withLayouts(List.of(), List.of(), layout));
+        }
+
         public AddRestoredStream withLayouts(
                 List<SegmentInfo> startSegments, List<SegmentInfo> newFrontier, @Nullable StagedLayout newStaged) {
             return new AddRestoredStream(

@@ -13,12 +13,16 @@ import io.tierstream.protocol.message.RestoreMessage.FinishRestore;
 import io.tierstream.protocol.message.RestoreMessage.GetDiscardedSegments;
 import io.tierstream.protocol.message.RestoreMessage.ListManifestStreams;
 import io.tierstream.protocol.message.RestoreMessage.ListSegmentIds;
+import io.tierstream.protocol.message.RestoreMessage.ListStoredStreams;
+import io.tierstream.protocol.message.RestoreMessage.ListUnfinishedSegments;
 import io.tierstream.protocol.message.RestoreMessage.LowerRestoreTime;
 import io.tierstream.protocol.message.RestoreMessage.ManifestStream;
 import io.tierstream.protocol.message.RestoreMessage.ManifestStreams;
 import io.tierstream.protocol.message.RestoreMessage.RecreateSegments;
 import io.tierstream.protocol.message.RestoreMessage.RewindGroups;
 import io.tierstream.protocol.message.RestoreMessage.SegmentIds;
+import io.tierstream.protocol.message.RestoreMessage.UnfinishedSegment;
+import io.tierstream.protocol.message.RestoreMessage.UnfinishedSegments;
 import io.tierstream.protocol.message.SegmentMessage.SegmentTails;
 import io.tierstream.protocol.model.CheckpointSpace;
 import io.tierstream.protocol.model.ErrorCode;
@@ -95,6 +99,10 @@ public final class RestoreService {
             case ClaimBucket claim -> takeover.claimBucket(claim);
             case FinishRestore finish -> takeover.openBucket(finish);
             case ListManifestStreams list -> CompletableFuture.completedFuture(listStreams(list));
+            case ListStoredStreams(long afterStreamId) ->
+                CompletableFuture.completedFuture(createPage(afterStreamId, Long.MAX_VALUE));
+            case ListUnfinishedSegments(long streamId) ->
+                CompletableFuture.completedFuture(listUnfinishedSegments(streamId));
             case ListSegmentIds(long streamId, long fromSegmentId) ->
                 catalog.listSegmentIds(streamId, fromSegmentId).thenApply(SegmentIds::new);
             case FindSegmentTails(long streamId, List<Long> segmentIds) -> findTails(streamId, segmentIds);
@@ -150,9 +158,13 @@ public final class RestoreService {
         if (point.generation() < request.generation()) {
             throw new TierstreamException(ErrorCode.UNAVAILABLE, "the manifest has not been loaded yet");
         }
+        return createPage(request.afterStreamId(), request.generation());
+    }
+
+    private ManifestStreams createPage(long afterStreamId, long endGeneration) {
         Iterator<StoredStream> streams = state.getStreams().stream()
-                .filter(stream -> stream.getInfo().streamId() > request.afterStreamId()
-                        && Generations.getGeneration(stream.getInfo().streamId()) < request.generation())
+                .filter(stream -> stream.getInfo().streamId() > afterStreamId
+                        && Generations.getGeneration(stream.getInfo().streamId()) < endGeneration)
                 .sorted(Comparator.comparingLong(stream -> stream.getInfo().streamId()))
                 .limit(STREAMS_PER_PAGE)
                 .iterator();
@@ -166,7 +178,16 @@ public final class RestoreService {
                     stream.getInfo(), start, state.getGroups().hasGroups(streamId), stream.isDropped()));
             layoutBytes += SegmentInfo.estimateBytes(start.segments());
         }
-        return new ManifestStreams(point.completeBeforeMicros(), page);
+        return new ManifestStreams(state.getRetention().getRestorePoint().completeBeforeMicros(), page);
+    }
+
+    private UnfinishedSegments listUnfinishedSegments(long streamId) {
+        return new UnfinishedSegments(Optional.ofNullable(state.findLiveStream(streamId)).stream()
+                .flatMap(stream -> stream.getUnfinishedSegments().stream())
+                .filter(segment -> !state.isRemoved(segment.getId(), segment))
+                .map(segment -> new UnfinishedSegment(
+                        segment.getInfo(), segment.getStatus() == Segment.Status.PENDING, segment.getSuccessors()))
+                .toList());
     }
 
     private CompletableFuture<Message> findTails(long streamId, List<Long> segmentIds) {

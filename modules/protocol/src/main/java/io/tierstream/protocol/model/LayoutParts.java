@@ -1,6 +1,5 @@
-package io.tierstream.client.admin;
+package io.tierstream.protocol.model;
 
-import io.tierstream.protocol.model.SegmentInfo;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -8,10 +7,10 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /** A list with one element for each segment of a layout, divided so that each part fits a frame and a controller's command. */
-record LayoutParts<T>(List<List<T>> parts) {
+public record LayoutParts<T>(List<List<T>> parts) {
     private static final int PART_BYTES = 1 << 20;
 
-    static <T> LayoutParts<T> split(List<T> elements, Function<T, SegmentInfo> segmentSelector) {
+    public static <T> LayoutParts<T> split(List<T> elements, Function<T, SegmentInfo> segmentSelector) {
         List<List<T>> parts = new ArrayList<>();
         long partBytes = PART_BYTES;
         for (T element : elements) {
@@ -26,12 +25,12 @@ record LayoutParts<T>(List<List<T>> parts) {
         return new LayoutParts<>(parts);
     }
 
-    static LayoutParts<SegmentInfo> split(List<SegmentInfo> segments) {
+    public static LayoutParts<SegmentInfo> split(List<SegmentInfo> segments) {
         return split(segments, Function.identity());
     }
 
     /** Passes each part and its index to {@code sender}, after the previous part has succeeded. */
-    CompletableFuture<?> sendInOrder(BiFunction<Integer, List<T>, CompletableFuture<?>> sender) {
+    public CompletableFuture<?> sendInOrder(BiFunction<Integer, List<T>, CompletableFuture<?>> sender) {
         CompletableFuture<?> result = CompletableFuture.completedFuture(null);
         for (int index = 0; index < parts.size(); index++) {
             int partIndex = index;

@@ -1,0 +1,121 @@
+package io.tierstream.controller.state;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** What the catalog has yet to learn from the containers after a declared loss of a log. A part of the replicated state. */
+public final class SalvageState {
+    /** The stream ids that only a lost log can have used. An id leaves when its stream is added, so a deletion is final. */
+    private final NavigableMap<Long, IdRange> lostRangesByFirstId = new TreeMap<>();
+
+    /** The streams whose latest segments a lost log may have replaced. */
+    private final Set<Long> unverifiedStreamIds = new TreeSet<>();
+
+    private boolean firstListingPending;
+    private int listedContainerCount;
+
+    record IdRange(long firstId, long endId) {}
+
+    /** An immutable copy. */
+    record Snapshot(
+            List<IdRange> lostRanges,
+            List<Long> unverifiedStreamIds,
+            boolean firstListingPending,
+            int listedContainerCount) {}
+
+    SalvageState(@Nullable Snapshot snapshot) {
+        if (snapshot != null) {
+            snapshot.lostRanges.forEach(range -> addRange(range.firstId, range.endId));
+            unverifiedStreamIds.addAll(snapshot.unverifiedStreamIds);
+            firstListingPending = snapshot.firstListingPending;
+            listedContainerCount = snapshot.listedContainerCount;
+        }
+    }
+
+    /** Returns whether the containers must be listed. One that is added later may have existed under the lost log too. */
+    public boolean isListingNeeded(int containerCount) {
+        return firstListingPending || (!lostRangesByFirstId.isEmpty() && listedContainerCount < containerCount);
+    }
+
+    public boolean isLostStreamId(long streamId) {
+        Map.Entry<Long, IdRange> entry = lostRangesByFirstId.floorEntry(streamId);
+        return entry != null && streamId < entry.getValue().endId;
+    }
+
+    public boolean isUnverified(long streamId) {
+        return unverifiedStreamIds.contains(streamId);
+    }
+
+    public List<Long> getUnverifiedStreamIds() {
+        return List.copyOf(unverifiedStreamIds);
+    }
+
+    /** Throws a retryable failure while the catalog may lack streams of the containers. */
+    public void checkCatalogIsComplete() {
+        if (firstListingPending) {
+            throw Validation.createConflict(
+                    "after a declared loss, the controller has yet to list the streams of all containers; see cluster status. If"
+                            + " the cluster had more containers, start its other stores or raise store.loop-count");
+        }
+    }
+
+    /** A scale of a segment that already has successors would accept appends that no reader reaches. */
+    void checkLayoutIsVerified(long streamId) {
+        if (isUnverified(streamId)) {
+            throw Validation.createConflict(
+                    "after a declared loss, the controller has yet to find the latest segments of streamId=%d"
+                            .formatted(streamId));
+        }
+    }
+
+    boolean hasBegun() {
+        return !lostRangesByFirstId.isEmpty();
+    }
+
+    void beginSalvage(long firstLostId, long endLostId, Collection<Long> knownStreamIds) {
+        addRange(firstLostId, endLostId);
+        unverifiedStreamIds.addAll(knownStreamIds);
+        firstListingPending = true;
+    }
+
+    /** {@code streamId} must satisfy {@link #isLostStreamId}. */
+    void recordAddedStream(long streamId) {
+        IdRange range = lostRangesByFirstId.floorEntry(streamId).getValue();
+        lostRangesByFirstId.remove(range.firstId);
+        addRange(range.firstId, streamId);
+        addRange(streamId + 1, range.endId);
+        unverifiedStreamIds.add(streamId);
+    }
+
+    void endVerification(long streamId) {
+        unverifiedStreamIds.remove(streamId);
+    }
+
+    void finishListing(int containerCount) {
+        firstListingPending = false;
+        listedContainerCount = containerCount;
+    }
+
+    @Nullable
+    Snapshot captureSnapshot() {
+        return hasBegun()
+                ? new Snapshot(
+                        List.copyOf(lostRangesByFirstId.values()),
+                        getUnverifiedStreamIds(),
+                        firstListingPending,
+                        listedContainerCount)
+                : null;
+    }
+
+    private void addRange(long firstId, long endId) {
+        if (firstId < endId) {
+            lostRangesByFirstId.put(firstId, new IdRange(firstId, endId));
+        }
+    }
+}
