@@ -9,7 +9,9 @@
 **Fix.** `OldCopyDetector.confirmManifest` looks for the earlier objects after the upload, and deletes a manifest that fails this, so that no later owner trusts it.
 The last confirmed manifest is never deleted, so checks accept no other.
 
-**Test.** `BucketSafetyTest.manifestThatReachesAnOldCopyDoesNotMakeItCurrent`, with and without a restart.
+The first version tried that deletion once. A model developer showed that if it failed, the next owner trusted the manifest and lost events. An owner now trusts only the
+[manifest in its log](idle-container-uses-old-bucket-copy.md), and each failed check repeats the deletion, also after an upload that reported a failure.
 
-**Cost.** Up to three GETs of one byte for each manifest. If the owner dies between the upload and that deletion, and the container has no index root that the copy lacks, its successor
-[has no evidence](idle-container-uses-old-bucket-copy.md).
+**Test.** `BucketSafetyTest.manifestThatReachesAnOldCopyDoesNotMakeItCurrent`, with and without a restart and a refused deletion.
+
+**Cost.** Up to three GETs of one byte for each manifest. If the owner dies before the deletion, the manifest stays in the copy, and must be deleted before a restore from that.

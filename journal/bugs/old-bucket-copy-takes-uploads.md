@@ -21,4 +21,4 @@ manual has the operator add the copy's new objects. Old copies of extra buckets 
 `TieringTest.historyServiceReadsASliceOnceUntilItIsEvicted` counts only the GETs of its reads.
 
 **Cost.** One GET of one byte after each chunk upload, and one more for each manifest and index update. A lost index root, or a lost chunk that no manifest has yet, stops its container's tiering, so the journal fills
-until the object is back. So do deleted manifests, until a restart.
+until the object is back. So do deleted manifests. A [later change](idle-container-uses-old-bucket-copy.md) makes new owners require the last manifest too.

@@ -7,10 +7,13 @@ import io.netty.buffer.Unpooled;
 import io.tierstream.client.Event;
 import io.tierstream.client.ReaderOptions;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
+import io.tierstream.protocol.model.Address;
+import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.Problem;
 import io.tierstream.protocol.model.ProblemCode;
 import io.tierstream.protocol.runtime.ObjectStore;
 import io.tierstream.simulation.cluster.SimulatedCluster;
+import io.tierstream.simulation.cluster.SimulatedNode;
 import io.tierstream.testkit.ExpectedFailure;
 import io.tierstream.testkit.SimulatedObjectStore;
 import java.nio.charset.StandardCharsets;
@@ -21,6 +24,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -300,8 +305,7 @@ class BucketSafetyTest {
         scenario.appendEvents(STREAM_NAME);
         scenario.awaitResult(scenario.getAdmin().flushStream(STREAM_NAME));
         SimulatedObjectStore bucket = scenario.getCluster().getObjectStore();
-        var oldCopy = new SimulatedObjectStore(scenario.world);
-        oldCopy.copyObjects(bucket);
+        SimulatedObjectStore oldCopy = copyBucket(scenario);
         scenario.appendEvents(STREAM_NAME);
         scenario.awaitResult(scenario.getAdmin().flushStream(STREAM_NAME));
         scenario.world.runFor(OBSERVATION_TIME);
@@ -326,29 +330,125 @@ class BucketSafetyTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "idle-container-uses-old-bucket-copy", message = "no object has key=(data|index)/")
     void uploadOfAnIdleContainerToAnOldCopyDoesNotCount() {
         RestoreScenario scenario = createHistory(1);
-        SimulatedObjectStore bucket = scenario.getCluster().getObjectStore();
+        scenario.world.runFor(OBSERVATION_TIME);
+        SimulatedObjectStore oldCopy = copyBucket(scenario);
+        scenario.world.runFor(INTERVAL.multipliedBy(2));
+        scenario.stopCluster();
+
+        assertThat(checkStartOnCopyLosesNothing(scenario, oldCopy)).contains("BUCKET_INCOMPLETE", "the last manifest");
+    }
+
+    @Test
+    @ExpectedFailure(bug = "idle-container-uses-old-bucket-copy", message = "no object has key=(data|index)/")
+    void uploadToAnIdenticalCopyDoesNotCount() {
+        RestoreScenario scenario = createHistory(1);
         scenario.world.runFor(OBSERVATION_TIME);
         scenario.stopCluster();
-        var oldCopy = new SimulatedObjectStore(scenario.world);
-        oldCopy.copyObjects(bucket);
-        Runnable putBack = bucket.removeObjects(_ -> true);
-        bucket.copyObjects(oldCopy);
+
+        checkStartOnCopyLosesNothing(scenario, copyBucket(scenario));
+    }
+
+    @Test
+    @ExpectedFailure(bug = "idle-container-uses-old-bucket-copy", message = "no object has key=data/")
+    void uploadToACopyThatLacksOnlyAChunkOfAnotherContainerDoesNotCount() {
+        var scenario = new RestoreScenario(1, Duration.ofMinutes(10), 3);
+        scenario.createStream(STREAM_NAME, 6);
+        scenario.awaitResult(scenario.getAdmin().flushStream(STREAM_NAME));
+        SimulatedObjectStore oldCopy = copyBucket(scenario);
+        scenario.appendEvents(STREAM_NAME, List.of(Bytes.ofUtf8("a")));
+        scenario.world.runFor(Duration.ofSeconds(10));
+        assertThat(scenario.getCluster().getObjectStore().getKeys()).isNotEqualTo(oldCopy.getKeys());
+        scenario.stopCluster();
+
+        checkStartOnCopyLosesNothing(scenario, oldCopy);
+    }
+
+    @Test
+    void clusterRunsAgainAfterItHasWithdrawnItsOpeningManifests() {
+        var scenario = new RestoreScenario(1, Duration.ofMinutes(10), 3);
+        scenario.createStream(STREAM_NAME, 6);
+        extendHistory(scenario);
+        scenario.stopCluster();
+        SimulatedObjectStore bucket = scenario.getCluster().getObjectStore();
+        String foreignKey = "manifest/container-1/%016x-%016x-%016x-1-%016x".formatted(1, 1000, 1234, 0);
+        scenario.awaitResult(bucket.createClient(scenario.world.startProcess("copy"))
+                .putObject(foreignKey, Unpooled.wrappedBuffer(new byte[1])));
+        bucket.setEmptyListingPrefixes(foreignKey::startsWith);
         scenario.startCluster(scenario.getCluster());
+        scenario.world.runFor(Duration.ofSeconds(10));
+        List<String> keys = bucket.getKeys();
+        bucket.setEmptyListingPrefixes(_ -> false);
+        findOwnerNode(scenario, 1).restart();
+        scenario.world.runFor(Duration.ofSeconds(20));
+        assertThat(describeProblems(scenario)).contains("BUCKET_DIVERGED");
+        assertThat(keys).anyMatch(key -> bucket.findObject(key) == null);
+
+        bucket.removeObjects(foreignKey::equals);
+        restartCluster(scenario);
+        scenario.world.runFor(Duration.ofSeconds(20));
+
+        assertThat(describeProblems(scenario)).isEmpty();
+    }
+
+    @Test
+    void containerContinuesOnceAnOperatorHasReplacedItsDeletedManifest() {
+        RestoreScenario scenario = createHistory(1);
+        SimulatedObjectStore bucket = scenario.getCluster().getObjectStore();
+        scenario.stopCluster();
+        bucket.removeObjects(key -> key.startsWith("manifest/"));
+        scenario.startCluster(scenario.getCluster());
+        scenario.world.runFor(Duration.ofSeconds(20));
+        assertThat(describeProblems(scenario)).contains("BUCKET_INCOMPLETE");
+
+        ObjectStore operator = bucket.createClient(scenario.world.startProcess("operator"));
+        Matcher matcher = Pattern.compile("key='(manifest/[^']+)'").matcher("");
+        for (int count = 0;
+                count < 50 && matcher.reset(describeProblems(scenario)).find();
+                count++) {
+            scenario.awaitResult(operator.putObject(matcher.group(1), Unpooled.wrappedBuffer(new byte[1])));
+            scenario.world.runFor(Duration.ofSeconds(2));
+        }
+
+        assertThat(describeProblems(scenario)).isEmpty();
+        scenario.checkOperation();
+        restoreHistory(scenario, scenario.fetchClusterId(), readHistory(scenario));
+    }
+
+    @Test
+    void noContainerTiersBeforeTheClaimIsLogged() {
+        var scenario = new RestoreScenario(1, INTERVAL, 3);
+        SimulatedObjectStore bucket = scenario.getCluster().getObjectStore();
+        scenario.stopCluster();
+        bucket.removeObjects(_ -> true);
+        bucket.setOutage(true);
+        scenario.startNewCluster(3, "");
         scenario.waitUntilReady();
+        scenario.createStream(STREAM_NAME, 6);
         scenario.appendEvents(STREAM_NAME);
         Map<String, List<Long>> expected = readHistory(scenario);
-        scenario.world.runFor(OBSERVATION_TIME);
+        Address claimingAddress = findOwnerNode(scenario, 0).getAddress();
+        bucket.setOutage(false);
+        scenario.world.runUntil(() -> bucket.findObject("owner/0") != null, OBSERVATION_TIME);
+        bucket.blockClient(claimingAddress, Duration.ofMillis(10));
+        scenario.world.runFor(Duration.ofSeconds(2));
+
+        scenario.stopCluster();
+        bucket.unblockClient(claimingAddress);
+        Runnable putBack = bucket.removeObjects(_ -> true);
+        scenario.startCluster(scenario.getCluster());
+        scenario.world.runFor(Duration.ofSeconds(20));
+        assertThat(bucket.getKeys()).contains("owner/0");
+        assertThat(readHistory(scenario)).isEqualTo(expected);
 
         scenario.stopCluster();
         bucket.removeObjects(_ -> true);
         putBack.run();
         scenario.startCluster(scenario.getCluster());
-        scenario.waitUntilReady();
-
-        assertThat(readHistory(scenario)).isEqualTo(expected);
+        scenario.world.runFor(Duration.ofSeconds(20));
+        assertThat(describeProblems(scenario)).contains("BUCKET_INCOMPLETE");
+        assertThat(bucket.getKeys()).containsExactly("owner/0");
     }
 
     @Test
@@ -356,8 +456,7 @@ class BucketSafetyTest {
         var scenario = new RestoreScenario(1, Duration.ofMinutes(10), 3);
         scenario.createStream(STREAM_NAME, 2);
         SimulatedObjectStore bucket = scenario.getCluster().getObjectStore();
-        var oldCopy = new SimulatedObjectStore(scenario.world);
-        oldCopy.copyObjects(bucket);
+        SimulatedObjectStore oldCopy = copyBucket(scenario);
         scenario.appendEvents(STREAM_NAME);
         scenario.world.runFor(OBSERVATION_TIME);
         assertThat(bucket.getKeys())
@@ -407,31 +506,37 @@ class BucketSafetyTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void manifestThatReachesAnOldCopyDoesNotMakeItCurrent(boolean restarted) {
+    @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+    void manifestThatReachesAnOldCopyDoesNotMakeItCurrent(boolean restarted, boolean deletionRefused) {
         var scenario = new RestoreScenario(1, Duration.ofMinutes(10), 3);
         scenario.createStream(STREAM_NAME, 1);
         SimulatedObjectStore bucket = scenario.getCluster().getObjectStore();
-        var oldCopy = new SimulatedObjectStore(scenario.world);
-        oldCopy.copyObjects(bucket);
+        SimulatedObjectStore oldCopy = copyBucket(scenario);
         scenario.appendEvents(STREAM_NAME);
         scenario.world.runFor(OBSERVATION_TIME);
         List<Runnable> putBackActions = new ArrayList<>();
+        List<String> strayKeys = new ArrayList<>();
         bucket.setUploadRefusal(key -> {
             if (key.startsWith("manifest/") && putBackActions.isEmpty()) {
+                strayKeys.add(key);
                 putBackActions.add(bucket.removeObjects(_ -> true));
                 bucket.copyObjects(oldCopy);
             }
             return false;
         });
+        bucket.setDeletionRefusal(_ -> deletionRefused);
         var _ = scenario.getAdmin().flushStream(STREAM_NAME); // It writes the manifest, and is refused.
         scenario.world.runFor(Duration.ofSeconds(10));
         if (restarted) {
             restartCluster(scenario);
         }
+        bucket.setDeletionRefusal(_ -> false);
         scenario.appendEvents(STREAM_NAME);
         scenario.world.runFor(OBSERVATION_TIME);
         String problems = describeProblems(scenario);
+        if (!restarted) {
+            assertThat(bucket.getKeys()).doesNotContainAnyElementsOf(strayKeys);
+        }
 
         bucket.removeObjects(_ -> true);
         putBackActions.getFirst().run();
@@ -604,6 +709,46 @@ class BucketSafetyTest {
                         .toList());
         assertThat(describeProblems(scenario)).contains("BUCKET_INCOMPLETE");
         restoreHistory(scenario, clusterId, expected);
+    }
+
+    /** Runs the stopped cluster on {@code copy} and then on the real bucket. Returns the problems on the copy. */
+    private static String checkStartOnCopyLosesNothing(RestoreScenario scenario, SimulatedObjectStore copy) {
+        SimulatedObjectStore bucket = scenario.getCluster().getObjectStore();
+        Runnable putBack = bucket.removeObjects(_ -> true);
+        bucket.copyObjects(copy);
+        scenario.startCluster(scenario.getCluster());
+        scenario.waitUntilReady();
+        scenario.appendEvents(STREAM_NAME);
+        Map<String, List<Long>> expected = readHistory(scenario);
+        scenario.world.runFor(OBSERVATION_TIME);
+        String problems = describeProblems(scenario);
+
+        scenario.stopCluster();
+        bucket.removeObjects(_ -> true);
+        putBack.run();
+        scenario.startCluster(scenario.getCluster());
+        scenario.waitUntilReady();
+
+        assertThat(readHistory(scenario)).isEqualTo(expected);
+        return problems;
+    }
+
+    private static SimulatedNode findOwnerNode(RestoreScenario scenario, int containerId) {
+        int nodeId = scenario.awaitResult(scenario.getAdmin().getClusterStatus())
+                .view()
+                .containers()
+                .get(containerId)
+                .nodeId();
+        return scenario.getCluster().getNodes().stream()
+                .filter(node -> node.getNodeId() == nodeId)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static SimulatedObjectStore copyBucket(RestoreScenario scenario) {
+        var copy = new SimulatedObjectStore(scenario.world);
+        copy.copyObjects(scenario.getCluster().getObjectStore());
+        return copy;
     }
 
     private static RestoreScenario createHistory(long seed) {

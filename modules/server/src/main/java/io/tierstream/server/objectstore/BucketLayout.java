@@ -14,14 +14,15 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /**
  * Checks that a list of buckets is the one that their objects were written with, since any other list would look for them in
  * the wrong bucket. Each of several buckets holds a marker with its index, their count and a shared random id. A single
  * bucket has none. Markers are created only in unused buckets, and only for the first owner record, since empty buckets may
  * be substitutes for those with the cluster's history. Once all exist, a completion record makes the first bucket count as
- * used, so that no marker is created a second time.
+ * used, so that no marker is created a second time. It lists the markers, whose nonces tell a bucket from one that only an
+ * interrupted claim has marked. The markers of format versions 1 and 2 have no nonce.
  */
 final class BucketLayout {
     static final String FIRST_OWNER_KEY = "owner/0";
@@ -30,46 +31,47 @@ final class BucketLayout {
     private static final String COMPLETION_KEY = "bucket-layout-complete";
     private static final String MANIFEST_PREFIX = "manifest/";
     private static final String ID_FIELD = " id=";
+    private static final String NONCE_FIELD = " nonce=";
     private static final String NO_MARKER = "none";
 
     private final List<? extends ObjectStore> buckets;
-    private volatile @Nullable String verifiedId;
+    private volatile List<String> verifiedMarkers = List.of();
 
     BucketLayout(List<? extends ObjectStore> buckets) {
         this.buckets = buckets;
     }
 
     /**
-     * Returns the id of the markers, or empty if the buckets are unused and not all marked. Makes one attempt, which can fail
+     * Returns the marker of each bucket, or empty if the buckets are unused and not all marked. Makes one attempt, which can fail
      * spuriously while another node creates the markers.
      *
      * @param claiming whether the caller is about to create the first owner record
      */
-    CompletableFuture<Optional<String>> verifyLayout(boolean claiming) {
+    CompletableFuture<Optional<List<String>>> verifyLayout(boolean claiming) {
         if (buckets.size() == 1) {
             return readMarker(0)
                     .thenAccept(marker -> checkMarker(0, marker, NO_MARKER))
-                    .thenApply(_ -> Optional.of(NO_MARKER));
+                    .thenApply(_ -> Optional.of(List.of(NO_MARKER)));
         }
-        return readOrCreateMarker(0, UUID.randomUUID().toString(), claiming).thenCompose(first -> {
-            if (first.equals(NO_MARKER)) {
-                return CompletableFuture.completedFuture(Optional.empty());
-            }
-            String id = first.substring(Math.min(first.length(), first.indexOf(ID_FIELD) + ID_FIELD.length()));
-            checkMarker(0, first, formatMarker(0, id));
-            return id.equals(verifiedId)
-                    ? CompletableFuture.completedFuture(Optional.of(id))
-                    : verifyExtraBuckets(id, claiming);
-        });
+        return readOrCreateMarker(0, UUID.randomUUID().toString(), claiming, false)
+                .thenCompose(first -> {
+                    if (first.equals(NO_MARKER)) {
+                        return CompletableFuture.completedFuture(Optional.empty());
+                    }
+                    List<String> markers = verifiedMarkers;
+                    return markers.indexOf(first) == 0
+                            ? CompletableFuture.completedFuture(Optional.of(markers))
+                            : verifyExtraBuckets(first, claiming);
+                });
     }
 
-    /** Fails unless bucket {@code index} has the marker with {@code id}, which a substitute for it lacks. */
-    CompletableFuture<Void> confirmMarker(int index, String id) {
+    /** Fails unless bucket {@code index} has its element of {@code markers}, which a substitute for it lacks. */
+    CompletableFuture<Void> confirmMarker(int index, List<String> markers) {
         return readMarker(index).thenAccept(marker -> {
             if (marker.equals(NO_MARKER)) {
                 throw createMissingMarkerError(index);
             }
-            checkMarker(index, marker, formatMarker(index, id));
+            checkMarker(index, marker, markers.get(index));
         });
     }
 
@@ -82,39 +84,57 @@ final class BucketLayout {
                 .formatted(buckets.get(index).getUrl(MARKER_KEY), index);
     }
 
-    private CompletableFuture<Optional<String>> verifyExtraBuckets(String id, boolean claiming) {
+    private CompletableFuture<Optional<List<String>>> verifyExtraBuckets(String first, boolean claiming) {
+        String id = removeNonce(first.substring(Math.min(first.length(), first.indexOf(ID_FIELD) + ID_FIELD.length())));
+        checkMarker(0, removeNonce(first), formatMarker(0, id));
         return Futures.collectResults(IntStream.range(1, buckets.size())
-                        .mapToObj(index -> readOrCreateMarker(index, id, claiming))
+                        .mapToObj(index -> readOrCreateMarker(index, id, claiming, !first.contains(NONCE_FIELD)))
                         .toList())
-                .thenCompose(markers -> {
-                    if (markers.contains(NO_MARKER)) {
+                .thenCompose(extraMarkers -> {
+                    if (extraMarkers.contains(NO_MARKER)) {
                         return CompletableFuture.completedFuture(Optional.empty());
                     }
+                    List<String> markers = Stream.concat(Stream.of(first), extraMarkers.stream())
+                            .toList();
                     for (int index = 1; index < buckets.size(); index++) {
-                        checkMarker(index, markers.get(index - 1), formatMarker(index, id));
+                        checkMarker(index, removeNonce(markers.get(index)), formatMarker(index, id));
                     }
-                    return recordCompletion(id).thenApply(_ -> {
-                        verifiedId = id;
-                        return Optional.of(id);
+                    return recordCompletion(String.join("\n", markers)).thenApply(content -> {
+                        List<String> recordedMarkers =
+                                content.lines().limit(markers.size()).toList();
+                        for (int index = 0; index < recordedMarkers.size(); index++) {
+                            checkMarker(index, markers.get(index), recordedMarkers.get(index));
+                        }
+                        verifiedMarkers = markers;
+                        return Optional.of(markers);
                     });
                 });
     }
 
-    /** A manifest has the same effect as the record, so a bucket with a history is readable without an upload. */
-    private CompletableFuture<Void> recordCompletion(String id) {
+    /**
+     * Returns the completion record, which is {@code content} unless one exists. A manifest has the same effect as the record, so
+     * a bucket with a history is readable without an upload.
+     */
+    private CompletableFuture<String> recordCompletion(String content) {
         ObjectStore bucket = buckets.getFirst();
         return readText(0, COMPLETION_KEY)
-                .thenCompose(content -> content.equals(NO_MARKER)
-                        ? bucket.listKeys(MANIFEST_PREFIX, "").thenApply(List::isEmpty)
-                        : CompletableFuture.completedFuture(false))
-                .thenCompose(required -> required
-                        ? bucket.createObject(COMPLETION_KEY, Unpooled.copiedBuffer(formatMarker(0, id), US_ASCII))
-                                .thenAccept(_ -> {})
-                        : CompletableFuture.completedFuture(null));
+                .thenCompose(stored -> stored.equals(NO_MARKER)
+                        ? bucket.listKeys(MANIFEST_PREFIX, "")
+                                .thenCompose(keys -> keys.isEmpty()
+                                        ? bucket.createObject(COMPLETION_KEY, Unpooled.copiedBuffer(content, US_ASCII))
+                                        : CompletableFuture.completedFuture(false))
+                                .thenCompose(_ -> readText(0, COMPLETION_KEY))
+                        : CompletableFuture.completedFuture(stored))
+                .thenApply(stored -> stored.equals(NO_MARKER) ? content : stored);
     }
 
-    /** An owner record in otherwise unused buckets counts as a claim, since an operator stores one for an upgrade. */
-    private CompletableFuture<String> readOrCreateMarker(int index, String id, boolean claiming) {
+    /**
+     * An owner record in otherwise unused buckets counts as a claim, since an operator stores one for an upgrade.
+     *
+     * @param markedByEarlierRelease whether the first marker is of a release that stored its owner record after all markers
+     */
+    private CompletableFuture<String> readOrCreateMarker(
+            int index, String id, boolean claiming, boolean markedByEarlierRelease) {
         return readMarker(index).thenCompose(marker -> {
             if (!marker.equals(NO_MARKER)) {
                 return CompletableFuture.completedFuture(marker);
@@ -122,11 +142,17 @@ final class BucketLayout {
             return Futures.collectResults(IntStream.range(0, buckets.size())
                             .mapToObj(bucketIndex -> checkUnused(bucketIndex, "", index))
                             .toList())
-                    .thenCompose(ownersFound -> claiming || ownersFound.getFirst()
-                            ? buckets.get(index)
-                                    .createObject(MARKER_KEY, Unpooled.copiedBuffer(formatMarker(index, id), US_ASCII))
-                                    .thenCompose(_ -> readMarker(index))
-                            : CompletableFuture.completedFuture(NO_MARKER));
+                    .thenCompose(ownersFound -> {
+                        if (markedByEarlierRelease && ownersFound.getFirst()) {
+                            throw createMissingMarkerError(index);
+                        }
+                        String content = formatMarker(index, id) + NONCE_FIELD + UUID.randomUUID();
+                        return claiming || ownersFound.getFirst()
+                                ? buckets.get(index)
+                                        .createObject(MARKER_KEY, Unpooled.copiedBuffer(content, US_ASCII))
+                                        .thenCompose(_ -> readMarker(index))
+                                : CompletableFuture.completedFuture(NO_MARKER);
+                    });
         });
     }
 
@@ -166,6 +192,11 @@ final class BucketLayout {
 
     private String formatMarker(int index, String id) {
         return "version=1 index=%d count=%d%s%s".formatted(index, buckets.size(), ID_FIELD, id);
+    }
+
+    private static String removeNonce(String marker) {
+        int nonceIndex = marker.indexOf(NONCE_FIELD);
+        return nonceIndex < 0 ? marker : marker.substring(0, nonceIndex);
     }
 
     private void checkMarker(int index, String actual, String expected) {

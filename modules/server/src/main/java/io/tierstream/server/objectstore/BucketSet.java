@@ -38,7 +38,7 @@ public final class BucketSet implements ObjectStore {
     private final SlowBucketDetector detector;
     private final ProblemRegistry.Reporter reporter;
     private final LongSupplier clock;
-    private @Nullable CompletableFuture<Optional<String>> verification;
+    private @Nullable CompletableFuture<Optional<List<String>>> verification;
     private boolean ownerMissing;
     private long attemptStartNanos;
 
@@ -56,18 +56,18 @@ public final class BucketSet implements ObjectStore {
         return sendUpload(
                 startVerification(),
                 content,
-                id -> detector.observeUpload(
+                markers -> detector.observeUpload(
                         getBucketIndex(key),
-                        confirmUpload(key, id, getBucket(key).putObject(key, content))));
+                        confirmUpload(key, markers, getBucket(key).putObject(key, content))));
     }
 
     @Override
     public CompletableFuture<Boolean> createObject(String key, ByteBuf content) {
         return sendUpload(
                 startVerification()
-                        .thenCompose(id -> id.isEmpty() && key.equals(BucketLayout.FIRST_OWNER_KEY)
+                        .thenCompose(markers -> markers.isEmpty() && key.equals(BucketLayout.FIRST_OWNER_KEY)
                                 ? layout.verifyLayout(true)
-                                : CompletableFuture.completedFuture(id)),
+                                : CompletableFuture.completedFuture(markers)),
                 content,
                 _ -> getBucket(key).createObject(key, content));
     }
@@ -78,7 +78,7 @@ public final class BucketSet implements ObjectStore {
                 ? sendUpload(
                         startVerification(),
                         null,
-                        id -> confirmUpload(key, id, getBucket(key).composeObject(key, ranges, suffix)))
+                        markers -> confirmUpload(key, markers, getBucket(key).composeObject(key, ranges, suffix)))
                 : ObjectStore.super.composeObject(key, ranges, suffix);
     }
 
@@ -166,8 +166,8 @@ public final class BucketSet implements ObjectStore {
     /** Fails unless the extra bucket {@code index} answers with its marker. Unclaimed buckets need none. */
     CompletableFuture<Void> probeBucket(int index) {
         return startVerification()
-                .thenCompose(id -> id.isPresent()
-                        ? layout.confirmMarker(index, id.get())
+                .thenCompose(markers -> markers.isPresent()
+                        ? layout.confirmMarker(index, markers.get())
                         : CompletableFuture.completedFuture(null));
     }
 
@@ -187,9 +187,9 @@ public final class BucketSet implements ObjectStore {
     }
 
     /** The owner record confirms an upload to the first bucket. */
-    private CompletableFuture<Void> confirmUpload(String key, String id, CompletableFuture<Void> upload) {
+    private CompletableFuture<Void> confirmUpload(String key, List<String> markers, CompletableFuture<Void> upload) {
         int index = getBucketIndex(key);
-        return index == 0 ? upload : upload.thenCompose(_ -> layout.confirmMarker(index, id));
+        return index == 0 ? upload : upload.thenCompose(_ -> layout.confirmMarker(index, markers));
     }
 
     private List<Integer> reportSlowBuckets() {
@@ -239,13 +239,15 @@ public final class BucketSet implements ObjectStore {
         return sendAfterCheck(startVerification(), null, _ -> request.get());
     }
 
-    /** Passes the id of the markers to {@code upload}, and fails if there is none. */
+    /** Passes the markers to {@code upload}, and fails if there are none. */
     private <T> CompletableFuture<T> sendUpload(
-            CompletableFuture<Optional<String>> layoutId,
+            CompletableFuture<Optional<List<String>>> verifiedMarkers,
             @Nullable ByteBuf content,
-            Function<String, CompletableFuture<T>> upload) {
+            Function<List<String>, CompletableFuture<T>> upload) {
         return sendAfterCheck(
-                layoutId.thenApply(id -> id.orElseThrow(() -> layout.createMissingMarkerError(0))), content, upload);
+                verifiedMarkers.thenApply(markers -> markers.orElseThrow(() -> layout.createMissingMarkerError(0))),
+                content,
+                upload);
     }
 
     /** Sends {@code request}, or releases {@code content} if {@code check} fails. Failures are not wrapped. */
@@ -272,7 +274,7 @@ public final class BucketSet implements ObjectStore {
      * Starts another attempt beside a pending one, and the first result counts. Until its first connection, the SDK's pool can
      * leave a request pending after a refused connection, and only a later request ends it.
      */
-    private synchronized CompletableFuture<Optional<String>> startVerification() {
+    private synchronized CompletableFuture<Optional<List<String>>> startVerification() {
         // One reading of the state, since an attempt can complete on another thread.
         boolean done = verification != null && verification.isDone();
         if (verification == null
@@ -284,10 +286,10 @@ public final class BucketSet implements ObjectStore {
             return verification;
         }
         attemptStartNanos = clock.getAsLong();
-        CompletableFuture<Optional<String>> result = verification;
-        var _ = layout.verifyLayout(false).whenComplete((id, failure) -> {
+        CompletableFuture<Optional<List<String>>> result = verification;
+        var _ = layout.verifyLayout(false).whenComplete((markers, failure) -> {
             if (failure == null) {
-                result.complete(id);
+                result.complete(markers);
             } else {
                 result.completeExceptionally(failure);
             }

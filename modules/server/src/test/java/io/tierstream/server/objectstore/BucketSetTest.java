@@ -1,5 +1,6 @@
 package io.tierstream.server.objectstore;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +9,7 @@ import io.tierstream.protocol.codec.Checksums;
 import io.tierstream.protocol.model.ProblemCode;
 import io.tierstream.protocol.runtime.ObjectRange;
 import io.tierstream.protocol.runtime.ObjectStore;
+import io.tierstream.testkit.ExpectedFailure;
 import io.tierstream.testkit.Latency;
 import io.tierstream.testkit.SimulatedObjectStore;
 import io.tierstream.testkit.SimulatedProcess;
@@ -176,6 +178,44 @@ class BucketSetTest {
     }
 
     @Test
+    void refusesAnExtraBucketThatOnlyAnInterruptedClaimHasMarked() {
+        claimBuckets(0, 1);
+        buckets.get(0).removeObjects(key -> !key.equals("bucket-layout"));
+        Runnable restoreExtra = buckets.get(1).removeObjects(_ -> true);
+        ObjectStore store = claimBuckets(0, 1);
+        String key = findExtraBucketKey(store);
+        putObject(store, key);
+
+        Runnable restoreSubstitute = buckets.get(1).removeObjects(_ -> true);
+        restoreExtra.run();
+
+        assertThatThrownBy(() -> putObject(store, key)).hasMessageContaining("expected 'version=1 index=1");
+        assertThatThrownBy(() -> listAllKeys(openBuckets(0, 1))).hasMessageContaining("expected 'version=1 index=1");
+        restoreSubstitute.run();
+        assertThat(listAllKeys(openBuckets(0, 1))).containsExactly(key);
+    }
+
+    @Test
+    void firstStartAfterAnUpgradeDoesNotMarkAnEmptyExtraBucket() {
+        for (int index = 0; index < 2; index++) {
+            String marker = "version=1 index=%d count=2 id=earlier".formatted(index);
+            waitForResult(buckets.get(index)
+                    .createClient(process)
+                    .putObject("bucket-layout", Unpooled.copiedBuffer(marker, US_ASCII)));
+        }
+        putObject(buckets.get(0).createClient(process), "owner/0");
+        Runnable restoreExtra = buckets.get(1).removeObjects(_ -> true);
+        ObjectStore store = openBuckets(0, 1);
+        String key = findExtraBucketKey(store);
+
+        assertThatThrownBy(() -> putObject(store, key)).hasMessageContaining("bucket-layout is missing");
+        assertThat(buckets.get(1).getKeys()).isEmpty();
+
+        restoreExtra.run();
+        putObject(store, key);
+    }
+
+    @Test
     void readsUsedBucketsOfAnEarlierReleaseWithoutAnUpload() {
         putObject(claimBuckets(0, 1), "manifest/1");
         buckets.get(0).removeObjects(COMPLETION_KEY::equals);
@@ -216,6 +256,19 @@ class BucketSetTest {
 
         assertThatThrownBy(() -> putObject(store, findExtraBucketKey(store)))
                 .hasMessageContaining("expected 'version=1 index=1");
+    }
+
+    @Test
+    @ExpectedFailure(bug = "idle-container-uses-old-bucket-copy", message = "Expecting code to raise a throwable")
+    void failsAnUploadToAnOldCopyOfAnExtraBucket() {
+        ObjectStore store = claimBuckets(0, 1);
+        List<String> keys = CHUNK_KEYS.stream()
+                .filter(key -> store.getBucketIndex(key) == 1)
+                .toList();
+        putObject(store, keys.getFirst());
+        buckets.get(1).removeObjects(keys::contains);
+
+        assertThatThrownBy(() -> putObject(store, keys.getLast())).hasMessageContaining(keys.getFirst());
     }
 
     @Test

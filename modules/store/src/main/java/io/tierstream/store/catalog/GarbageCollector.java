@@ -112,8 +112,8 @@ final class GarbageCollector {
         return context.confirmOwnership()
                 .thenCompose(_ ->
                         context.bucket().runOnWorker(() -> FrameCodec.encodeFrame(CatalogManifest.class, manifest)))
-                .thenCompose(content -> context.bucket().writeObject(key, content))
-                .thenCompose(_ -> verifier.confirmManifest(key))
+                .thenCompose(content ->
+                        verifier.confirmManifest(key, context.bucket().writeObject(key, content)))
                 .thenRun(() -> {
                     long nowNanos = context.getLoop().getNanos();
                     checkpoint.catalog().garbageKeys().stream()

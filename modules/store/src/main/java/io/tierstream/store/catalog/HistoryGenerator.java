@@ -117,7 +117,17 @@ public final class HistoryGenerator {
         return new Checkpoint(
                 List.of(new EncodedStream(Bytes.wrap(RecordCodec.encodeToArray(StreamSnapshot.class, longStream)), 0)),
                 new CatalogSnapshot(
-                        root, List.of(), List.of(), List.of(), 0, Long.MIN_VALUE, List.of(), "", List.of(), false),
+                        root,
+                        List.of(),
+                        List.of(),
+                        List.of(),
+                        0,
+                        Long.MIN_VALUE,
+                        List.of(),
+                        "",
+                        List.of(),
+                        false,
+                        null),
                 List.of(),
                 original.groups(),
                 original.retention(),

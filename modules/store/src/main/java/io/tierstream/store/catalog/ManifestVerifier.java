@@ -49,9 +49,16 @@ final class ManifestVerifier {
         return newestCompleteBeforeMicros;
     }
 
-    /** See {@link OldCopyDetector#confirmManifest}. */
-    CompletableFuture<Void> confirmManifest(String key) {
-        return oldCopyDetector.confirmManifest(key);
+    /**
+     * See {@link OldCopyDetector#confirmManifest}. A manifest that may be withdrawn does not replace the logged one, since
+     * later owners would wait for it.
+     */
+    CompletableFuture<Void> confirmManifest(String key, CompletableFuture<Void> upload) {
+        return oldCopyDetector.confirmManifest(key, upload).thenRun(() -> {
+            if (!openingKeys.contains(key) || context.getCatalogState().getConfirmedManifestKey() == null) {
+                oldCopyDetector.logLastManifest();
+            }
+        });
     }
 
     /** Lets the node withdraw this owner's first manifest, unless it is the container's only one. */
@@ -66,6 +73,7 @@ final class ManifestVerifier {
     void keepOpeningManifest() {
         openingKeys.forEach(key -> access.setWithdrawable(key, false));
         openingKeys.clear();
+        oldCopyDetector.logLastManifest();
     }
 
     boolean isDiverged() {
@@ -74,11 +82,12 @@ final class ManifestVerifier {
 
     /** Fails unless this owner may write a manifest. */
     CompletableFuture<Void> checkBeforeWrite() {
-        return verified
-                ? oldCopyDetector.checkBucket()
-                : claimer.claimIfPending()
-                        .thenCompose(_ -> verifyManifests())
-                        .thenCompose(_ -> oldCopyDetector.checkBucket());
+        CompletableFuture<?> verification = verified
+                ? CompletableFuture.completedFuture(null)
+                : claimer.claimIfPending().thenCompose(_ -> verifyManifests());
+        return verification
+                .thenCompose(_ -> oldCopyDetector.checkBucket())
+                .thenCompose(_ -> manifestFound ? CompletableFuture.completedFuture(null) : claimer.checkClaimLogged());
     }
 
     /** Fails unless this owner may delete objects. Returns the keys of the manifests, in order. */
@@ -103,12 +112,13 @@ final class ManifestVerifier {
                 });
     }
 
-    /** Verifies the manifests, and deletes those before the last confirmed one, among them those of earlier owners and late uploads. */
+    /** Verifies the manifests, and deletes those before the logged one, among them those of earlier owners and late uploads. */
     CompletableFuture<Void> deleteOldManifests() {
-        return checkBeforeDeletion()
+        String loggedKey = context.getCatalogState().getConfirmedManifestKey();
+        return context.awaitCommit()
+                .thenCompose(_ -> checkBeforeDeletion())
                 .thenCompose(keys -> {
-                    String lastKey = oldCopyDetector.getLastManifestKey();
-                    int oldCount = lastKey == null ? 0 : keys.indexOf(lastKey);
+                    int oldCount = loggedKey == null ? 0 : keys.indexOf(loggedKey);
                     return context.bucket()
                             .deleteObjects(keys.subList(0, Math.clamp(oldCount, 0, ObjectStore.MAX_DELETE_KEYS)));
                 })

@@ -9,6 +9,7 @@ import io.tierstream.store.index.IndexEntry.SliceEntry;
 import io.tierstream.store.index.PageReference;
 import io.tierstream.store.index.Tasks;
 import io.tierstream.store.state.CatalogState;
+import io.tierstream.store.state.StoreRecord.ManifestConfirmed;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -16,6 +17,8 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Finds that the bucket lacks what a container has stored, as an old or incomplete copy does. An object that is written there
@@ -23,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * container's loop.
  */
 final class OldCopyDetector {
+    private static final Logger LOGGER = LoggerFactory.getLogger(OldCopyDetector.class);
+
     private final CatalogContext context;
     private final Predicate<String> isInFirstBucket;
     private final ProblemRegistry.Reporter reporter;
@@ -30,6 +35,9 @@ final class OldCopyDetector {
 
     /** The last chunk that this owner has stored since that manifest. Only a later manifest allows its deletion. */
     private @Nullable String lastChunkKey;
+
+    /** The last manifest, if its upload or confirmation has failed and it has not been deleted. */
+    private @Nullable String unconfirmedManifestKey;
 
     private boolean objectMissing;
 
@@ -39,27 +47,30 @@ final class OldCopyDetector {
         this.reporter = context.getLoop().getProblemRegistry().createReporter(ProblemCode.BUCKET_INCOMPLETE);
     }
 
-    /** Returns the last manifest that has passed {@link #confirmManifest}. It must not be deleted, since checks look for it. */
-    @Nullable
-    String getLastManifestKey() {
-        return lastManifestKey;
-    }
-
     /**
-     * Fails if the manifest that was just written may have reached an old copy. It is then deleted, since it would make that
-     * copy pass as current for a later owner, and prevent a restore from it.
+     * Fails if {@code upload} of a manifest does, or may have reached an old copy. Each check that finds a copy then tries to
+     * delete the manifest, since it would prevent a restore from that copy.
      */
-    CompletableFuture<Void> confirmManifest(String key) {
-        return checkWrittenObjects(List.of(key))
-                .exceptionallyCompose(failure -> Completions.hasCode(failure, ErrorCode.OBJECT_NOT_FOUND)
-                        ? context.bucket()
-                                .deleteObjects(List.of(key))
-                                .thenCompose(_ -> CompletableFuture.<Void>failedFuture(failure))
-                        : CompletableFuture.failedFuture(failure))
+    CompletableFuture<Void> confirmManifest(String key, CompletableFuture<Void> upload) {
+        return upload.thenCompose(_ -> checkWrittenObjects(List.of(key)))
+                .exceptionallyCompose(failure -> {
+                    unconfirmedManifestKey = key;
+                    return deleteUnconfirmedManifest(failure);
+                })
                 .thenRun(() -> {
+                    unconfirmedManifestKey = null;
                     lastManifestKey = key;
                     lastChunkKey = null;
                 });
+    }
+
+    /** Makes later owners require the last confirmed manifest. With a full journal, they require an earlier one. */
+    void logLastManifest() {
+        if (lastManifestKey != null
+                && !lastManifestKey.equals(context.getCatalogState().getConfirmedManifestKey())
+                && context.hasJournalSpace()) {
+            context.container().writer().appendRecord(new ManifestConfirmed(lastManifestKey));
+        }
     }
 
     /** Fails if one of the objects that were just written may have reached an old copy. */
@@ -72,10 +83,13 @@ final class OldCopyDetector {
 
     /** Fails unless the bucket has the index root, and the container's last manifest or chunk. */
     CompletableFuture<Void> checkBucket() {
-        return checkIndexRoot().thenCompose(_ -> checkLastObject()).thenRun(() -> {
-            objectMissing = false;
-            reporter.clearProblem();
-        });
+        return checkIndexRoot()
+                .thenCompose(_ -> checkLastObject())
+                .thenRun(() -> {
+                    objectMissing = false;
+                    reporter.clearProblem();
+                })
+                .exceptionallyCompose(this::deleteUnconfirmedManifest);
     }
 
     /**
@@ -95,6 +109,20 @@ final class OldCopyDetector {
 
     void close() {
         reporter.clearProblem();
+    }
+
+    /** Deletes only if {@code failure} reports a missing object. The result always fails. */
+    private CompletableFuture<Void> deleteUnconfirmedManifest(Throwable failure) {
+        String key = unconfirmedManifestKey;
+        if (key == null || !Completions.hasCode(failure, ErrorCode.OBJECT_NOT_FOUND)) {
+            return CompletableFuture.failedFuture(failure);
+        }
+        return context.bucket().deleteObjects(List.of(key)).thenCompose(remainingKeys -> {
+            if (remainingKeys.isEmpty() && key.equals(unconfirmedManifestKey)) {
+                unconfirmedManifestKey = null;
+            }
+            return CompletableFuture.failedFuture(failure);
+        });
     }
 
     /** Must follow the check of the earlier objects: the endpoint may have left a copy between the write and that check. */
@@ -124,19 +152,30 @@ final class OldCopyDetector {
     }
 
     private CompletableFuture<Void> checkLastObject() {
-        String manifestKey = lastManifestKey;
-        String key = lastChunkKey == null ? manifestKey : lastChunkKey;
-        if (key == null) {
-            return checkLoggedChunk();
+        if (lastChunkKey != null) {
+            return requireLastObject(lastChunkKey, "the last chunk");
         }
+        return lastManifestKey == null
+                ? checkLoggedManifest().thenCompose(_ -> checkLoggedChunk())
+                : requireLastObject(lastManifestKey, "the last manifest");
+    }
+
+    /** Checks again if a later manifest has allowed the deletion of {@code key} during the request. */
+    private CompletableFuture<Void> requireLastObject(String key, String description) {
+        String manifestKey = lastManifestKey;
         return isStored(key).thenCompose(stored -> {
             if (stored) {
                 return CompletableFuture.completedFuture(null);
             }
             return Objects.equals(manifestKey, lastManifestKey)
-                    ? reportMissingObject(key, key.equals(manifestKey) ? "the last manifest" : "the last chunk")
+                    ? reportMissingObject(key, description)
                     : checkLastObject();
         });
+    }
+
+    private CompletableFuture<Void> checkLoggedManifest() {
+        String key = context.getCatalogState().getConfirmedManifestKey();
+        return key == null ? CompletableFuture.completedFuture(null) : requireLastObject(key, "the last manifest");
     }
 
     /** A bucket that lacks the chunk is no old copy if its manifest has the chunk's window. Only reads of that chunk fail. */
@@ -169,8 +208,12 @@ final class OldCopyDetector {
                                         manifest.checkpoint().catalog().windowCount() >= windowCount));
     }
 
-    /** Omits the manifests of this owner, which has confirmed none. */
+    /** Returns only the logged manifest if there is one. Omits the manifests of this owner, which has confirmed none. */
     private CompletableFuture<List<String>> listEarlierManifestKeys() {
+        String loggedKey = context.getCatalogState().getConfirmedManifestKey();
+        if (loggedKey != null) {
+            return CompletableFuture.completedFuture(List.of(loggedKey));
+        }
         return CatalogManifest.listKeys(
                         context.bucket(), ManifestKey.getPrefix(context.keys().getContainerId()))
                 .thenApply(keys -> keys.stream()
@@ -198,6 +241,9 @@ final class OldCopyDetector {
                                     + " nothing until the object is back. If the bucket is an old copy and the real one is lost, see"
                                     + " 'Who owns a bucket' in docs/history.md")
                             .formatted(key, description, context.keys().getContainerId());
+            if (!objectMissing) {
+                LOGGER.warn("{}", message); // Status shows only one container of each node.
+            }
             objectMissing = true;
             reporter.raiseProblem(message);
             throw new TierstreamException(ErrorCode.OBJECT_NOT_FOUND, message);

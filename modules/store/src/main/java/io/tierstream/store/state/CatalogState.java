@@ -32,6 +32,7 @@ public final class CatalogState implements IndexReader.Source {
     private long updateCount;
     private long maxArchivedSegmentId = Long.MIN_VALUE;
     private boolean bucketClaimPending;
+    private @Nullable String confirmedManifestKey;
 
     @Override
     public @Nullable PageReference getRoot() {
@@ -94,6 +95,15 @@ public final class CatalogState implements IndexReader.Source {
         bucketClaimPending = pending;
     }
 
+    /** See {@link StoreRecord.ManifestConfirmed}. Null until the first manifest of a new, upgraded or restored container. */
+    public @Nullable String getConfirmedManifestKey() {
+        return confirmedManifestKey;
+    }
+
+    void setConfirmedManifestKey(@Nullable String key) {
+        confirmedManifestKey = key;
+    }
+
     long getMaxArchivedSegmentId() {
         return maxArchivedSegmentId;
     }
@@ -142,12 +152,14 @@ public final class CatalogState implements IndexReader.Source {
                 List.copyOf(incarnations.getAll()),
                 incarnations.getVerifiedManifestKey(),
                 changeLogs,
-                bucketClaimPending);
+                bucketClaimPending,
+                confirmedManifestKey);
     }
 
     void restoreSnapshot(CatalogSnapshot snapshot) {
         root = snapshot.root();
         bucketClaimPending = snapshot.bucketClaimPending();
+        confirmedManifestKey = snapshot.confirmedManifestKey();
         incarnations.restoreSnapshot(snapshot);
         snapshot.recentEntries().forEach(this::addEntry);
         packChanges = snapshot.packChanges();

@@ -292,11 +292,15 @@ public final class ContainerState {
         if (record instanceof StoreRecord.GroupChanged || record instanceof StoreRecord.TableChanged) {
             return Math.max(0, getGroupAndTableBytes() - previousBytes);
         }
-        return record instanceof StoreRecord.WriterEntriesSaved ? 0 : encodedBytes;
+        return record instanceof StoreRecord.WriterEntriesSaved || record instanceof StoreRecord.ManifestConfirmed
+                ? 0
+                : encodedBytes;
     }
 
     private void dispatchRecord(StoreRecord record, long entryIndex, long nowNanos) {
-        recordCount++;
+        if (!(record instanceof StoreRecord.ManifestConfirmed)) {
+            recordCount++; // Otherwise each manifest would outdate itself.
+        }
         switch (record) {
             case StreamConfigured(StreamInfo info) -> putStream(info);
             case SegmentCreated(long streamId, SegmentInfo info) -> {
@@ -349,6 +353,7 @@ public final class ContainerState {
             case StoreRecord.IncarnationsCollected(int count, String manifestKey) ->
                 catalog.getIncarnations().removeOldest(count, manifestKey);
             case StoreRecord.BucketClaimChanged(boolean pending) -> catalog.setBucketClaimPending(pending);
+            case StoreRecord.ManifestConfirmed(String key) -> catalog.setConfirmedManifestKey(key);
             case StoreRecord.ChangesAcknowledged(AcknowledgeChanges acknowledgement) -> {
                 StoredStream stream = streams.get(acknowledgement.streamId());
                 changeLog.applyAcknowledgement(acknowledgement, stream == null ? null : stream.getInfo());
@@ -388,6 +393,7 @@ public final class ContainerState {
 
     /** Reduces a state that no container uses to its tiered events, as a restore from the bucket finds them. */
     public void discardUntieredState() {
+        catalog.setConfirmedManifestKey(null); // A manifest names its predecessor, which may have been deleted.
         windows.clear();
         unpackedWindows.clear();
         unpackedHeapBytes = 0;

@@ -140,6 +140,10 @@ public sealed interface StoreRecord {
     @TypeId(22)
     record BucketClaimChanged(boolean pending) implements StoreRecord {}
 
+    /** The bucket has the manifest {@code objectKey}, which is not deleted until another such record is committed. */
+    @TypeId(23)
+    record ManifestConfirmed(String objectKey) implements StoreRecord {}
+
     @TypeId(30)
     record GroupChanged(GroupKey group, GroupRecord change) implements StoreRecord {}
 
@@ -192,7 +196,8 @@ public sealed interface StoreRecord {
             @Since(2) List<Incarnations.Incarnation> incarnations,
             @Since(2) String verifiedManifestKey,
             @Since(2) @Nullable List<ChunkChangeLog.StreamLog> changeLogs,
-            @Since(3) boolean bucketClaimPending) {}
+            @Since(3) boolean bucketClaimPending,
+            @Since(3) @Nullable String confirmedManifestKey) {}
 
     /** A {@link StreamSnapshot} that was encoded {@code ageMillis} before its checkpoint, and has not changed since. */
     record EncodedStream(Bytes snapshot, long ageMillis) {}
