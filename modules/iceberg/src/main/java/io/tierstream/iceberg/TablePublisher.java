@@ -9,6 +9,7 @@ import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Success;
 import io.tierstream.protocol.model.ProblemCode;
 import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.runtime.CoalescingRunner;
 import io.tierstream.protocol.runtime.ObjectStore;
 import io.tierstream.protocol.runtime.ProblemRegistry;
 import java.time.Duration;
@@ -49,6 +50,10 @@ final class TablePublisher {
     private final Map<String, TaskFailure> failuresByTask = new ConcurrentHashMap<>();
     private final ContainerPoller<ChangedStreams> changePoller =
             new ContainerPoller<>(this::listChangedStreams, Duration.ofSeconds(1));
+
+    /** Repeated flushes of one slow stream would otherwise occupy all threads of {@link #requestExecutor}. */
+    private final CoalescingRunner<String, Message> flushes = new CoalescingRunner<>(this::startFlush);
+
     private boolean closed;
 
     private record TaskFailure(int count, String message) {}
@@ -75,6 +80,10 @@ final class TablePublisher {
     }
 
     CompletableFuture<Message> publishTable(String streamName) {
+        return flushes.requestRun(streamName);
+    }
+
+    private CompletableFuture<Message> startFlush(String streamName) {
         return CompletableFuture.runAsync(() -> writer.publishTieredEvents(streamName), requestExecutor)
                 .thenApply(_ -> new Success());
     }

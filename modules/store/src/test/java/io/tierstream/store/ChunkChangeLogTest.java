@@ -122,6 +122,22 @@ class ChunkChangeLogTest extends StoreFixture {
     }
 
     @Test
+    void aMergeDoesNotRestoreASegmentThatIsRemovedAfterItsSelection() {
+        holdMerge();
+        scale(List.of(ROOT), LEFT, RIGHT);
+
+        awaitResult(new ExpireStream(STREAM_ID, new LineageMark(1, List.of(LEFT, RIGHT)), 0));
+        heldReplies.forEach(Runnable::run);
+        world.runFor(INTERVAL.multipliedBy(5));
+
+        assertThat(getTotals().storedBytes()).isZero();
+        assertThat(getChanges(0).changes())
+                .filteredOn(change -> heldKeys.contains(change.objectKey()))
+                .extracting(ChunkChange::kind)
+                .containsExactly(Kind.ADDED, Kind.REMOVED);
+    }
+
+    @Test
     void aMergedChunkWhoseReplyIsLateIsNoOrphan() {
         holdMerge();
         String key = heldKeys.iterator().next();

@@ -132,6 +132,22 @@ class HungExtraBucketTest extends StoreFixture {
         assertThat(listKeys("data/")).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCompactionDoesNotRestoreASegmentThatIsRemovedAfterItsSelection(boolean removedDuringUpload) {
+        tierEvents(0);
+        scale(List.of(ROOT), LEFT, RIGHT);
+        isInExtraBucket = key -> key.startsWith("data/") && key.contains("compacted") == removedDuringUpload;
+        world.runUntil(() -> !hungKeys.isEmpty(), COMPACTION_AGE.multipliedBy(2));
+
+        awaitResult(new ExpireStream(STREAM.streamId(), new LineageMark(1, List.of(LEFT, RIGHT)), 0));
+        world.runFor(INTERVAL.multipliedBy(5));
+        resumeBucket();
+
+        assertThat(getTotals().storedBytes()).isZero();
+        assertThat(listKeys("data/")).isEmpty();
+    }
+
     @Test
     void aCompactedChunkWithAnAlternativeKeyAndALateReplyIsNoOrphan() {
         tierEvents(0);

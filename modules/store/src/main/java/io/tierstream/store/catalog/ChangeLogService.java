@@ -17,11 +17,15 @@ import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.Message.Success;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.store.index.Tasks;
+import io.tierstream.store.state.CatalogState;
 import io.tierstream.store.state.ChunkChangeLog;
 import io.tierstream.store.state.ChunkChangeLog.StreamLog;
 import io.tierstream.store.state.Segment;
 import io.tierstream.store.state.StoreRecord.ChangesAcknowledged;
+import io.tierstream.store.state.StoreRecord.IndexUpdated;
+import io.tierstream.store.state.StoreRecord.StreamChunkChanges;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
@@ -69,9 +73,13 @@ final class ChangeLogService {
         };
     }
 
-    /** Empties the logs if tables are disabled. The streams remain changed, so that their tables later find the gap. */
+    /**
+     * Empties the logs if tables are disabled, and otherwise shortens those that exceed their {@link ChangeLogLimit}. The
+     * streams remain changed, so that their tables later find the gap.
+     */
     void discardUnreadChanges() {
         if (context.getConfig().tableEnabled()) {
+            changeLog.listChangedLogs().forEach(log -> discardExcessChanges(log.streamId()));
             return;
         }
         for (StreamLog log : changeLog.listChangedLogs()) {
@@ -79,6 +87,33 @@ final class ChangeLogService {
             if (!live || log.changes().size() > 1 || log.changes().getFirst().kind() == ChunkChange.Kind.REMOVED) {
                 acknowledgeChanges(new AcknowledgeChanges(log.streamId(), log.getEndSequence(), live));
             }
+        }
+    }
+
+    /** The removals among the discarded changes are first logged again, since the table may still list their chunks. */
+    private void discardExcessChanges(long streamId) {
+        var limit = new ChangeLogLimit(context);
+        CatalogState catalog = context.getCatalogState();
+        while (limit.hasExcessChanges(streamId)
+                && context.getState().findStream(streamId) != null
+                && context.hasJournalSpace()) {
+            StreamLog log = Objects.requireNonNull(changeLog.findLog(streamId));
+            int count = limit.getDiscardCount();
+            List<ChunkChange> removals = log.changes().subList(0, count).stream()
+                    .filter(change -> change.kind() == ChunkChange.Kind.REMOVED)
+                    .toList();
+            if (!removals.isEmpty()) {
+                context.container()
+                        .writer()
+                        .appendRecord(new IndexUpdated(
+                                catalog.getRoot(),
+                                0,
+                                catalog.getPackChanges(),
+                                List.of(),
+                                List.of(),
+                                List.of(new StreamChunkChanges(streamId, removals))));
+            }
+            acknowledgeChanges(new AcknowledgeChanges(streamId, log.firstSequence() + count, true));
         }
     }
 

@@ -39,7 +39,7 @@ final class ChunkLister {
         if (stream == null) {
             return CompletableFuture.completedFuture(new ChunkUrls(List.of(), null, 0));
         }
-        long compactionCount = stream.getSliceTotals().compactionCount();
+        long initialCompactionCount = stream.getSliceTotals().compactionCount();
         long fromMicros = Math.max(request.fromMicros(), stream.getStartMicros());
         int maxCount = context.getConfig().maxBatchSlices();
         ChunkCursor cursor = request.cursor();
@@ -56,6 +56,10 @@ final class ChunkLister {
                             .distinct()
                             .map(urlResolver)
                             .toList();
+                    // A search can start again on a later index. The counts must span the searches of all pages.
+                    long compactionCount = cursor.equals(ChunkCursor.START)
+                            ? initialCompactionCount
+                            : stream.getSliceTotals().compactionCount();
                     if (slices.size() < maxCount) {
                         return new ChunkUrls(urls, null, compactionCount);
                     }

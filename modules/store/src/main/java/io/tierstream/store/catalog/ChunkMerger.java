@@ -123,7 +123,10 @@ final class ChunkMerger {
         long recordBytes =
                 slices.stream().mapToLong(entry -> entry.slice().recordBytes()).sum();
         int divisor = storedBytes < recordBytes / 2 ? 2 : INCOMPRESSIBLE_DIVISOR;
-        if (stream != null && storedBytes < getTargetBytes(stream, group) / divisor) {
+        // Without space for removals, the waiting chunks would accumulate for as long as the table is behind.
+        if (stream != null
+                && storedBytes < getTargetBytes(stream, group) / divisor
+                && new ChangeLogLimit(context).admitsRemovals(stream)) {
             chunksByGroup.computeIfAbsent(group, _ -> new ArrayDeque<>(1)).addLast(chunk);
         }
     }

@@ -9,6 +9,7 @@ import io.tierstream.chunk.EncodedChunk;
 import io.tierstream.chunk.SliceInput;
 import io.tierstream.chunk.SliceReader;
 import io.tierstream.protocol.model.Slice;
+import io.tierstream.protocol.runtime.CoalescingRunner;
 import io.tierstream.protocol.runtime.Completions;
 import io.tierstream.protocol.runtime.ObjectStore;
 import io.tierstream.store.config.CatalogConfig;
@@ -17,6 +18,7 @@ import io.tierstream.store.index.IndexKey;
 import io.tierstream.store.index.IndexRange;
 import io.tierstream.store.index.IndexSummary;
 import io.tierstream.store.index.Tasks;
+import io.tierstream.store.state.SharedSliceBounds;
 import io.tierstream.store.state.SliceTotals;
 import io.tierstream.store.state.StoreRecord.SegmentRemoval;
 import io.tierstream.store.state.StoredStream;
@@ -63,8 +65,22 @@ final class Compactor {
     /** Has one element for each compaction between its reads and its commit. */
     private final List<StoredStream> uploadingStreams = new ArrayList<>();
 
-    /** The requests for shared slices that await the next search, for each stream with a search in progress. */
-    private final Map<Long, List<CompletableFuture<Map<Long, Long>>>> waitingSearchesByStreamId = new HashMap<>();
+    private final CoalescingRunner<Long, Map<Long, SharedRange>> sharedSearches =
+            new CoalescingRunner<>(this::searchSharedSlices);
+
+    /** A stream has one step in the queues, however often its flush is repeated, so other streams wait for only that. */
+    private final CoalescingRunner<Long, Void> sharedCompactions = new CoalescingRunner<>(this::runSharedCompaction);
+
+    /** The readable slices of one segment that are in shared chunks. */
+    private record SharedRange(long firstOffset, SharedSliceBounds bounds) {
+        static SharedRange ofSlice(SliceEntry entry) {
+            return new SharedRange(entry.slice().firstOffset(), SharedSliceBounds.ofSlice(entry));
+        }
+
+        SharedRange combineWith(SharedRange other) {
+            return new SharedRange(Math.min(firstOffset, other.firstOffset), bounds.combineWith(other.bounds));
+        }
+    }
 
     private record CompactedChunk(byte[] content, List<SliceEntry> slices) {}
 
@@ -121,82 +137,79 @@ final class Compactor {
         return uploadingStreams;
     }
 
-    /** Returns whether background work may replace chunks of {@code stream} now. */
+    /** Returns whether background work should start to replace chunks of {@code stream}. Its commit is correct regardless. */
     boolean mayRewrite(StoredStream stream) {
         return context.getState().getWindows().size() <= MAX_UNTIERED_WINDOWS
                 && stream.getPendingRemovals().isEmpty()
-                && !resumeNanosByStreamId.containsKey(stream.getInfo().streamId());
+                && !resumeNanosByStreamId.containsKey(stream.getInfo().streamId())
+                && new ChangeLogLimit(context).admitsRemovals(stream);
     }
 
     /** Compacts a stream, regardless of the rate limit, until none of its present slices is in a shared chunk. */
     CompletableFuture<Void> compactSharedSlices(long streamId) {
-        long lastWindow = context.getCatalogState().getWindowCount();
+        return sharedCompactions.requestRun(streamId);
+    }
+
+    private CompletableFuture<Void> runSharedCompaction(long streamId) {
+        return sharedSearches
+                .requestRun(streamId)
+                .thenCompose(ranges -> ranges.isEmpty()
+                        ? CompletableFuture.completedFuture(null)
+                        : compactWindows(streamId, combineBounds(ranges).maxWindowNumber()));
+    }
+
+    private CompletableFuture<Void> compactWindows(long streamId, long lastWindow) {
         Function<Boolean, CompletableFuture<Boolean>> step =
-                slowBucketAllowed -> hasSharedSlices(streamId, lastWindow).thenCompose(found -> {
+                slowBucketAllowed -> hasUncompactedSlices(streamId, lastWindow).thenCompose(found -> {
                     StoredStream stream = context.getState().findLiveStream(streamId);
                     return stream == null || !found
                             ? CompletableFuture.completedFuture(false)
                             : compactStream(stream, slowBucketAllowed).thenApply(_ -> true);
                 });
-        return hasSharedSlices(streamId, lastWindow)
-                .thenCompose(found -> found
-                        ? Tasks.repeatWhileTrue(() -> submitCompaction(step))
-                        : CompletableFuture.completedFuture(null));
+        return Tasks.repeatWhileTrue(() -> submitCompaction(step));
     }
 
-    /**
-     * Returns the offset of the first readable slice in a shared chunk, by segment id. Calls during a search of the stream
-     * share the next one, since the search in progress does not see the slices that were tiered after its start.
-     */
+    /** Returns the offset of the first readable slice in a shared chunk, by segment id. */
     CompletableFuture<Map<Long, Long>> findFirstSharedOffsets(long streamId) {
-        var result = new CompletableFuture<Map<Long, Long>>();
-        var waitingSearches = waitingSearchesByStreamId.get(streamId);
-        if (waitingSearches == null) {
-            startSharedSearch(streamId, List.of(result));
-        } else {
-            waitingSearches.add(result);
-        }
-        return result;
-    }
-
-    private void startSharedSearch(long streamId, List<CompletableFuture<Map<Long, Long>>> results) {
-        List<CompletableFuture<Map<Long, Long>>> waitingSearches = new ArrayList<>();
-        waitingSearchesByStreamId.put(streamId, waitingSearches);
-        var _ = collectFirstSharedOffsets(streamId).whenComplete((offsets, failure) -> {
-            waitingSearchesByStreamId.remove(streamId);
-            if (!waitingSearches.isEmpty()) {
-                startSharedSearch(streamId, waitingSearches);
-            }
-            for (var result : results) {
-                if (failure == null) {
-                    result.complete(offsets);
-                } else {
-                    result.completeExceptionally(failure);
-                }
-            }
+        return sharedSearches.requestRun(streamId).thenApply(ranges -> {
+            Map<Long, Long> offsets = new TreeMap<>();
+            ranges.forEach((segmentId, range) -> offsets.put(segmentId, range.firstOffset));
+            return offsets;
         });
     }
 
-    private CompletableFuture<Map<Long, Long>> collectFirstSharedOffsets(long streamId) {
+    /** Returns ranges by segment id. It narrows the stream's bounds, so even a search whose request has timed out shortens the next. */
+    private CompletableFuture<Map<Long, SharedRange>> searchSharedSlices(long streamId) {
         StoredStream stream = context.getState().findLiveStream(streamId);
-        if (stream == null || stream.getSliceTotals().compactableBytes() == 0) {
+        if (stream == null) {
             return CompletableFuture.completedFuture(Map.of());
         }
-        return context.index()
+        SharedSliceBounds bounds = stream.takeSharedBounds();
+        if (stream.getSliceTotals().compactableBytes() == 0) {
+            return CompletableFuture.completedFuture(Map.of());
+        }
+        CompletableFuture<Map<Long, SharedRange>> search = context.index()
                 .collectSlices(
                         IndexRange.ofStream(streamId),
-                        createUncompactedFilter(stream, SliceEntry.FINAL - 1),
+                        createUncompactedFilter(stream, SliceEntry.FINAL - 1).and(bounds::overlapsSummary),
                         Collectors.filtering(
-                                createSharedFilter(stream),
+                                createLiveSegmentFilter(stream)
+                                        .and(entry -> ChunkMetadata.isShared(
+                                                entry.slice().objectKey())),
                                 Collectors.toMap(
-                                        SliceEntry::segmentId,
-                                        entry -> entry.slice().firstOffset(),
-                                        Long::min,
-                                        TreeMap::new)));
+                                        SliceEntry::segmentId, SharedRange::ofSlice, SharedRange::combineWith)));
+        return search.whenComplete(
+                (ranges, failure) -> stream.addSharedBounds(failure == null ? combineBounds(ranges) : bounds));
     }
 
-    /** Returns whether a stream has a readable slice in a shared chunk of the windows up to {@code lastWindow}. */
-    private CompletableFuture<Boolean> hasSharedSlices(long streamId, long lastWindow) {
+    private static SharedSliceBounds combineBounds(Map<Long, SharedRange> ranges) {
+        return ranges.values().stream()
+                .map(SharedRange::bounds)
+                .reduce(SharedSliceBounds.EMPTY, SharedSliceBounds::combineWith);
+    }
+
+    /** Returns whether a stream has a readable, uncompacted slice in the windows up to {@code lastWindow}. */
+    private CompletableFuture<Boolean> hasUncompactedSlices(long streamId, long lastWindow) {
         StoredStream stream = context.getState().findLiveStream(streamId);
         if (stream == null || stream.getSliceTotals().compactableBytes() == 0) {
             return CompletableFuture.completedFuture(false);
@@ -205,7 +218,7 @@ final class Compactor {
                 .containsSlice(
                         IndexRange.ofStream(streamId),
                         createUncompactedFilter(stream, lastWindow),
-                        createSharedFilter(stream));
+                        createLiveSegmentFilter(stream));
     }
 
     private static Predicate<IndexSummary> createUncompactedFilter(StoredStream stream, long lastWindow) {
@@ -213,10 +226,9 @@ final class Compactor {
         return summary -> summary.minWindowNumber() <= lastWindow && summary.maxLastTimeMicros() >= startMicros;
     }
 
-    private static Predicate<SliceEntry> createSharedFilter(StoredStream stream) {
+    private static Predicate<SliceEntry> createLiveSegmentFilter(StoredStream stream) {
         List<SegmentRemoval> removals = List.copyOf(stream.getPendingRemovals());
-        return entry -> ChunkMetadata.isShared(entry.slice().objectKey())
-                && removals.stream().noneMatch(removal -> removal.containsSegment(entry.segmentId()));
+        return entry -> removals.stream().noneMatch(removal -> removal.containsSegment(entry.segmentId()));
     }
 
     private boolean isDue(StoredStream stream, long dueMicros) {

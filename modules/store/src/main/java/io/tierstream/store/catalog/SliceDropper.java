@@ -42,7 +42,7 @@ final class SliceDropper {
     CompletableFuture<Boolean> dropSlices() {
         return updater.runExclusively(() -> {
             List<StoredStream> skippedStreams = compactor.getUploadingStreams().stream()
-                    .filter(SliceDropper::isDropDue)
+                    .filter(this::isDropDue)
                     .toList();
             Deque<StoredStream> streams = context.getState().getStreams().stream()
                     .filter(stream -> isDropDue(stream) && !skippedStreams.contains(stream))
@@ -79,8 +79,8 @@ final class SliceDropper {
                 .thenApply(_ -> !streams.isEmpty() && changes.getRemovedSliceCount() < maxSliceCount);
     }
 
-    private static boolean isDropDue(StoredStream stream) {
-        return isRemovalDue(stream) || hasExpiredSlices(stream);
+    private boolean isDropDue(StoredStream stream) {
+        return isRemovalDue(stream) || (hasExpiredSlices(stream) && new ChangeLogLimit(context).admitsRemovals(stream));
     }
 
     private static boolean hasExpiredSlices(StoredStream stream) {

@@ -24,6 +24,7 @@ public final class ChunkChangeLog {
     private final Map<Long, Long> recordCountsByStreamId = new LinkedHashMap<>();
 
     private final LongSupplier recordCount;
+    private long changeCount;
 
     /** Immutable, so that a checkpoint copies only references. */
     public record StreamLog(long streamId, String streamName, long firstSequence, List<ChunkChange> changes) {
@@ -53,6 +54,15 @@ public final class ChunkChangeLog {
         return recordCountsByStreamId.keySet().stream()
                 .map(streamId -> Objects.requireNonNull(logs.get(streamId)))
                 .toList();
+    }
+
+    /** Returns the number of changes in all logs. */
+    public long getChangeCount() {
+        return changeCount;
+    }
+
+    public int getChangedLogCount() {
+        return recordCountsByStreamId.size();
     }
 
     /** Returns the record count from which a manifest includes all changes of a stream, or null if it has none. */
@@ -115,7 +125,8 @@ public final class ChunkChangeLog {
     }
 
     void putLog(StreamLog log) {
-        logs.put(log.streamId, log);
+        StreamLog previous = logs.put(log.streamId, log);
+        changeCount += log.changes.size() - (previous == null ? 0 : previous.changes.size());
         if (log.changes.isEmpty()) {
             recordCountsByStreamId.remove(log.streamId);
         } else {

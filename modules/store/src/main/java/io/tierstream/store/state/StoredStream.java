@@ -1,5 +1,6 @@
 package io.tierstream.store.state;
 
+import io.tierstream.chunk.ChunkMetadata;
 import io.tierstream.protocol.codec.RecordCodec;
 import io.tierstream.protocol.message.SegmentMessage.StreamTotals;
 import io.tierstream.protocol.model.Bytes;
@@ -33,6 +34,7 @@ public final class StoredStream {
     private long startMicros = Long.MIN_VALUE;
     private boolean dropped;
     private long minAddedTimeMicros = Long.MAX_VALUE;
+    private SharedSliceBounds sharedBounds = SharedSliceBounds.UNKNOWN;
     private @Nullable Bytes encoding;
 
     StoredStream(StreamInfo info, WriterRegistry writers) {
@@ -92,6 +94,20 @@ public final class StoredStream {
         return timeMicros;
     }
 
+    /**
+     * Returns the bounds for a search, and resets them to collect the slices that are tiered during it. Before the next call,
+     * the caller must add those of the slices that it has found, or the result if the search failed. They are not persistent.
+     */
+    public SharedSliceBounds takeSharedBounds() {
+        SharedSliceBounds bounds = sharedBounds;
+        sharedBounds = SharedSliceBounds.EMPTY;
+        return bounds;
+    }
+
+    public void addSharedBounds(SharedSliceBounds bounds) {
+        sharedBounds = sharedBounds.combineWith(bounds);
+    }
+
     /** Returns the totals. Only the stored bytes fall when slices are dropped. */
     public StreamTotals getTotals() {
         long eventCount = finishedEventCount;
@@ -137,6 +153,9 @@ public final class StoredStream {
 
     void addSlice(SliceEntry entry) {
         sliceTotals = sliceTotals.addSlice(entry);
+        if (ChunkMetadata.isShared(entry.slice().objectKey())) {
+            addSharedBounds(SharedSliceBounds.ofSlice(entry));
+        }
         minAddedTimeMicros = Math.min(minAddedTimeMicros, entry.slice().lastAppendTimeMicros());
         invalidateEncoding();
     }
