@@ -8,7 +8,8 @@
 
 **Fix.** A compaction moves to a second queue if a source is in a bucket that uploads avoid. That is checked at its selection and during its reads.
 
-**Test.** `HungExtraBucketTest.aHungCompactionDelaysNoFlushOfAStreamInAnotherBucket`.
+**Test.** `HungExtraBucketTest.aHungCompactionDelaysNoFlushOfAStreamInAnotherBucket`. With the fix reverted, both of its cases time out in the flush
+of the other stream, and likewise with only the second queue disabled.
 
 **Cost.** A compaction that moves repeats its reads. A container can then have the buffers of two compactions on its heap.
 
