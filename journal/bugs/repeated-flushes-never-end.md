@@ -15,6 +15,7 @@ container's compaction queue, and the flush of another stream waited for one ste
 request has timed out.
 
 **Tests.** `CompactionBacklogTest` and `CoalescingRunnerTest`. The table writer's use of the runner has no test of its own.
+The script has not passed yet: its one run with the fix was on an overloaded machine, and reached its time limit before the backlog was tiered.
 
 **Cost.** A flush may wait for one earlier flush of its stream. A stream with shared slices takes 32 more bytes of heap. No format changed.
 

@@ -14,7 +14,6 @@ the one in progress, which does not see the slices tiered after its start. The c
 Retention had the same mistake: it listed up to a page of summaries for each segment before it added them up, and now adds them up during the search.
 
 **Tests.** `IndexSearchHeapTest`, which counts the live objects during each search. The finder's script now tiers its backlog without
-exhausting a heap, but does not pass: in the following 200 s, no flush ended within its timeout of 5 s. A flush waits for the compaction of all
-shared slices, with one read for each, which is the likely reason. How long that takes was not measured.
+exhausting a heap, but did not pass, because of [repeated-flushes-never-end](repeated-flushes-never-end.md).
 
-**Cost.** A request for shared slices may wait for one earlier search of its stream. A search still reads the index pages of all uncompacted slices.
+**Cost.** A request for shared slices may wait for one earlier search of its stream.

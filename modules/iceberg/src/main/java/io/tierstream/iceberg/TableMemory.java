@@ -2,14 +2,23 @@ package io.tierstream.iceberg;
 
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 
 /** Bounds the heap that updates of tables retain: an eighth of it for each update, and a quarter for all. Thread-safe. */
 final class TableMemory {
+    /** The heap of a footer and its decoded form, as a multiple of its stored size. */
+    private static final int FOOTER_EXPANSION_FACTOR = 8;
+
     private final long heapBytes;
+    private final int maxFooterBytes;
+    private final Semaphore footerPermits;
     private long totalBytes;
 
     TableMemory(long heapBytes) {
         this.heapBytes = heapBytes;
+        this.maxFooterBytes = Math.clamp(heapBytes / 8 / FOOTER_EXPANSION_FACTOR, 1, Integer.MAX_VALUE);
+        this.footerPermits = new Semaphore(maxFooterBytes, true);
     }
 
     Reservation openReservation() {
@@ -24,6 +33,21 @@ final class TableMemory {
         /** Returns the number of files that an update may process at a time without reserving their 2.5 KB each. */
         int getBatchSize() {
             return Math.clamp(heapBytes >> 19, 16, 16_384);
+        }
+
+        /** Runs {@code task}, which decodes a footer, once all footers fit in a further eighth of the heap, or it is the only one. */
+        <T> T runWithFooter(int footerBytes, Supplier<T> task) {
+            int permitCount = Math.min(footerBytes, maxFooterBytes);
+            try {
+                footerPermits.acquire(permitCount);
+            } catch (InterruptedException exception) {
+                throw Blocking.handleInterrupt(exception);
+            }
+            try {
+                return task.get();
+            } finally {
+                footerPermits.release(permitCount);
+            }
         }
 
         boolean tryReserveBytes(long byteCount) {

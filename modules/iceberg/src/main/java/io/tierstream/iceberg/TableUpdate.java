@@ -242,7 +242,19 @@ final class TableUpdate {
 
     private FileChange selectRows(String key, @Nullable TableFile stored) {
         long sizeBytes = stored == null ? bucket.getObjectSize(key) : stored.data.fileSizeInBytes();
-        ChunkMetadata chunk = readFooter(key, sizeBytes);
+        int tailBytes = (int) Math.min(sizeBytes, TAIL_BYTES);
+        ByteBuf tail = bucket.readRange(key, sizeBytes - tailBytes, tailBytes);
+        int footerBytes = ChunkMetadata.getFooterLength(key, tail);
+        return footerBytes <= tailBytes
+                ? selectRows(key, stored, sizeBytes, tail)
+                : memory.runWithFooter(
+                        footerBytes,
+                        () -> selectRows(
+                                key, stored, sizeBytes, bucket.readRange(key, sizeBytes - footerBytes, footerBytes)));
+    }
+
+    private FileChange selectRows(String key, @Nullable TableFile stored, long sizeBytes, ByteBuf footer) {
+        ChunkMetadata chunk = ChunkMetadata.decodeFooter(key, footer);
         List<SliceStatistics> slices = chunk.listSlices();
         Long pendingTimeMicros = slices.stream().anyMatch(selection::hasLaterEvents)
                 ? slices.getFirst().appendTimes().min()
@@ -265,14 +277,6 @@ final class TableUpdate {
                     : new TableFile(data, hiddenRows.getRowCount() == 0 ? null : base.writeDeletes(data, hiddenRows));
             return new FileChange(key, stored, updated, pendingTimeMicros);
         }
-    }
-
-    private ChunkMetadata readFooter(String key, long sizeBytes) {
-        int tailBytes = (int) Math.min(sizeBytes, TAIL_BYTES);
-        ByteBuf tail = bucket.readRange(key, sizeBytes - tailBytes, tailBytes);
-        int footerBytes = ChunkMetadata.getFooterLength(key, tail);
-        return ChunkMetadata.decodeFooter(
-                key, footerBytes <= tailBytes ? tail : bucket.readRange(key, sizeBytes - footerBytes, footerBytes));
     }
 
     private static void applyChange(@Nullable TableFile before, @Nullable TableFile after, RowDelta delta) {

@@ -34,7 +34,7 @@ class TableMemoryTest {
 
     private final MapObjectStore store = new MapObjectStore("bucket");
     private final BlockingBucket bucket = new BlockingBucket(store);
-    private final ExecutorService executor = Executors.newFixedThreadPool(2);
+    private ExecutorService executor = Executors.newFixedThreadPool(2);
 
     /** Batches of 16 files, and 1 MiB for an update. */
     private TableMemory tableMemory = new TableMemory(8 << 20);
@@ -46,15 +46,24 @@ class TableMemoryTest {
 
     @Test
     void writesAndTruncatesATableWhoseFilesExceedTheHeap() throws Exception {
+        runChildProcess("-Xmx32m", TableMemoryTest.class);
+    }
+
+    @Test
+    void writesATableWhoseFootersExceedTheHeapIfDecodedInParallel() throws Exception {
+        runChildProcess("-Xmx112m", WideChunkProcess.class);
+    }
+
+    private static void runChildProcess(String heapOption, Class<?> mainClass) throws Exception {
         Process process = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                        "-Xmx32m",
+                        heapOption,
                         "-XX:+UseSerialGC",
                         "-XX:+ExitOnOutOfMemoryError",
                         "--enable-native-access=ALL-UNNAMED",
                         "-cp",
                         System.getProperty("java.class.path"),
-                        TableMemoryTest.class.getName())
+                        mainClass.getName())
                 .redirectErrorStream(true)
                 .start();
         try {
@@ -65,17 +74,33 @@ class TableMemoryTest {
         }
     }
 
-    /** The child process of the test above. Its chunks share one content, so that the bucket is small. */
+    static final class WideChunkProcess {
+        static void main() {
+            var test = new TableMemoryTest();
+            test.tableMemory = new TableMemory(Runtime.getRuntime().maxMemory());
+            test.executor = Executors.newFixedThreadPool(8);
+            try {
+                test.storeChunk(
+                        "template",
+                        IntStream.rangeClosed(1, 10_000)
+                                .mapToObj(segmentId -> TableUpdateTest.createSlice(segmentId, 0, 1, BASE_MICROS))
+                                .toArray(SliceInput[]::new));
+
+                assertThat(test.commitVersion(true, NO_START, FINAL_CUT, test.copyTemplate(16), Map.of()))
+                        .containsEntry("total-data-files", "16");
+            } finally {
+                test.stopExecutor();
+            }
+        }
+    }
+
+    /** The child process of the test with many files. Its chunks share one content, so that the bucket is small. */
     static void main() {
         var test = new TableMemoryTest();
         test.tableMemory = new TableMemory(Runtime.getRuntime().maxMemory() * 8);
         try {
-            List<String> keys = IntStream.range(0, 16_000)
-                    .mapToObj(TableMemoryTest::getChunkKey)
-                    .toList();
             test.storeChunk("template", TableUpdateTest.createSlice(1, 0, 10, BASE_MICROS));
-            byte[] content = test.bucket.readObject("template");
-            keys.forEach(key -> test.store.objects.put(key, content));
+            List<String> keys = test.copyTemplate(16_000);
 
             assertThat(test.commitVersion(true, NO_START, FINAL_CUT, keys, Map.of()))
                     .containsEntry("total-data-files", "16000");
@@ -188,10 +213,19 @@ class TableMemoryTest {
                 .toList();
     }
 
-    private void storeChunk(String key, SliceInput slice) {
+    private List<String> copyTemplate(int chunkCount) {
+        List<String> keys = IntStream.range(0, chunkCount)
+                .mapToObj(TableMemoryTest::getChunkKey)
+                .toList();
+        byte[] content = bucket.readObject("template");
+        keys.forEach(key -> store.objects.put(key, content));
+        return keys;
+    }
+
+    private void storeChunk(String key, SliceInput... slices) {
         store.putObject(
                 key,
-                ChunkWriter.writeChunk(ByteBufAllocator.DEFAULT, key, List.of(slice))
+                ChunkWriter.writeChunk(ByteBufAllocator.DEFAULT, key, List.of(slices))
                         .content());
     }
 
