@@ -17,3 +17,14 @@ set to 2 leaves for one run, `CatalogTest`, `ChunkChangeLogTest`, `SimulationTes
 
 **Cost.** For each further 256 leaves, an update sends one more PUT and one more GET, and writes the path to the root again. An update that fails late,
 as at a leaf with both copies damaged, leaves its earlier packs to the orphan collection on each attempt.
+
+**Rerun.** One node with 10,000 busy segments in one container and `tiering.window-age=100ms` tiered the backlog of an outage of 85 s. No heap was
+exhausted, but both runs were stopped for lack of time before their end.
+
+| Heap | Backlog | Tiered |
+| --- | --- | --- |
+| 384 MiB | 158 MB | 59% in 5 minutes |
+| 1 GiB | 175 MB | 67% in 7.5 minutes |
+
+After the first 30 s, tiering was about ten times slower, with pauses of 30 s. The machine was overloaded, and the cause was not determined.
+An earlier run with 384 MiB showed [table-footers-exhaust-heap](table-footers-exhaust-heap.md).
