@@ -32,6 +32,7 @@ final class NettyEventLoop implements EventLoop {
     private final LoopExecutor executor;
     private final RandomGenerator random = new SplittableRandom(SEED_SOURCE.nextLong());
     private final LoopBuffers buffers = new LoopBuffers(NettyRuntime.getAllocator());
+    private final PendingHandshakes pendingHandshakes = new PendingHandshakes();
 
     private final StallMonitor stallMonitor;
     private final ExecutorService sideThread;
@@ -150,6 +151,10 @@ final class NettyEventLoop implements EventLoop {
 
     LoopBuffers getBuffers() {
         return buffers;
+    }
+
+    PendingHandshakes getPendingHandshakes() {
+        return pendingHandshakes;
     }
 
     StallMonitor getStallMonitor() {

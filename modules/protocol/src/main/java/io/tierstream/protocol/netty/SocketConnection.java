@@ -14,6 +14,7 @@ import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Limits;
 import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.netty.PendingHandshakes.Peer;
 import io.tierstream.protocol.runtime.ConnectionHandler;
 import io.tierstream.protocol.runtime.Service;
 import io.tierstream.protocol.runtime.Timer;
@@ -291,6 +292,7 @@ final class SocketConnection extends AbstractConnection implements ChannelInput.
     public void onChannelClosed() {
         state = SocketState.CLOSED;
         cancelTimeout();
+        loop.getPendingHandshakes().removeConnection(this);
         if (channel != null && channel.isRegistered()) {
             channel.close();
         }
@@ -370,6 +372,12 @@ final class SocketConnection extends AbstractConnection implements ChannelInput.
         if (state != SocketState.CONNECTING) {
             return;
         }
+        var peer = new Peer(hostName, address);
+        SocketConnection abandoned = loop.getPendingHandshakes().findAbandonedConnection(peer);
+        if (abandoned != null) {
+            takeOverSocket(abandoned, peer);
+            return;
+        }
         Channel socket;
         try {
             socket = loop.getRuntime().getSocketProvider().createChannel();
@@ -385,36 +393,62 @@ final class SocketConnection extends AbstractConnection implements ChannelInput.
                 .register(socket)
                 .addListener(registration -> socket.connect(address).addListener(attempt -> {
                     if (attempt.isSuccess()) {
-                        onConnected(socket);
-                        HostWatch.watchHost(loop, this, socket, hostName, address.getAddress());
+                        onSocketConnected(socket, peer);
                     } else {
                         failConnect(address, attempt.cause());
                     }
                 }));
     }
 
-    /** The handler holds all output, and so any token, until it has verified the node. */
+    /** Discards the output of {@code abandoned}, as a lost connection would. */
+    private void takeOverSocket(SocketConnection abandoned, Peer peer) {
+        Channel socket = Objects.requireNonNull(abandoned.channel);
+        abandoned.channel = null;
+        abandoned.onChannelClosed();
+        channel = socket;
+        ChannelInput.replaceReceiver(socket, this);
+        onSocketConnected(socket, peer);
+    }
+
     private @Nullable SslHandler createTlsHandler(String hostName, int port) {
         Tls tls = loop.getRuntime().getTls();
-        if (tls == null) {
-            return null;
+        return tls == null ? null : tls.clientContext().newHandler(loop.getAllocator(), hostName, port);
+    }
+
+    /** With TLS, all output, and so any token, stays queued until the handshake has verified the node. */
+    private void onSocketConnected(Channel socket, Peer peer) {
+        if (state != SocketState.CONNECTING) {
+            return;
         }
-        SslHandler handler = tls.clientContext().newHandler(loop.getAllocator(), hostName, port);
-        handler.handshakeFuture().addListener(handshake -> {
-            if (handshake.cause() instanceof SSLException cause && isOpen()) {
-                String reason = "the TLS handshake with address=%s:%d failed: %s"
-                        .formatted(
-                                hostName,
-                                port,
-                                Objects.requireNonNullElse(cause.getCause(), cause)
-                                        .getMessage());
-                logWarning(reason);
-                if (tls.serverContext() == null) { // A client reports the reason if no other node answers.
-                    deliverMessage(new Failure(ErrorCode.UNAVAILABLE, reason));
-                }
+        HostWatch.watchHost(loop, this, socket, peer.hostName(), peer.address().getAddress());
+        SslHandler tlsHandler = socket.pipeline().get(SslHandler.class);
+        if (tlsHandler == null) {
+            onConnected(socket);
+            return;
+        }
+        cancelTimeout(); // The handshake has its own.
+        loop.getPendingHandshakes().addConnection(this, peer);
+        tlsHandler.handshakeFuture().addListener(handshake -> {
+            loop.getPendingHandshakes().removeConnection(this);
+            if (handshake.isSuccess()) {
+                onConnected(socket);
+            } else if (handshake.cause() instanceof SSLException cause && isOpen()) {
+                reportHandshakeFailure(peer, cause);
             }
         });
-        return handler;
+    }
+
+    private void reportHandshakeFailure(Peer peer, SSLException cause) {
+        String reason = "the TLS handshake with address=%s:%d failed: %s"
+                .formatted(
+                        peer.hostName(),
+                        peer.address().getPort(),
+                        Objects.requireNonNullElse(cause.getCause(), cause).getMessage());
+        logWarning(reason);
+        // A client reports the reason if no other node answers.
+        if (Objects.requireNonNull(loop.getRuntime().getTls()).serverContext() == null) {
+            deliverMessage(new Failure(ErrorCode.UNAVAILABLE, reason));
+        }
     }
 
     private void onConnected(Channel socket) {
