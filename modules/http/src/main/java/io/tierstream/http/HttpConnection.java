@@ -18,6 +18,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.util.ReferenceCountUtil;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.netty.SendProbe;
 import io.tierstream.protocol.runtime.Timer;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -51,6 +52,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private final Router router;
     private final RequestHeadMeter headMeter;
     private final Deque<HttpObject> input = new ArrayDeque<>();
+    private final SendProbe sendProbe = new SendProbe();
     private @Nullable Exchange exchange;
     private @Nullable Timer checkTimer;
     private boolean inputComplete;
@@ -63,6 +65,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private int inputSecondsLeft = FIRST_REQUEST_TIMEOUT_SECONDS;
 
     private int outputSecondsLeft = STALL_TIMEOUT_SECONDS;
+    private long lastUnwrittenBytes;
+    private long lastProgressCount;
 
     HttpConnection(HttpLoop loop, Channel channel, Router router) {
         this.loop = loop;
@@ -194,12 +198,23 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                 loop.getEventLoop().schedule(TimeUnit.SECONDS.toNanos(CHECK_INTERVAL_SECONDS), this::checkProgress);
     }
 
+    private void updateOutputTimeout() {
+        long progressCount = sendProbe.pollProgressCount(channel);
+        long unwrittenBytes = SendProbe.getUnwrittenBytes(channel);
+        boolean stalled =
+                lastUnwrittenBytes > 0 && unwrittenBytes >= lastUnwrittenBytes && progressCount == lastProgressCount;
+        outputSecondsLeft = stalled ? outputSecondsLeft - CHECK_INTERVAL_SECONDS : STALL_TIMEOUT_SECONDS;
+        lastUnwrittenBytes = unwrittenBytes;
+        lastProgressCount = progressCount;
+    }
+
     private void checkProgress() {
         scheduleCheck();
+        updateOutputTimeout();
         Exchange current = exchange;
         boolean awaitsClient = current == null || current.isFinished() || (!inputComplete && !current.isInputPaused());
-        inputSecondsLeft -= awaitsClient && channel.isWritable() ? CHECK_INTERVAL_SECONDS : 0;
-        outputSecondsLeft -= channel.isWritable() ? 0 : CHECK_INTERVAL_SECONDS;
+        // A close would discard the unwritten end of a finished response.
+        inputSecondsLeft -= awaitsClient && lastUnwrittenBytes == 0 ? CHECK_INTERVAL_SECONDS : 0;
         if (outputSecondsLeft < 0 || (inputSecondsLeft < 0 && (current == null || current.isFinished()))) {
             closeChannel();
         } else if (current != null && inputSecondsLeft < 0) {

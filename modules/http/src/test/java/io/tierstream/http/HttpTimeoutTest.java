@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.tierstream.client.reader.ReadMemory;
 import io.tierstream.protocol.model.NodeInfo;
@@ -18,8 +19,10 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** The timeouts of a connection's input, on a simulated clock. */
+/** The timeouts of a connection's input and output, on a simulated clock. */
 class HttpTimeoutTest {
     private final SimulatedWorld world = new SimulatedWorld(1);
     private final EmbeddedChannel channel = new EmbeddedChannel();
@@ -86,6 +89,29 @@ class HttpTimeoutTest {
         EmbeddedChannel later = sendIncompleteLongLine();
         assertThat(later.isOpen()).isTrue();
         later.finishAndReleaseAll();
+    }
+
+    /** The output sizes are below and above the high water mark. */
+    @ParameterizedTest
+    @CsvSource({"keep-alive, 100000", "close, 100000", "keep-alive, 8000000"})
+    void closesAConnectionWithOutputOnlyAfterItsClientStopsReading(String connectionHeader, int outputBytes) {
+        var slow = new EmbeddedChannel() {
+            @Override
+            protected void doWrite(ChannelOutboundBuffer output) {}
+        };
+        new HttpConnection(httpLoop, slow, router).install(null);
+        slow.writeInbound(
+                Unpooled.copiedBuffer("GET /healthz HTTP/1.1\r\nConnection: " + connectionHeader + "\r\n\r\n", UTF_8));
+        slow.pipeline().firstContext().writeAndFlush(Unpooled.wrappedBuffer(new byte[outputBytes]));
+        for (int readCount = 0; readCount < 4; readCount++) {
+            world.runFor(Duration.ofSeconds(50));
+            assertThat(slow.isOpen()).isTrue();
+            slow.unsafe().outboundBuffer().removeBytes(1);
+        }
+        world.runFor(Duration.ofSeconds(59));
+        assertThat(slow.isOpen()).isTrue();
+        world.runFor(Duration.ofSeconds(6));
+        assertThat(slow.isOpen()).isFalse();
     }
 
     private EmbeddedChannel sendIncompleteLongLine() {

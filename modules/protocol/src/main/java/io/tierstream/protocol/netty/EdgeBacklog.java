@@ -20,6 +20,7 @@ public final class EdgeBacklog extends ChannelDuplexHandler implements Backlog {
     private final StallMonitor monitor;
     private final Channel channel;
     private final LongSupplier heldInputBytes;
+    private final SendProbe sendProbe = new SendProbe();
     private long receivedBytes;
     private boolean watched;
 
@@ -61,8 +62,7 @@ public final class EdgeBacklog extends ChannelDuplexHandler implements Backlog {
 
     @Override
     public long getTransferredBytes() {
-        ChannelOutboundBuffer output = channel.unsafe().outboundBuffer();
-        return receivedBytes + (output == null ? 0 : output.currentProgress() - output.totalPendingWriteBytes());
+        return receivedBytes + sendProbe.pollProgressCount(channel) - SendProbe.getUnwrittenBytes(channel);
     }
 
     @Override

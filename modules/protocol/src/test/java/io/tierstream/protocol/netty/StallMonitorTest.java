@@ -1,18 +1,27 @@
 package io.tierstream.protocol.netty;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelOutboundBuffer;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.tierstream.protocol.runtime.EventLoop;
 import java.lang.reflect.Proxy;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** The timeout and the memory limit of stalled sockets, on a manual clock. */
 class StallMonitorTest {
@@ -59,6 +68,40 @@ class StallMonitorTest {
         assertThat(response.refCnt()).isZero();
         advanceSeconds(1);
         assertThat(timers).isEmpty();
+    }
+
+    /** The peer reads too little for the kernel to report the socket as writable. */
+    @ParameterizedTest
+    @EnumSource
+    void closesASocketOnlyAfterItsSlowPeerStopsReading(SocketProvider provider) throws Exception {
+        assumeTrue(provider == SocketProvider.NIO || provider == SocketProvider.getDefault());
+        var group = new MultiThreadIoEventLoopGroup(1, provider.createIoHandlerFactory());
+        try (var listener = new ServerSocket()) {
+            listener.setReceiveBufferSize(8 << 10);
+            listener.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+            Channel channel = provider.createChannel();
+            channel.pipeline().addLast(new EdgeBacklog(monitor, channel, () -> 0));
+            group.register(channel).sync();
+            channel.connect(listener.getLocalSocketAddress()).sync();
+            try (Socket peer = listener.accept()) {
+                peer.setSoTimeout(60_000);
+                channel.writeAndFlush(Unpooled.wrappedBuffer(new byte[32 << 20]));
+                peer.getInputStream().skipNBytes(1 << 20); // Lets the kernel enlarge the send buffer.
+                for (int readCount = 0; readCount < 7; readCount++) {
+                    peer.getInputStream().skipNBytes(32 << 10);
+                    group.schedule(() -> advanceSeconds(11), 250, TimeUnit.MILLISECONDS)
+                            .sync();
+                    assertThat(channel.isOpen()).isTrue();
+                }
+                for (int checkCount = 0; checkCount < 40 && channel.isOpen(); checkCount++) {
+                    group.schedule(() -> advanceSeconds(31), 250, TimeUnit.MILLISECONDS)
+                            .sync();
+                }
+                assertThat(channel.isOpen()).isFalse();
+            }
+        } finally {
+            group.shutdownGracefully(0, 0, TimeUnit.SECONDS).sync();
+        }
     }
 
     @Test
