@@ -54,11 +54,21 @@ record TopicRequests(Backend backend) {
     private static final Set<String> IGNORED_SETTINGS = Set.of(
             "min.insync.replicas",
             "unclean.leader.election.enable",
+            "leader.replication.throttled.replicas",
+            "follower.replication.throttled.replicas",
             "flush.messages",
             "flush.ms",
             "segment.bytes",
             "segment.ms",
-            "compression.type");
+            "segment.jitter.ms",
+            "segment.index.bytes",
+            "index.interval.bytes",
+            "file.delete.delay.ms",
+            "preallocate",
+            "compression.type",
+            "compression.gzip.level",
+            "compression.lz4.level",
+            "compression.zstd.level");
 
     CompletableFuture<CreateTopicsResponseData> createTopics(CreateTopicsRequestData request, ChangeGuard guard) {
         var response = new CreateTopicsResponseData();
@@ -119,7 +129,7 @@ record TopicRequests(Backend backend) {
                 .thenRun(() -> backend.getLayouts().removeLayout(name));
     }
 
-    private static StreamConfig parseConfig(CreatableTopic topic) {
+    static StreamConfig parseConfig(CreatableTopic topic) {
         if (!topic.assignments().isEmpty()) {
             throw Errors.INVALID_REPLICA_ASSIGNMENT.exception(
                     "the controller assigns partitions; pass only their number");
