@@ -67,6 +67,7 @@ final class SocketConnection extends AbstractConnection implements ChannelInput.
 
     private final FrameEncoder encoder;
     private final FrameDecoder decoder;
+    private final SendProbe sendProbe = new SendProbe();
     private SocketState state = SocketState.CONNECTING;
     private @Nullable Channel channel;
     private @Nullable Timer timeoutTimer;
@@ -187,8 +188,8 @@ final class SocketConnection extends AbstractConnection implements ChannelInput.
     @Override
     public long getTransferredBytes() {
         long queuedBytes = getQueuedBytes();
-        return queuedBytes >= StallMonitor.MIN_WATCHED_OUTPUT_BYTES
-                ? flushedBytes + encoder.getQueuedBytes() - queuedBytes
+        return channel != null && queuedBytes >= StallMonitor.MIN_WATCHED_OUTPUT_BYTES
+                ? flushedBytes + encoder.getQueuedBytes() - queuedBytes + sendProbe.pollProgressCount(channel)
                 : receivedFrameCount + decoder.getReceivedBytes();
     }
 

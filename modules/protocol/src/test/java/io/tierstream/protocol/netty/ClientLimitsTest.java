@@ -12,6 +12,7 @@ import io.tierstream.protocol.message.Message.Success;
 import io.tierstream.protocol.message.ReadMessage.SliceData;
 import io.tierstream.protocol.runtime.Connection;
 import io.tierstream.protocol.runtime.ConnectionHandler;
+import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.Service;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -29,12 +30,17 @@ class ClientLimitsTest implements ConnectionHandler {
     private final NettyRuntime runtime = new NettyRuntime(fatalError::complete);
     private final CompletableFuture<Void> closed = new CompletableFuture<>();
     private final ByteBuf payload = Unpooled.directBuffer(8 << 20).writeZero(8 << 20);
+    private final CompletableFuture<SocketConnection> accepted = new CompletableFuture<>();
+    private final EventLoop loop = runtime.createLoop("service");
     private NettyServer server;
 
     @BeforeEach
     void startServer() throws IOException {
         server = runtime.listen("127.0.0.1", 0, "127.0.0.1");
-        server.register(Service.HISTORY, runtime.createLoop("service"), connection -> this);
+        server.register(Service.HISTORY, loop, connection -> {
+            accepted.complete((SocketConnection) connection);
+            return this;
+        });
     }
 
     @AfterEach
@@ -64,6 +70,22 @@ class ClientLimitsTest implements ConnectionHandler {
             }
             assertThat(greedy.isClosed()).isFalse();
             assertThat(payload.refCnt()).isOne();
+        }
+    }
+
+    /** Each read is too small for the kernel to report the socket as writable. */
+    @Test
+    void countsEachSmallReadAsProgress() throws Exception {
+        try (Socket slow = sendMessages(new Request(0, new Success()), 2)) {
+            slow.setReceiveBufferSize(64 << 10);
+            SocketConnection connection = accepted.get(20, TimeUnit.SECONDS);
+            for (int readCount = 0; readCount < 4; readCount++) {
+                long previousBytes = TransportFixture.callOnLoop(loop, connection::getTransferredBytes);
+                slow.getInputStream().skipNBytes(256 << 10);
+                TransportFixture.waitUntil(
+                        () -> TransportFixture.callOnLoop(loop, connection::getTransferredBytes) > previousBytes);
+                assertThat(closed).isNotDone();
+            }
         }
     }
 
