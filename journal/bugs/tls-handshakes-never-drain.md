@@ -1,0 +1,21 @@
+# A secured cluster with little CPU did not recover from a pause
+
+**Found by** the promise checker, with `--secure` on an overloaded machine.
+
+**Symptom.** After one node had paused for 4 s, 10 of 16 containers were still unavailable 2 minutes later. All three nodes logged TLS handshake timeouts until the run ended.
+A separate case confined three nodes to one core, with 70 clients, and paused them for 12 s. The clients recovered after 62 s in one run, and not within 120 s in another.
+
+**Cause.** A caller whose request times out closes its connection and opens another, but the closed one still completed its handshake. Once the backlog of a node's
+accepting thread exceeded those timeouts, the retries kept it there.
+
+**Failed attempt.** The node started the newest handshake first, and skipped closed sockets. The case then did not recover within 120 s. Frequent probes are always
+the newest, and probably displaced the connections of the journal.
+
+**Fix.** Output stays queued until the handshake ends. A new connection takes the socket of a closed one to the same name and address whose handshake is in progress,
+and discards that one's output. The case recovered after 39 s in its one run, and each accepting thread took 0.6 s of CPU instead of 2.3 to 8.5 s.
+
+**Test.** `AbandonedHandshakeTest.retriesContinueTheAbandonedHandshakeAndSendOnlyTheirOwnOutput`.
+
+**Cost.** If a path fails during a handshake, retries stay on that socket until its timeout of 10 s.
+
+**Limits.** A backlog of over 10 s still ends in timeouts, after which callers start again. No run has shown that since the fix. Kafka and HTTP clients have their own retry rules.
