@@ -7,6 +7,8 @@ import io.tierstream.checker.history.Promise;
 import io.tierstream.checker.history.ReadHistory;
 import io.tierstream.checker.history.RunClock;
 import io.tierstream.checker.history.StreamHistory;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -14,12 +16,20 @@ import java.util.Set;
 
 /** Checks the events that one read received against those that were sent. It reports each promise at most once. */
 final class ReadChecker {
+    /** A forbidden repetition in a group. {@code commitMicros} is {@link Interval#NEVER} if no earlier commit covers it. */
+    private record GroupRepetition(KeyHistory key, ReadHistory.Run run, long commitMicros) {
+        boolean isCommitted() {
+            return commitMicros != Interval.NEVER;
+        }
+    }
+
     private final StreamHistory stream;
     private final ReadHistory read;
     private final ReadBounds bounds;
     private final List<ReadHistory.Commit> commits;
     private final List<Violation> violations;
     private final Set<Promise> violatedPromises = new HashSet<>();
+    private final List<GroupRepetition> groupRepetitions = new ArrayList<>();
 
     ReadChecker(StreamHistory stream, ReadHistory read, List<Violation> violations) {
         this.stream = stream;
@@ -45,6 +55,7 @@ final class ReadChecker {
                 checkCompleteness(key, runs);
             }
         }
+        reportGroupRepetitions();
         if (read.getKind() != ReadHistory.Kind.KEY_ORDERED) {
             successions.forEach(this::checkSuccession);
         }
@@ -67,20 +78,47 @@ final class ReadChecker {
     private void checkRepetition(KeyHistory key, ReadHistory.Run run, int repeatedEndIndex) {
         if (read.getKind() != ReadHistory.Kind.GROUP) {
             addViolation(Promise.EXACTLY_ONCE, describeRepetition(key, run));
-        } else if (!read.isRepetitionPermitted(
-                key.getKey(), new ReadHistory.IndexRange(run.startIndex(), repeatedEndIndex))) {
-            addViolation(
-                    Promise.GROUP_DELIVERY,
-                    describeRepetition(key, run) + ", although no failed member left it uncommitted");
+            return;
         }
-        for (ReadHistory.Commit commit : commits) {
-            if (commit.responseMicros() < run.pollMicros()
-                    && run.startIndex() < commit.endIndexes().getOrDefault(key.getKey(), 0)) {
-                addViolation(
-                        Promise.GROUP_DELIVERY,
-                        describeRepetition(key, run) + ", committed at " + formatTime(commit.responseMicros()));
-            }
+        long commitMicros = commits.stream()
+                .filter(commit -> commit.responseMicros() < run.pollMicros()
+                        && run.startIndex() < commit.endIndexes().getOrDefault(key.getKey(), 0))
+                .mapToLong(ReadHistory.Commit::responseMicros)
+                .findFirst()
+                .orElse(Interval.NEVER);
+        var repetition = new GroupRepetition(key, run, commitMicros);
+        if (repetition.isCommitted()
+                || !read.isRepetitionPermitted(
+                        key.getKey(), new ReadHistory.IndexRange(run.startIndex(), repeatedEndIndex))) {
+            groupRepetitions.add(repetition);
         }
+    }
+
+    /** Reports the counts and the earliest repetition, preferring one of a committed event. */
+    private void reportGroupRepetitions() {
+        if (groupRepetitions.isEmpty()) {
+            return;
+        }
+        groupRepetitions.sort(
+                Comparator.comparingLong(repetition -> repetition.run().pollMicros()));
+        List<GroupRepetition> committed =
+                groupRepetitions.stream().filter(GroupRepetition::isCommitted).toList();
+        GroupRepetition first = (committed.isEmpty() ? groupRepetitions : committed).getFirst();
+        // A member that is still running may not have recorded its uncommitted events yet.
+        String reason = first.isCommitted()
+                ? "committed at " + formatTime(first.commitMicros())
+                : "although no failed member left it uncommitted (earlierMembersStillRunning=%d)"
+                        .formatted(read.countRunningMembersStartedBefore(
+                                first.run().pollMicros()));
+        addViolation(
+                Promise.GROUP_DELIVERY,
+                "%s, %s; rewinds of keys: committed=%d uncommitted=%d last=%s"
+                        .formatted(
+                                describeRepetition(first.key(), first.run()),
+                                reason,
+                                committed.size(),
+                                groupRepetitions.size() - committed.size(),
+                                formatTime(groupRepetitions.getLast().run().pollMicros())));
     }
 
     private void checkSelection(KeyHistory key, int index) {

@@ -49,6 +49,7 @@ public final class ReadHistory {
     private final Map<String, Integer> endIndexesByKey = new HashMap<>();
     private final Map<String, BitSet> uncommittedIndexesByKey = new HashMap<>();
     private final List<Commit> commits = new ArrayList<>();
+    private final List<Long> runningMemberStartMicros = new ArrayList<>();
     private @Nullable Delivery firstUnsentDelivery;
     private @Nullable Interval end;
     private boolean hasMemberFailed;
@@ -96,6 +97,21 @@ public final class ReadHistory {
 
     public synchronized void recordCommit(Commit commit) {
         commits.add(commit);
+    }
+
+    public synchronized void recordMemberStart(long startMicros) {
+        runningMemberStartMicros.add(startMicros);
+    }
+
+    /** Records that the member with {@code startMicros} has exited, after recording any uncommitted events. */
+    public synchronized void recordMemberExit(long startMicros) {
+        runningMemberStartMicros.remove(Long.valueOf(startMicros));
+    }
+
+    public synchronized long countRunningMembersStartedBefore(long micros) {
+        return runningMemberStartMicros.stream()
+                .filter(startMicros -> startMicros < micros)
+                .count();
     }
 
     /** Records the events that a failed member received after its last commit, which may be repeated. */

@@ -11,20 +11,18 @@ import io.tierstream.protocol.model.ErrorCode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.RebalanceInProgressException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 
@@ -103,27 +101,13 @@ final class KafkaClients {
     static void runGroupMember(ClientContext context, ReadHistory group) {
         Map<String, ReadHistory.IndexRange> uncommittedRanges = new HashMap<>();
         try (var consumer = createConsumer(context, createGroupSettings(context))) {
-            var hasLostPartitions = new AtomicBoolean();
-            consumer.subscribe(List.of(context.getStreamName()), new ConsumerRebalanceListener() {
-                @Override
-                public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
-                    hasLostPartitions.set(true);
-                }
-
-                @Override
-                public void onPartitionsAssigned(Collection<TopicPartition> partitions) {}
-            });
+            var progress = new KafkaMemberProgress(context.history(), group, uncommittedRanges);
+            consumer.subscribe(List.of(context.getStreamName()), progress);
             GroupMembers.consumeEvents(
                     context,
                     group,
-                    () -> pollRecords(context, consumer, group, Map.of()),
-                    () -> {
-                        if (hasLostPartitions.get()) {
-                            throw new RebalanceInProgressException(
-                                    "a rebalance has reset the positions that were to be committed");
-                        }
-                        consumer.commitSync();
-                    },
+                    () -> pollRecords(context, consumer, group, Map.of(), progress::recordPoll),
+                    () -> progress.commitOffsets(consumer),
                     uncommittedRanges);
         } finally {
             group.recordUncommittedEvents(uncommittedRanges); // It leaves without committing its last polls.
@@ -246,9 +230,20 @@ final class KafkaClients {
             KafkaConsumer<byte[], byte[]> consumer,
             ReadHistory read,
             Map<TopicPartition, Long> endOffsets) {
+        return pollRecords(context, consumer, read, endOffsets, _ -> {});
+    }
+
+    private static List<Delivery> pollRecords(
+            ClientContext context,
+            KafkaConsumer<byte[], byte[]> consumer,
+            ReadHistory read,
+            Map<TopicPartition, Long> endOffsets,
+            Consumer<ConsumerRecords<byte[], byte[]>> pollListener) {
         long requestMicros = RunClock.getMicros();
+        ConsumerRecords<byte[], byte[]> records = consumer.poll(Duration.ofMillis(100));
+        pollListener.accept(records);
         List<Delivery> deliveries = new ArrayList<>();
-        for (ConsumerRecord<byte[], byte[]> record : consumer.poll(Duration.ofMillis(100))) {
+        for (ConsumerRecord<byte[], byte[]> record : records) {
             if (record.offset()
                     < endOffsets.getOrDefault(new TopicPartition(record.topic(), record.partition()), Long.MAX_VALUE)) {
                 deliveries.add(decodeRecord(context, record));

@@ -283,7 +283,15 @@ public final class Workload {
                 name, ReadHistory.Kind.GROUP, Selection.ALL, RunClock.getIntervalSince(RunClock.getMicros()));
         groups.add(group);
         for (int index = 0; index < memberCount; index++) {
-            followers.startLoop(name, Right.READ, stream, 200, context -> member.accept(context, group));
+            followers.startLoop(name, Right.READ, stream, 200, context -> {
+                long memberStartMicros = RunClock.getMicros();
+                group.recordMemberStart(memberStartMicros);
+                try {
+                    member.accept(context, group);
+                } finally {
+                    group.recordMemberExit(memberStartMicros);
+                }
+            });
         }
     }
 

@@ -358,6 +358,26 @@ class HistoryCheckerTest {
     }
 
     @Test
+    void reportsWhetherARepeatedEventWasCommittedOrAnEarlierMemberIsRunning() {
+        ReadHistory group = addGroupRead(0, 1, 2, 3);
+        group.recordMemberStart(900);
+        group.recordMemberStart(4_000);
+        deliverEvents(group, new Interval(2_000, 2_010), 2, 3);
+        deliverEvents(group, new Interval(3_000, 3_010), 1, 2, 3);
+        assertViolationContains("index=2", "earlierMembersStillRunning=1", "committed=0 uncommitted=2");
+        group.recordMemberExit(900);
+        assertViolationContains("earlierMembersStillRunning=0");
+        group.recordCommit(new ReadHistory.Commit(2_500, Map.of("a", 4)));
+        assertViolationContains("index=1", ", committed at ", "committed=1 uncommitted=1");
+    }
+
+    private void assertViolationContains(String... expected) {
+        assertThat(HistoryChecker.findViolations(history))
+                .singleElement()
+                .satisfies(violation -> assertThat(violation.description()).contains(expected));
+    }
+
+    @Test
     void detectsAnEventThatAGroupNeverReceives() {
         addRead(ReadHistory.Kind.GROUP, Selection.ALL, AFTER_APPENDS, 0, 1, 2);
         assertViolations(Promise.GROUP_DELIVERY);
