@@ -469,7 +469,7 @@ public final class StreamCatalog {
     private static void checkCoverage(List<SegmentInfo> layout, KeyRange range) {
         Bytes expectedStart = range.start();
         for (SegmentInfo segment : layout) {
-            if (!segment.range().start().equals(expectedStart)) {
+            if (!Objects.equals(segment.range().start(), expectedStart)) {
                 throw Validation.createError(
                         "segment=%s does not begin at expectedStart='%s'".formatted(segment, expectedStart));
             }
