@@ -1,9 +1,8 @@
 # A secured cluster with little CPU did not recover from a pause
 
-**Found by** the promise checker, with `--secure` on an overloaded machine.
+**Found by** a model developer, while examining a failed run of the promise checker. That run's own cause was [probably the checker's proxy](checker-proxy-limits-accept-rate.md).
 
-**Symptom.** After one node had paused for 4 s, 10 of 16 containers were still unavailable 2 minutes later. All three nodes logged TLS handshake timeouts until the run ended.
-A separate case confined three nodes to one core, with 70 clients, and paused them for 12 s. The clients recovered after 62 s in one run, and not within 120 s in another.
+**Symptom.** Three nodes were confined to one core, with 70 clients and no proxy, and paused for 12 s. The clients recovered after 62 s in one run, and not within 120 s in another.
 
 **Cause.** A caller whose request times out closes its connection and opens another, but the closed one still completed its handshake. Once the backlog of a node's
 accepting thread exceeded those timeouts, the retries kept it there.

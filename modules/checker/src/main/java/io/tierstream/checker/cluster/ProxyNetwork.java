@@ -160,7 +160,8 @@ final class ProxyNetwork {
         }
     }
 
+    /** The start of a platform thread waits until that thread runs, which would limit the accept rate on a busy machine. */
     private static void startThread(Runnable body) {
-        Thread.ofPlatform().daemon().name("proxy").start(body);
+        Thread.ofVirtual().name("proxy").start(body);
     }
 }
