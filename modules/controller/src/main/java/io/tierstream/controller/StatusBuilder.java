@@ -59,16 +59,16 @@ record StatusBuilder(ClusterState cluster, FailureDetector detector, ProbationTr
                 problems);
     }
 
-    /** A node that an operator has drained may be stopped. */
+    /** A node that an operator has drained or declared lost may be stopped, unless it is a voter. */
     private List<Problem> listNodeProblems() {
         ClusterView view = cluster.getView();
         List<Problem> problems = new ArrayList<>(detector.getReportedProblems(view));
         problems.addAll(probation.listProblems());
         for (Member member : view.members()) {
             int nodeId = member.node().nodeId();
-            if (member.state() != NodeState.LOST
-                    && !cluster.isDraining(nodeId)
-                    && (member.state() == NodeState.DOWN || !detector.isAlive(view, nodeId))) {
+            boolean required = view.voterIds().contains(nodeId)
+                    || (member.state() != NodeState.LOST && !cluster.isDraining(nodeId));
+            if (required && (member.state() == NodeState.DOWN || !detector.isAlive(view, nodeId))) {
                 problems.add(new Problem(ProblemCode.NODE_DOWN, nodeId, detector.describeAbsence(member.node())));
             }
         }

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.tierstream.protocol.message.ControllerMessage.ClusterStatus;
+import io.tierstream.protocol.message.ControllerMessage.DeclareNodeLost;
 import io.tierstream.protocol.message.ControllerMessage.GetClusterStatus;
 import io.tierstream.protocol.message.ControllerMessage.GetStopCondition;
+import io.tierstream.protocol.message.ControllerMessage.SetNodeDraining;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ClusterView.NodeState;
 import io.tierstream.protocol.model.Problem;
@@ -45,6 +47,31 @@ class ProblemReportTest {
         cluster.startNode(node.info.nodeId());
         cluster.awaitBalancedOwnership();
         assertThat(fetchLaterStatus().isHealthy()).isTrue();
+    }
+
+    @Test
+    void reportsAStoppedDrainedOrLostNodeOnlyIfItIsAVoter() {
+        TestNode voter = cluster.getFollower();
+        int voterId = voter.info.nodeId();
+        List<TestNode> nodes = List.of(voter, cluster.startNode(4));
+        cluster.awaitBalancedOwnership();
+        for (TestNode node : nodes) {
+            int nodeId = node.info.nodeId();
+            cluster.callController(new SetNodeDraining(nodeId, nodeId, true));
+            cluster.runUntil(() -> cluster.countContainers(node) == 0);
+            node.process.kill();
+            cluster.waitForState(node, NodeState.DOWN);
+        }
+        List<Problem> problems = fetchLaterStatus().problems();
+        assertThat(problems)
+                .extracting(Problem::code, Problem::nodeId)
+                .containsExactly(tuple(ProblemCode.NODE_DOWN, voterId));
+
+        for (TestNode node : nodes) {
+            cluster.callController(new DeclareNodeLost(10L + node.info.nodeId(), node.info.nodeId()));
+            cluster.waitForState(node, NodeState.LOST);
+        }
+        assertThat(fetchLaterStatus().problems()).isEqualTo(problems);
     }
 
     @Test
