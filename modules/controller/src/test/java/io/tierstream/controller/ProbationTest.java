@@ -211,6 +211,41 @@ class ProbationTest {
     }
 
     @Test
+    void failingStoreReplacesAStoreWithoutSymptomsOnProbation() {
+        startProbation(victim);
+        TestNode other = getOtherFollower();
+
+        failUploads(other);
+
+        assertThat(cluster.runUntil(() -> cluster.countContainers(other) == 0)).isLessThan(Duration.ofSeconds(4));
+    }
+
+    @Test
+    void slowStoreReplacesAFailingStoreOnProbationOnlyAfterTheFailureEnds() {
+        failUploads(victim);
+        cluster.runUntil(() -> cluster.countContainers(victim) == 0);
+        TestNode other = getOtherFollower();
+        other.work = SLOW;
+        assertViewIsStable();
+
+        victim.work = WorkReport.IDLE;
+
+        assertThat(cluster.runUntil(() -> cluster.countContainers(other) == 0)).isLessThan(Duration.ofSeconds(4));
+    }
+
+    @Test
+    void objectStoreOutageDoesNotReplaceAStoreOnProbation() {
+        startProbation(victim);
+        cluster.nodes.values().stream()
+                .filter(node -> !node.equals(victim))
+                .forEach(node -> node.work = createUploadReport(10_000, 20_000, 0));
+
+        cluster.world.runFor(Duration.ofSeconds(10));
+
+        assertThat(cluster.countContainers(victim)).isZero();
+    }
+
+    @Test
     void oneSlowLinkStartsNoProbationOfAStoreThatCommitsPromptly() {
         List<TestNode> others = cluster.nodes.values().stream()
                 .filter(node -> !node.equals(victim))
@@ -247,6 +282,18 @@ class ProbationTest {
 
     private static WorkReport createSpeedReport(Uploads uploads) {
         return new WorkReport(Commits.IDLE, Requests.IDLE, Requests.IDLE, uploads);
+    }
+
+    private TestNode getOtherFollower() {
+        return cluster.nodes.values().stream()
+                .filter(node -> !node.equals(victim) && !node.equals(cluster.getLeader()))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private void failUploads(TestNode node) {
+        node.work = createUploadReport(10_000, 20_000, 0);
+        cluster.getLeader().work = createUploadReport(0, 100, 0);
     }
 
     private void assertViewIsStable() {

@@ -45,6 +45,10 @@ public final class ProbationTracker {
     /** After this time, the period starts again from the first. */
     private static final long HISTORY_NANOS = TimeUnit.MINUTES.toNanos(10);
 
+    /** The causes that are failures and not slowness. Probes detect them on a store without containers too. */
+    private static final List<String> FAILURE_CAUSES =
+            List.of(Symptom.UNREACHABLE.description, Symptom.OBJECT_STORE.description);
+
     private final FailureDetector detector;
     private final WorkComparison comparison = new WorkComparison();
     private final Map<Integer, Store> stores = new TreeMap<>();
@@ -262,7 +266,7 @@ public final class ProbationTracker {
         if (store != null
                 && store.incarnation == probation.incarnation()
                 && probation.sequence() > store.sequence
-                && hasSpaceFor(store)) {
+                && (hasSpaceFor(store) || endOneProbation(probation.cause()))) {
             store.sequence = probation.sequence();
             store.cause = probation.cause();
             store.slow = probation.slow();
@@ -280,7 +284,7 @@ public final class ProbationTracker {
 
     private void startProbation(int nodeId, Store store, Symptom cause) {
         store.trialEndNanos = nowNanos;
-        if (!hasSpaceFor(store) && !endOneProbation()) {
+        if (!hasSpaceFor(store) && !endOneProbation(cause.description)) {
             return;
         }
         boolean repeated = store.sequence > 0 && nowNanos - store.endNanos < HISTORY_NANOS;
@@ -292,10 +296,16 @@ public final class ProbationTracker {
         LOG.warn("nodeId={} is on probation: {}", nodeId, cause.description);
     }
 
-    /** Makes space for a store that has symptoms now, at the expense of one that has had none for the first period. */
-    private boolean endOneProbation() {
+    /**
+     * Makes space for a probation with {@code newCause}, at the expense of a store without symptoms. If both causes are
+     * slowness, which overload moves along with the containers, that store must have had none for the first period.
+     */
+    private boolean endOneProbation(String newCause) {
         for (Store store : stores.values()) {
-            if (isOnProbation(store) && nowNanos - (store.endNanos - store.periodNanos) >= FIRST_PERIOD_NANOS) {
+            boolean replaceable = store.symptomNanos == 0
+                    && (FAILURE_CAUSES.contains(newCause) || FAILURE_CAUSES.contains(store.cause));
+            if (isOnProbation(store)
+                    && (replaceable || nowNanos - (store.endNanos - store.periodNanos) >= FIRST_PERIOD_NANOS)) {
                 store.endNanos = nowNanos;
                 return true;
             }
