@@ -45,7 +45,7 @@ public final class ProbationTracker {
     /** After this time, the period starts again from the first. */
     private static final long HISTORY_NANOS = TimeUnit.MINUTES.toNanos(10);
 
-    /** The causes that are failures and not slowness. Probes detect them on a store without containers too. */
+    /** The causes that are failures and not slowness, and so do not follow the load to another store. */
     private static final List<String> FAILURE_CAUSES =
             List.of(Symptom.UNREACHABLE.description, Symptom.OBJECT_STORE.description);
 
