@@ -353,6 +353,9 @@ public final class NodeAssembly {
                     store.onViewChanged(view);
                 }
             }
+            if (history != null) {
+                history.execute(service -> service.onViewChanged(view));
+            }
             requireNonNull(clock).onViewChanged(view);
             requireNonNull(forwarder).execute(service -> service.onViewChanged(view));
             listener.onViewChanged(view);

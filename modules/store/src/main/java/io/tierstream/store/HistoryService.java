@@ -5,6 +5,7 @@ import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.Message.Request;
 import io.tierstream.protocol.message.Message.Response;
 import io.tierstream.protocol.message.ReadMessage.FetchSlice;
+import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Limits;
 import io.tierstream.protocol.model.Slice;
@@ -45,6 +46,7 @@ public final class HistoryService implements ConnectionHandler {
 
     private final EventLoop loop;
     private final SliceCache cache;
+    private final DamagedChunkMonitor damagedChunkMonitor;
 
     private final long maxTransferBytes;
     private final long bytesPerSecond;
@@ -81,6 +83,7 @@ public final class HistoryService implements ConnectionHandler {
     public HistoryService(EventLoop loop, ServiceRegistry registry, ObjectStore objectStore, HistoryConfig config) {
         this.loop = loop;
         this.cache = new SliceCache(loop, objectStore, config);
+        this.damagedChunkMonitor = new DamagedChunkMonitor(loop);
         this.maxTransferBytes = config.transferBytes();
         this.bytesPerSecond = config.bytesPerSecond();
         this.budgetSpentUntilNanos = loop.getNanos() - BURST_NANOS;
@@ -127,6 +130,10 @@ public final class HistoryService implements ConnectionHandler {
         }
     }
 
+    public void onViewChanged(ClusterView view) {
+        damagedChunkMonitor.onViewChanged(view);
+    }
+
     /** Stops serving. Safe to call from any thread. */
     public void close() {
         registration.cancel();
@@ -134,6 +141,7 @@ public final class HistoryService implements ConnectionHandler {
             clients.keySet().forEach(Connection::close);
             clients.clear();
             cache.close();
+            damagedChunkMonitor.close();
         });
     }
 
@@ -197,6 +205,7 @@ public final class HistoryService implements ConnectionHandler {
         cache.readSlice(slice, result -> {
             fetchingBytes -= slice.byteLength();
             client.fetchingBytes -= slice.byteLength();
+            damagedChunkMonitor.recordResult(slice, result);
             client.connection.send(new Response(fetch.requestId, result));
         });
     }

@@ -7,6 +7,7 @@ import io.tierstream.protocol.model.FutureEventTimes;
 import io.tierstream.protocol.model.Handoff;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.model.Slice;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.WriterEntry;
 import java.util.List;
@@ -250,6 +251,13 @@ public sealed interface SegmentMessage extends Message {
     @TypeId(83)
     record ListChunks(long streamId, KeyRange range, long fromMicros, long toMicros, ChunkCursor cursor)
             implements SegmentMessage {}
+
+    /**
+     * Asks a container to read the stored slice that contains the first byte of {@code slice}. Fails with {@code OBJECT_NOT_FOUND}
+     * or {@code DATA_CORRUPT} if it is damaged. The result is {@code Success} if it is intact, or if no stream needs it.
+     */
+    @TypeId(660)
+    record CheckSlice(Slice slice) implements SegmentMessage {}
 
     /** A position in the order of segment ids and then offsets. */
     record ChunkCursor(long segmentId, long offset) {

@@ -27,6 +27,9 @@ public final class ObjectKeys {
     private static final Pattern VERSION_1_PACK =
             Pattern.compile("index/container-\\d+/epoch-(\\d{1,18})/(\\d{1,18})\\.pages");
 
+    private static final Pattern CONTAINER_ID = Pattern.compile("/container-(\\d{1,9})/");
+    private static final Pattern STREAM_ID = Pattern.compile("data/stream-(\\d{1,18})/");
+
     private final int containerId;
     private final long ownerEpoch;
     private long incarnationId;
@@ -41,6 +44,21 @@ public final class ObjectKeys {
     /** Returns the prefix of the chunks that hold only events of {@code streamId}, from all containers. */
     public static String getStreamPrefix(long streamId) {
         return "data/stream-" + streamId + "/";
+    }
+
+    /** Returns the id of the container that has written the object with {@code key}, or -1 if the key has none. */
+    public static int parseContainerId(String key) {
+        return (int) parseId(CONTAINER_ID, key);
+    }
+
+    /** Returns the id of the only stream of the chunk with {@code key}, or -1 if the key has none. */
+    static long parseStreamId(String key) {
+        return parseId(STREAM_ID, key);
+    }
+
+    private static long parseId(Pattern pattern, String key) {
+        Matcher matcher = pattern.matcher(key);
+        return matcher.find() ? Long.parseLong(matcher.group(1)) : -1;
     }
 
     /** Returns whether {@code root} is of format version 1, and was written after {@code otherRoot}. */

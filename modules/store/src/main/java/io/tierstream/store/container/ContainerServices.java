@@ -45,6 +45,7 @@ import io.tierstream.store.append.PartitionAppender;
 import io.tierstream.store.append.WriterMemory;
 import io.tierstream.store.catalog.BucketAccess;
 import io.tierstream.store.catalog.Catalog;
+import io.tierstream.store.catalog.SliceChecker;
 import io.tierstream.store.group.GroupMemory;
 import io.tierstream.store.group.GroupService;
 import io.tierstream.store.index.Tasks;
@@ -82,6 +83,7 @@ final class ContainerServices {
     private final ContainerContext context;
     private final int containerId;
     private final Catalog catalog;
+    private final SliceChecker sliceChecker;
     private final CommitProbe commitProbe;
     private final LoadMeter loadMeter;
     private final ThrottleMonitor throttleMonitor;
@@ -112,6 +114,7 @@ final class ContainerServices {
         this.restorePending = restorePending;
         this.containerId = target.keys().getContainerId();
         this.catalog = new Catalog(context, access, target.objectStore(), target.workers(), target.keys());
+        this.sliceChecker = new SliceChecker(context, catalog.getBucket());
         this.commitProbe = new CommitProbe(context);
         this.loadMeter = new LoadMeter(context.loop());
         this.throttleMonitor = new ThrottleMonitor(context, containerId);
@@ -200,6 +203,12 @@ final class ContainerServices {
             Tasks.handleOutcome(context.loop(), catalog.listChunks(listing), sender::accept, errorSender);
         } else if (request.body() instanceof IcebergMessage.ContainerRequest query) {
             Tasks.handleOutcome(context.loop(), catalog.executeRequest(query), sender::accept, errorSender);
+        } else if (request.body() instanceof SegmentMessage.CheckSlice check) {
+            Tasks.handleOutcome(
+                    context.loop(),
+                    sliceChecker.checkSlice(check.slice()),
+                    _ -> sender.accept(new Success()),
+                    errorSender);
         } else if (request.body() instanceof GetContainerMetrics(int maxGroupCount)) {
             createSender(connection, request)
                     .accept(MetricsQuery.collectMetrics(context, containerId, appendService.isPacing(), maxGroupCount));

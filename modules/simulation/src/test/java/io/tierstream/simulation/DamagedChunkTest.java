@@ -1,0 +1,166 @@
+package io.tierstream.simulation;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.message.Message.Failure;
+import io.tierstream.protocol.message.Message.Request;
+import io.tierstream.protocol.message.ReadMessage.FetchSlice;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.Problem;
+import io.tierstream.protocol.model.ProblemCode;
+import io.tierstream.protocol.model.Slice;
+import io.tierstream.protocol.rpc.RequestChannel;
+import io.tierstream.protocol.runtime.Service;
+import io.tierstream.testkit.SimulatedObjectStore;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Status names a chunk that a read has found missing or corrupt, while a stream needs it. Durations are virtual time. */
+class DamagedChunkTest {
+    private static final String STREAM_NAME = "fleet";
+
+    private final RestoreScenario scenario = new RestoreScenario(1, Duration.ofSeconds(1), Duration.ofSeconds(5), 3);
+    private final SimulatedObjectStore bucket = scenario.getCluster().getObjectStore();
+    private final List<Slice> fetchedSlices = new ArrayList<>();
+
+    @BeforeEach
+    void createStream() {
+        scenario.createStream(STREAM_NAME, 1);
+        scenario.world.getNetwork().addObserver((_, _, _, message) -> {
+            if (message instanceof Request(long _, FetchSlice(Slice slice))) {
+                fetchedSlices.add(slice);
+            }
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reportsAMissingChunkUntilItIsRestored(boolean shared) {
+        for (int index = 0; shared && index < 12; index++) {
+            scenario.createStream("other-" + index, 6);
+            scenario.appendEvents("other-" + index);
+            scenario.appendEvents("other-" + index);
+        }
+        Runnable restoreChunks = removeChunksAndRead();
+        assertThat(getChunkKey().startsWith("data/shared/")).isEqualTo(shared);
+        assertChunkIsReported("missing");
+
+        restoreChunks.run();
+        assertThat(fetchLaterProblems()).isEmpty();
+    }
+
+    @Test
+    void reportsACorruptChunkUntilItIsRepaired() {
+        Slice slice = createIntactSlice();
+        byte[] content = requireNonNull(bucket.findObject(slice.objectKey()));
+        content[(int) slice.byteOffset()] ^= 1;
+        assertReadFails();
+        assertChunkIsReported("corrupt");
+
+        content[(int) slice.byteOffset()] ^= 1;
+        assertThat(fetchLaterProblems()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void problemEndsWithTruncationOrDeletion(boolean deleted) {
+        removeChunksAndRead();
+        assertChunkIsReported("missing");
+
+        if (deleted) {
+            scenario.deleteStream(STREAM_NAME);
+        } else {
+            scenario.truncateStream(STREAM_NAME);
+        }
+
+        assertThat(fetchLaterProblems()).isEmpty();
+        assertFailedFetchIsNotReported(fetchedSlices.getFirst(), ErrorCode.OBJECT_NOT_FOUND);
+    }
+
+    @Test
+    void ignoresAChunkThatCompactionHasDeleted() {
+        Slice slice = createIntactSlice();
+        for (int count = 0; count < 200 && bucket.findObject(slice.objectKey()) != null; count++) {
+            writeChunk();
+            scenario.world.runFor(Duration.ofSeconds(1));
+        }
+
+        assertFailedFetchIsNotReported(slice, ErrorCode.OBJECT_NOT_FOUND);
+    }
+
+    @Test
+    void ignoresAFetchWithAWrongChecksum() {
+        Slice slice = createIntactSlice();
+
+        assertFailedFetchIsNotReported(
+                slice.withByteRange(0, slice.byteLength(), ~slice.checksum()), ErrorCode.DATA_CORRUPT);
+    }
+
+    private void writeChunk() {
+        scenario.appendEvents(STREAM_NAME);
+        scenario.awaitResult(scenario.getAdmin().flushStream(STREAM_NAME));
+    }
+
+    /** Returns the action that restores the chunks. */
+    private Runnable removeChunksAndRead() {
+        writeChunk();
+        Runnable restoreChunks = bucket.removeObjects(key -> key.startsWith("data/"));
+        assertReadFails();
+        return restoreChunks;
+    }
+
+    /** Returns a slice that no node has cached. */
+    private Slice createIntactSlice() {
+        removeChunksAndRead().run();
+        assertThat(fetchLaterProblems()).isEmpty();
+        return fetchedSlices.getFirst();
+    }
+
+    private String getChunkKey() {
+        return fetchedSlices.getFirst().objectKey();
+    }
+
+    private void assertReadFails() {
+        assertThatThrownBy(() -> scenario.readEvents(STREAM_NAME)).hasStackTraceContaining("cannot read segmentId=");
+    }
+
+    private void assertChunkIsReported(String cause) {
+        assertThat(fetchLaterProblems())
+                .isNotEmpty()
+                .allSatisfy(problem -> assertThat(problem.message()).contains(getChunkKey(), STREAM_NAME, cause));
+    }
+
+    private void assertFailedFetchIsNotReported(Slice slice, ErrorCode expectedCode) {
+        var result = new CompletableFuture<Message>();
+        new RequestChannel(
+                        scenario.getClient().getLoop(),
+                        scenario.getCluster().getAddresses().getFirst(),
+                        Service.HISTORY)
+                .sendRequest(new FetchSlice(slice), Long.MAX_VALUE, result::complete);
+        assertThat(((Failure) scenario.awaitResult(result)).code()).isEqualTo(expectedCode);
+        for (int count = 0; count < 50; count++) {
+            scenario.world.runFor(Duration.ofMillis(100));
+            assertThat(fetchProblems()).isEmpty();
+        }
+    }
+
+    private List<Problem> fetchLaterProblems() {
+        scenario.world.runFor(Duration.ofSeconds(10));
+        return fetchProblems();
+    }
+
+    private List<Problem> fetchProblems() {
+        return scenario.awaitResult(scenario.getAdmin().getClusterStatus()).problems().stream()
+                .filter(problem -> problem.code() == ProblemCode.CHUNK_DAMAGED)
+                .toList();
+    }
+}
