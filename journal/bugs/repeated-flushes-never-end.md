@@ -20,5 +20,4 @@ The script has not passed yet: its one run with the fix was on an overloaded mac
 **Cost.** A flush may wait for one earlier flush of its stream. A stream with shared slices takes 32 more bytes of heap. No format changed.
 
 **Limits.** The first search after a recovery reads the index pages of all uncompacted slices. A flush compacts every window up to its last shared
-slice, with one read for each slice, and keeps its progress. The table writer repeats its request after 30 s for the slices tiered by then, so a flush
-does not end while a stream gains shared slices faster than they can be compacted.
+slice, with one read for each slice, and keeps its progress. See also [flush-waits-for-later-events](flush-waits-for-later-events.md).

@@ -69,6 +69,11 @@ public final class ChunkMetadata {
         return objectKey.startsWith(SHARED_PREFIX) || objectKey.endsWith("-shared.parquet");
     }
 
+    /** Returns whether a compaction or a merge, and not tiering, has written the chunk {@code objectKey}. */
+    public static boolean isCompacted(String objectKey) {
+        return objectKey.contains("/compacted-");
+    }
+
     /** Returns the length of the footer with its trailer. {@code tail} is the end of a chunk, of at least the trailer. */
     public static int getFooterLength(String objectKey, ByteBuf tail) {
         int trailerIndex = tail.writerIndex() - TRAILER_BYTES;

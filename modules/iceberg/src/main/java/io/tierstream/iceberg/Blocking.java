@@ -6,9 +6,11 @@ import io.tierstream.protocol.runtime.Completions;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /** Waits that end with {@code UNAVAILABLE} when the thread is interrupted, as it is when another node takes the tables over. */
@@ -26,6 +28,12 @@ final class Blocking {
                     ? cause
                     : new IllegalStateException(exception);
         }
+    }
+
+    /** Returns whether {@code future} has completed, normally or not, within {@code timeout}. */
+    static boolean awaitCompletion(CompletableFuture<?> future, Duration timeout) {
+        return awaitResult(
+                future.handle((_, _) -> true).completeOnTimeout(false, timeout.toNanos(), TimeUnit.NANOSECONDS));
     }
 
     static void awaitDelay(Duration delay) {

@@ -2,6 +2,7 @@ package io.tierstream.iceberg;
 
 import io.tierstream.chunk.ChunkMetadata;
 import io.tierstream.client.admin.TieredCut;
+import io.tierstream.client.admin.TieredCut.UnsharedCut;
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.cluster.Futures;
 import io.tierstream.client.cluster.StreamStarts;
@@ -25,7 +26,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -35,7 +35,7 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /** Blocking questions to the controller and the containers. Thread-safe. */
-final class ClusterSource {
+class ClusterSource {
     /** The heap for an entry of a change log, and for what an update derives from it. */
     private static final int CHANGE_BYTES = 512;
 
@@ -81,6 +81,10 @@ final class ClusterSource {
         return results;
     }
 
+    UnsharedCut resolveCut(Layout layout) {
+        return runOnLoop(() -> TieredCut.resolveUnsharedEndOffsets(cluster, layout));
+    }
+
     /**
      * Returns the changes since {@code progress}. The cut is resolved first, so that its events are in the chunks, and the
      * start last, so that it covers every slice that the containers have dropped. It lists the chunks if the logs do not
@@ -89,7 +93,7 @@ final class ClusterSource {
     StreamChanges fetchChanges(
             Layout layout, String clusterId, TableProgress progress, TableMemory.Reservation memory) {
         StreamInfo stream = layout.stream();
-        SortedMap<Long, Long> endOffsets = runOnLoop(() -> TieredCut.resolveUnsharedEndOffsets(cluster, layout));
+        UnsharedCut cut = resolveCut(layout);
         Map<Integer, ChunkChanges> logs = fetchLogs(layout, progress.sequences(), memory);
         boolean complete = !progress.clusterId().equals(clusterId) || !continuesAt(logs, progress.sequences());
         Set<String> addedKeys = new ChunkKeySet(memory);
@@ -121,8 +125,9 @@ final class ClusterSource {
                 .segmentIds();
         long startMicros =
                 StreamStarts.checkSameStream(stream, fetchLayout(stream.name())).startTimeMicros();
-        var selection = new RowSelection(startMicros, endOffsets, new TreeSet<>(discardedIds));
-        return new StreamChanges(clusterId, selection, complete, addedKeys, removedChunks, getEndSequences(logs));
+        var selection = new RowSelection(startMicros, cut.endOffsets(), new TreeSet<>(discardedIds));
+        return new StreamChanges(
+                clusterId, selection, complete, addedKeys, removedChunks, getEndSequences(logs), cut.laterTails());
     }
 
     /** A log that does not fit in {@code memory} is returned like one that its container cannot continue. */

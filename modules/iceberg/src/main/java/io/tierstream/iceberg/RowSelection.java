@@ -18,11 +18,11 @@ import java.util.function.LongConsumer;
 record RowSelection(long startMicros, SortedMap<Long, Long> endOffsets, NavigableSet<Long> discardedSegmentIds) {
     /** Returns whether {@code slice} has events that follow the cut, and that a later snapshot may show. */
     boolean hasLaterEvents(SliceStatistics slice) {
-        return !isGone(slice) && slice.offsets().max() >= getEndOffset(slice.segmentId());
+        return !isGone(slice) && slice.offsets().max() >= getEndOffset(endOffsets, slice.segmentId());
     }
 
     boolean hidesWholeSlice(SliceStatistics slice) {
-        return isGone(slice) || slice.offsets().min() >= getEndOffset(slice.segmentId());
+        return isGone(slice) || slice.offsets().min() >= getEndOffset(endOffsets, slice.segmentId());
     }
 
     /** Passes on the ascending indexes of the chunk's rows that are not selected. It reads only slices that span a bound. */
@@ -31,7 +31,7 @@ record RowSelection(long startMicros, SortedMap<Long, Long> endOffsets, Navigabl
         long firstRowIndex = 0;
         for (int sliceIndex = 0; sliceIndex < slices.size(); sliceIndex++) {
             SliceStatistics slice = slices.get(sliceIndex);
-            long endOffset = getEndOffset(slice.segmentId());
+            long endOffset = getEndOffset(endOffsets, slice.segmentId());
             boolean hidden = hidesWholeSlice(slice);
             long[] times = !hidden && slice.appendTimes().min() < startMicros
                     ? chunk.readColumn(sliceIndex, PositionColumn.APPEND_TIME, reader)
@@ -54,7 +54,7 @@ record RowSelection(long startMicros, SortedMap<Long, Long> endOffsets, Navigabl
         return slice.appendTimes().max() < startMicros || discardedSegmentIds.contains(slice.segmentId());
     }
 
-    private long getEndOffset(long segmentId) {
+    static long getEndOffset(SortedMap<Long, Long> endOffsets, long segmentId) {
         return endOffsets.getOrDefault(segmentId, endOffsets.tailMap(segmentId).isEmpty() ? 0 : Long.MAX_VALUE);
     }
 }

@@ -1,5 +1,7 @@
 package io.tierstream.iceberg;
 
+import io.tierstream.protocol.message.SegmentMessage.SegmentTail;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -9,6 +11,7 @@ import java.util.Set;
  * @param complete whether {@code addedKeys} are all chunks of the stream, of which the table may have some already
  * @param removedChunks the keys of the removed chunks, each with one of its append times
  * @param sequences for each container, the end of the changes that are included
+ * @param laterTails the tails of the segments with events that follow the cut
  */
 record StreamChanges(
         String clusterId,
@@ -16,4 +19,14 @@ record StreamChanges(
         boolean complete,
         Set<String> addedKeys,
         Map<String, Long> removedChunks,
-        Map<Integer, Long> sequences) {}
+        Map<Integer, Long> sequences,
+        List<SegmentTail> laterTails) {
+    /** Returns whether the next version may show other rows than the one with {@code progress}. */
+    boolean mayChangeRows(TableProgress progress) {
+        return complete
+                || !addedKeys.isEmpty()
+                || !removedChunks.isEmpty()
+                || !progress.pendingChunks().isEmpty()
+                || selection.startMicros() != progress.startMicros();
+    }
+}

@@ -54,6 +54,10 @@ final class TablePublisher {
     /** Repeated flushes of one slow stream would otherwise occupy all threads of {@link #requestExecutor}. */
     private final CoalescingRunner<String, Message> flushes = new CoalescingRunner<>(this::startFlush);
 
+    /** Has a thread for each stream whose flush waits for a compaction, which has no time limit. */
+    private final ExecutorService compactionExecutor = Executors.newThreadPerTaskExecutor(
+            Thread.ofVirtual().name("table-compaction-", 0).factory());
+
     private boolean closed;
 
     private record TaskFailure(int count, String message) {}
@@ -84,14 +88,16 @@ final class TablePublisher {
     }
 
     private CompletableFuture<Message> startFlush(String streamName) {
-        return CompletableFuture.runAsync(() -> writer.publishTieredEvents(streamName), requestExecutor)
+        return CompletableFuture.supplyAsync(() -> writer.compactTieredEvents(streamName), compactionExecutor)
+                .thenAcceptAsync(writer::publishTieredEvents, requestExecutor)
                 .thenApply(_ -> new Success());
     }
 
     /** Interrupts the threads without waiting. A commit that they still make is as valid as any other. */
     synchronized void close() {
         closed = true;
-        List.of(timers, requestExecutor, streamExecutor, fileExecutor).forEach(ExecutorService::shutdownNow);
+        List.of(timers, compactionExecutor, requestExecutor, streamExecutor, fileExecutor)
+                .forEach(ExecutorService::shutdownNow);
         problemReporter.clearProblem();
     }
 

@@ -1,5 +1,6 @@
 package io.tierstream.iceberg;
 
+import io.tierstream.client.admin.TieredCut.UnsharedCut;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.message.IcebergMessage.AcknowledgeChanges;
 import io.tierstream.protocol.message.IcebergMessage.ChunkChanges;
@@ -9,9 +10,12 @@ import io.tierstream.protocol.message.IcebergMessage.TableVersion;
 import io.tierstream.protocol.message.Message.Success;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import org.apache.iceberg.exceptions.NotFoundException;
 import org.slf4j.Logger;
@@ -19,10 +23,12 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Brings single tables up to date. A version is stored before its changes are acknowledged, and a container deletes no
- * removed chunk before that. It keeps no state, so any node can continue. Thread-safe and blocking.
+ * removed chunk before that. Its only state is the {@link CutTarget}s, without which any node can continue.
+ * Thread-safe and blocking.
  */
 final class TableWriter {
     private static final Logger LOGGER = LoggerFactory.getLogger(TableWriter.class);
+    private static final Duration CUT_POLL_INTERVAL = Duration.ofSeconds(2);
 
     private final ClusterSource cluster;
     private final String clusterId;
@@ -30,6 +36,7 @@ final class TableWriter {
     private final TableLocks locks;
     private final ExecutorService fileExecutor;
     private final TableMemory tableMemory = new TableMemory(Runtime.getRuntime().maxMemory());
+    private final Map<Long, CutTarget> targetsByStreamId = new ConcurrentHashMap<>();
 
     TableWriter(
             ClusterSource cluster,
@@ -48,20 +55,50 @@ final class TableWriter {
     TableVersion loadTable(String streamName) {
         TableKeys keys = getKeys(cluster.fetchLayout(streamName));
         StoredTable table = StoredTable.loadNewest(bucket, keys);
-        return (table.hasSnapshot() ? table : updateTable(keys, true)).describeVersion();
+        return (table.hasSnapshot() ? table : updateTable(keys, true, false)).describeVersion();
     }
 
-    /** Returns when the table has every event that was tiered before the call. */
-    void publishTieredEvents(String streamName) {
+    /**
+     * Returns when no event that was tiered before the call is in a shared chunk. Each repeat of a compaction request includes
+     * the slices tiered by then, so none may ever succeed. The oldest slices are compacted first, so this also polls the cut.
+     * A failed request is repeated if the cut has advanced during it.
+     */
+    TableKeys compactTieredEvents(String streamName) {
         Layout layout = cluster.fetchLayout(streamName);
-        compactSharedSlices(layout);
-        updateTable(getKeys(layout), true);
+        UnsharedCut cut = cluster.resolveCut(layout);
+        CutTarget target = CutTarget.ofTieredEvents(cut.laterTails());
+        long previousMissingCount = target.countMissingEvents(cut.endOffsets());
+        CompletableFuture<Void> compaction = startCompaction(layout);
+        while (!Blocking.awaitCompletion(compaction, CUT_POLL_INTERVAL) || compaction.isCompletedExceptionally()) {
+            boolean failed = compaction.isCompletedExceptionally();
+            long missingCount =
+                    target.countMissingEvents(cluster.resolveCut(layout).endOffsets());
+            if (missingCount == 0) {
+                break;
+            } else if (failed && missingCount < previousMissingCount) {
+                previousMissingCount = missingCount;
+                compaction = startCompaction(layout);
+            } else if (failed) {
+                Blocking.awaitResult(compaction); // Throws its failure.
+            }
+        }
+        return getKeys(layout);
+    }
+
+    /** Returns when the table has every event that was tiered before the preceding {@link #compactTieredEvents}. */
+    void publishTieredEvents(TableKeys keys) {
+        updateTable(keys, true, true);
     }
 
     /** Applies the changes of a stream, unless the controller does not have it, as during its deletion or its restore. */
     void publishChanges(TableKeys keys) {
         try {
-            if (!updateTable(keys, false).getProgress().pendingChunks().isEmpty()) {
+            if (hasTarget(keys)) {
+                compactAndUpdateTable(keys);
+            } else if (!updateTable(keys, false, false)
+                    .getProgress()
+                    .pendingChunks()
+                    .isEmpty()) {
                 // A few events in a shared chunk would otherwise hide all later ones of their keys for up to a day.
                 compactSharedSlices(cluster.fetchLayout(keys.streamName()));
             }
@@ -76,6 +113,20 @@ final class TableWriter {
         }
     }
 
+    private boolean hasTarget(TableKeys keys) {
+        return !targetsByStreamId.getOrDefault(keys.streamId(), CutTarget.NONE).equals(CutTarget.NONE);
+    }
+
+    /** A slow or failed compaction does not delay the keys in unshared chunks. */
+    private void compactAndUpdateTable(TableKeys keys) {
+        CompletableFuture<Void> compaction = startCompaction(cluster.fetchLayout(keys.streamName()));
+        if (!Blocking.awaitCompletion(compaction, CUT_POLL_INTERVAL) || compaction.isCompletedExceptionally()) {
+            updateTable(keys, false, true);
+        }
+        Blocking.awaitResult(compaction);
+        updateTable(keys, false, true);
+    }
+
     /** Empties the table of a stream that {@code containerIds} have deleted, and marks it for {@link TableCleaner}. */
     void dropTable(TableKeys keys, Collection<Integer> containerIds) {
         // Once these are answered, no restore brings the stream back.
@@ -88,6 +139,7 @@ final class TableWriter {
                         table.withoutSnapshot().openTable().newAppend().apply(), TableProgress.NONE);
                 bucket.writeObject(keys.getTombstoneKey(), new byte[0]);
             }
+            targetsByStreamId.remove(keys.streamId());
             return table;
         });
         cluster.callContainers(
@@ -98,19 +150,19 @@ final class TableWriter {
     }
 
     /** Without {@code required}, a stream that has no chunk of its own gets no table yet. */
-    private StoredTable updateTable(TableKeys keys, boolean required) {
+    private StoredTable updateTable(TableKeys keys, boolean required, boolean compactionRequested) {
         return locks.runExclusively(keys, () -> {
             StoredTable base = StoredTable.loadNewest(bucket, keys);
             try {
-                return commitChanges(keys, base, required);
+                return commitChanges(keys, base, required, compactionRequested);
             } catch (NotFoundException exception) {
                 LOGGER.warn("Writing the table of stream='{}' anew: {}", keys.streamName(), exception.getMessage());
-                return commitChanges(keys, base.withoutSnapshot(), true);
+                return commitChanges(keys, base.withoutSnapshot(), true, compactionRequested);
             }
         });
     }
 
-    private StoredTable commitChanges(TableKeys keys, StoredTable base, boolean required) {
+    private StoredTable commitChanges(TableKeys keys, StoredTable base, boolean required, boolean compactionRequested) {
         Layout layout = cluster.fetchLayout(keys.streamName());
         if (!getKeys(layout).equals(keys)) {
             throw new TierstreamException(
@@ -121,11 +173,19 @@ final class TableWriter {
         StoredTable table;
         try (TableMemory.Reservation memory = tableMemory.openReservation()) {
             changes = cluster.fetchChanges(layout, clusterId, base.getProgress(), memory);
+            CutTarget target = targetsByStreamId
+                    .getOrDefault(keys.streamId(), base.hasSnapshot() ? CutTarget.UNKNOWN : CutTarget.NONE)
+                    .applyChanges(changes, compactionRequested);
+            targetsByStreamId.put(keys.streamId(), target);
+            if (!required && hasTarget(keys) && !changes.mayChangeRows(base.getProgress())) {
+                return base; // Without an acknowledgement, the stream remains changed.
+            }
             table = required || base.hasSnapshot() || !changes.addedKeys().isEmpty()
                     ? new TableUpdate(bucket, fileExecutor, base, changes, memory).commitVersion()
                     : base;
         }
-        boolean incomplete = !table.getProgress().pendingChunks().isEmpty();
+        boolean incomplete =
+                hasTarget(keys) || !table.getProgress().pendingChunks().isEmpty();
         cluster.callContainers(
                 layout.containerIds(),
                 id -> new AcknowledgeChanges(
@@ -137,10 +197,14 @@ final class TableWriter {
     }
 
     private void compactSharedSlices(Layout layout) {
-        cluster.callContainers(
-                layout.containerIds(),
-                _ -> new CompactSharedSlices(layout.stream().streamId()),
-                Success.class);
+        Blocking.awaitResult(startCompaction(layout));
+    }
+
+    private CompletableFuture<Void> startCompaction(Layout layout) {
+        var request = new CompactSharedSlices(layout.stream().streamId());
+        return CompletableFuture.allOf(layout.containerIds().stream()
+                .map(id -> cluster.startContainerCall(id, request, Success.class))
+                .toArray(CompletableFuture<?>[]::new));
     }
 
     private static TableKeys getKeys(Layout layout) {

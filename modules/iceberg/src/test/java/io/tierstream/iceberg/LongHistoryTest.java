@@ -110,7 +110,8 @@ class LongHistoryTest {
                 false,
                 new HashSet<>(Set.of(key)),
                 Map.of("new-" + (index - 1), END_MICROS + index),
-                Map.of());
+                Map.of(),
+                List.of());
         long startNanos = System.nanoTime();
         try (ExecutorService executor = Executors.newFixedThreadPool(8)) {
             new TableUpdate(

@@ -330,8 +330,8 @@ class TableUpdateTest {
             Set<String> addedKeys,
             Map<String, Long> removedChunks) {
         var selection = new RowSelection(startMicros, new TreeMap<>(endOffsets), discardedIds);
-        var changes =
-                new StreamChanges("cluster", selection, complete, new TreeSet<>(addedKeys), removedChunks, Map.of());
+        var changes = new StreamChanges(
+                "cluster", selection, complete, new TreeSet<>(addedKeys), removedChunks, Map.of(), List.of());
         try (var memory = new TableMemory(2L << 30).openReservation()) {
             new TableUpdate(bucket, executor, base, changes, memory).commitVersion();
         }

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.protocol.message.IcebergMessage.AcknowledgeChanges;
 import io.tierstream.protocol.message.IcebergMessage.ChunkChanges;
+import io.tierstream.protocol.message.IcebergMessage.CompactSharedSlices;
 import io.tierstream.protocol.message.IcebergMessage.GetChunkChanges;
+import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.RetentionMessage.ExpireStream;
 import io.tierstream.protocol.message.SegmentMessage.FlushStream;
 import io.tierstream.protocol.model.KeyRange;
@@ -15,6 +17,7 @@ import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.WriterSession;
 import io.tierstream.store.config.CatalogConfig;
 import io.tierstream.store.config.StoreConfig;
+import io.tierstream.testkit.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -27,6 +30,8 @@ class ChangeLogLimitTest extends StoreFixture {
     private static final int BATCH_SLICE_COUNT = 4;
     private static final int MAX_CHANGE_COUNT = 25 * BATCH_SLICE_COUNT;
     private static final long STREAM_ID = STREAM.streamId();
+    private static final String REMOVAL_BUG = "removals-exceed-change-log-limit";
+    private static final String LIMIT_EXCEEDED = "the change count exceeds its limit";
 
     private int nextSequence;
 
@@ -89,6 +94,41 @@ class ChangeLogLimitTest extends StoreFixture {
         world.runFor(COMPACTION_AGE);
 
         checkChunksRemainUntilAcknowledged(tableKeys);
+    }
+
+    @Test
+    @ExpectedFailure(bug = REMOVAL_BUG, message = LIMIT_EXCEEDED)
+    void aSegmentRemovalStaysWithinTheLimit() {
+        tierWindows(2 * MAX_CHANGE_COUNT, ROOT);
+        scale(List.of(ROOT), LEFT, RIGHT);
+
+        checkLimitAfterRequest(new ExpireStream(STREAM_ID, new LineageMark(1, List.of(LEFT, RIGHT)), 0));
+    }
+
+    @Test
+    @ExpectedFailure(bug = REMOVAL_BUG, message = LIMIT_EXCEEDED)
+    void aStreamDeletionStaysWithinTheLimit() {
+        tierWindows(2 * MAX_CHANGE_COUNT, ROOT);
+
+        checkLimitAfterRequest(new ExpireStream(STREAM_ID, null, 0));
+    }
+
+    @Test
+    @ExpectedFailure(bug = REMOVAL_BUG, message = LIMIT_EXCEEDED)
+    void theCompactionForAFlushStaysWithinTheLimit() {
+        tierWindows(2 * MAX_CHANGE_COUNT, ROOT);
+        tierSharedChunk();
+
+        checkLimitAfterRequest(new CompactSharedSlices(STREAM_ID));
+    }
+
+    private void checkLimitAfterRequest(Message request) {
+        connect().sendRequest(request);
+        world.runFor(INTERVAL.multipliedBy(120));
+
+        assertThat(countChanges(STREAM_ID))
+                .as(LIMIT_EXCEEDED)
+                .isLessThanOrEqualTo(MAX_CHANGE_COUNT + BATCH_SLICE_COUNT);
     }
 
     private void checkChunksRemainUntilAcknowledged(List<String> tableKeys) {

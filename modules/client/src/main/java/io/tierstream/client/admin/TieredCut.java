@@ -29,6 +29,10 @@ public final class TieredCut {
     private final ClusterClient cluster;
     private final SortedMap<Long, Long> endOffsets = new TreeMap<>();
     private final Map<Long, KeyRange> visitedRanges = new HashMap<>();
+    private final Map<Long, SegmentTail> tailsBySegmentId = new TreeMap<>();
+
+    /** {@code laterTails} are those of the segments with events after {@code endOffsets}, in the journal or the bucket. */
+    public record UnsharedCut(SortedMap<Long, Long> endOffsets, List<SegmentTail> laterTails) {}
 
     private TieredCut(ClusterClient cluster) {
         this.cluster = cluster;
@@ -43,8 +47,7 @@ public final class TieredCut {
     }
 
     /** Like {@link #resolveEndOffsets}, for the events in chunks that no other stream shares. Only nodes may call it. */
-    public static CompletableFuture<SortedMap<Long, Long>> resolveUnsharedEndOffsets(
-            ClusterClient cluster, Layout latest) {
+    public static CompletableFuture<UnsharedCut> resolveUnsharedEndOffsets(ClusterClient cluster, Layout latest) {
         var request = new FindSharedSlices(latest.stream().streamId());
         return resolveCut(cluster, latest)
                 .thenCompose(cut -> Futures.collectResults(latest.containerIds().stream()
@@ -53,7 +56,13 @@ public final class TieredCut {
                         .thenCompose(results -> cut.excludeSlices(results.stream()
                                 .flatMap(result -> result.slices().stream())
                                 .toList()))
-                        .thenApply(ignored -> cut.endOffsets));
+                        .thenApply(ignored -> new UnsharedCut(cut.endOffsets, cut.listLaterTails())));
+    }
+
+    private List<SegmentTail> listLaterTails() {
+        return tailsBySegmentId.values().stream()
+                .filter(tail -> tail.endOffset() > endOffsets.getOrDefault(tail.segmentId(), 0L))
+                .toList();
     }
 
     private static CompletableFuture<TieredCut> resolveCut(ClusterClient cluster, Layout latest) {
@@ -79,6 +88,7 @@ public final class TieredCut {
     }
 
     private void addTieredEnd(SegmentTail tail) {
+        tailsBySegmentId.putIfAbsent(tail.segmentId(), tail);
         endOffsets.putIfAbsent(tail.segmentId(), tail.usage().tieredEventCount());
     }
 

@@ -1,0 +1,269 @@
+package io.tierstream.iceberg;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.tierstream.chunk.ChunkWriter;
+import io.tierstream.client.admin.TieredCut.UnsharedCut;
+import io.tierstream.protocol.message.ControllerMessage.Layout;
+import io.tierstream.protocol.message.IcebergMessage.AcknowledgeChanges;
+import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.message.Message.Success;
+import io.tierstream.protocol.message.SegmentMessage.SegmentTail;
+import io.tierstream.protocol.message.SegmentMessage.SegmentUsage;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.FutureEventTimes;
+import io.tierstream.protocol.model.StreamConfig;
+import io.tierstream.protocol.model.StreamInfo;
+import io.tierstream.protocol.model.TierstreamException;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.IntFunction;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** The stream has a busy segment in unshared chunks, and a quiet one whose container tiers it in shared chunks. */
+class TableWriterTest {
+    private static final TableKeys KEYS = new TableKeys("fleet", 7);
+    private static final long BUSY_SEGMENT_ID = 1;
+    private static final long QUIET_SEGMENT_ID = 2;
+
+    private final MapObjectStore store = new MapObjectStore("bucket");
+    private final BlockingBucket bucket = new BlockingBucket(store);
+    private final ExecutorService executor = Executors.newFixedThreadPool(2);
+    private final FakeClusterSource cluster = new FakeClusterSource();
+    private TableWriter writer = createWriter();
+
+    @AfterEach
+    void stopExecutor() {
+        executor.close();
+    }
+
+    @Test
+    void theQuietKeysOfABusyStreamAdvanceWithOneVersionInEachInterval() {
+        for (int index = 0; index < 5; index++) {
+            cluster.tierBusyEvents(100);
+            cluster.tierQuietEvents(1);
+            runIntervals(1);
+        }
+
+        assertThat(countRows()).isEqualTo(505);
+        assertThat(cluster.acknowledgementCount).isEqualTo(5);
+    }
+
+    @Test
+    void theLastWindowsOfABurstReachTheTable() {
+        cluster.tierBusyEvents(100);
+        cluster.untieredEventCount = 1;
+        runIntervals(10);
+        assertThat(cluster.acknowledgementCount).isEqualTo(1);
+
+        cluster.tierQuietEvents(1);
+        runIntervals(10);
+        cluster.untieredEventCount = 0;
+        cluster.tierQuietEvents(1);
+        runIntervals(1);
+
+        assertThat(countRows()).isEqualTo(102);
+        assertThat(cluster.changed).isFalse();
+    }
+
+    @Test
+    void theNextWriterAddsTheQuietKeysAfterAFailover() {
+        cluster.tierBusyEvents(100);
+        cluster.tierQuietEvents(1);
+        runIntervals(1);
+
+        writer = createWriter();
+        runIntervals(2);
+
+        assertThat(countRows()).isEqualTo(101);
+    }
+
+    @Test
+    void aPeriodicCompactionInOneContainerAddsTheKeysOfTheOthers() {
+        cluster.tierQuietEvents(1);
+        cluster.addChunk("/compacted-busy", BUSY_SEGMENT_ID, 0, 100);
+        cluster.busyEndOffset = 100;
+
+        runIntervals(2);
+
+        assertThat(countRows()).isEqualTo(101);
+    }
+
+    @Test
+    void aStreamThatHasBecomeSmallGetsNoFurtherObjects() {
+        cluster.tierBusyEvents(100);
+        cluster.untieredEventCount = 1;
+        runQuietIntervals(3);
+        Set<String> objectKeys = Set.copyOf(store.objects.keySet());
+
+        runQuietIntervals(10);
+
+        assertThat(store.objects).containsOnlyKeys(objectKeys);
+    }
+
+    @Test
+    void aFailedCompactionDoesNotDelayTheBusyKeys() {
+        cluster.tierBusyEvents(100);
+        runQuietIntervals(1);
+        cluster.maxCompactedEventCount = 0;
+        cluster.tierBusyEvents(100);
+
+        assertThatThrownBy(() -> runIntervals(1)).hasMessageContaining("timed out");
+
+        assertThat(countRows()).isEqualTo(200);
+    }
+
+    @Test
+    void aFlushEndsThoughSharedSlicesArriveFasterThanTheyAreCompacted() {
+        cluster.tierQuietEvents(30);
+        cluster.maxCompactedEventCount = 10;
+
+        writer.publishTieredEvents(writer.compactTieredEvents(KEYS.streamName()));
+
+        assertThat(countRows()).isEqualTo(30);
+    }
+
+    @Test
+    void aFlushFailsIfItsCompactionMakesNoProgress() {
+        cluster.tierQuietEvents(1);
+        cluster.maxCompactedEventCount = 0;
+
+        assertThatThrownBy(() -> writer.compactTieredEvents(KEYS.streamName())).hasMessageContaining("timed out");
+    }
+
+    private TableWriter createWriter() {
+        return new TableWriter(cluster, "cluster", bucket, new TableLocks(), executor);
+    }
+
+    private void runQuietIntervals(int intervalCount) {
+        for (int index = 0; index < intervalCount; index++) {
+            cluster.tierQuietEvents(1);
+            runIntervals(1);
+        }
+    }
+
+    private void runIntervals(int intervalCount) {
+        for (int index = 0; index < intervalCount && cluster.changed; index++) {
+            writer.publishChanges(KEYS);
+        }
+    }
+
+    private long countRows() {
+        return Long.parseLong(StoredTable.loadNewest(bucket, KEYS)
+                .current()
+                .currentSnapshot()
+                .summary()
+                .get("total-records"));
+    }
+
+    private final class FakeClusterSource extends ClusterSource {
+        private final Set<String> addedKeys = new TreeSet<>();
+        private boolean changed;
+        private int acknowledgementCount;
+        private long busyEndOffset;
+        private long compactedEndOffset;
+        private int sharedEventCount;
+        private int untieredEventCount;
+
+        /** A compaction of more events times out after these, by when twice as many have been tiered. */
+        private int maxCompactedEventCount = Integer.MAX_VALUE;
+
+        FakeClusterSource() {
+            super(null);
+        }
+
+        void tierBusyEvents(int eventCount) {
+            addChunk("/" + busyEndOffset, BUSY_SEGMENT_ID, busyEndOffset, eventCount);
+            busyEndOffset += eventCount;
+        }
+
+        void tierQuietEvents(int eventCount) {
+            sharedEventCount += eventCount;
+        }
+
+        void addChunk(String keySuffix, long segmentId, long firstOffset, int eventCount) {
+            String key = "data" + keySuffix;
+            var slices = List.of(TableUpdateTest.createSlice(segmentId, firstOffset, eventCount, firstOffset));
+            store.putObject(
+                    key,
+                    ChunkWriter.writeChunk(ByteBufAllocator.DEFAULT, key, slices)
+                            .content());
+            addedKeys.add(key);
+            changed = true;
+        }
+
+        @Override
+        Layout fetchLayout(String name) {
+            return new Layout(
+                    new StreamInfo(KEYS.streamId(), name, StreamConfig.DEFAULT, 0),
+                    0,
+                    List.of(),
+                    List.of(0),
+                    0,
+                    Long.MIN_VALUE);
+        }
+
+        /** Receives only compaction requests. */
+        @Override
+        <T extends Message> CompletableFuture<T> startContainerCall(
+                int containerId, Message request, Class<T> resultType) {
+            int eventCount = Math.min(sharedEventCount, maxCompactedEventCount);
+            if (eventCount > 0) {
+                addChunk("/compacted-" + compactedEndOffset, QUIET_SEGMENT_ID, compactedEndOffset, eventCount);
+                compactedEndOffset += eventCount;
+                sharedEventCount -= eventCount;
+            }
+            if (sharedEventCount == 0) {
+                return CompletableFuture.completedFuture(resultType.cast(new Success()));
+            }
+            tierQuietEvents(2 * eventCount);
+            return CompletableFuture.failedFuture(
+                    new TierstreamException(ErrorCode.TIMEOUT, "the compaction timed out"));
+        }
+
+        /** Receives only acknowledgements. */
+        @Override
+        <T extends Message> Map<Integer, T> callContainers(
+                Collection<Integer> containerIds, IntFunction<Message> requestFactory, Class<T> resultType) {
+            changed = ((AcknowledgeChanges) requestFactory.apply(0)).incomplete();
+            addedKeys.clear();
+            acknowledgementCount++;
+            return Map.of();
+        }
+
+        @Override
+        UnsharedCut resolveCut(Layout layout) {
+            long tieredEndOffset = compactedEndOffset + sharedEventCount;
+            var tail = new SegmentTail(
+                    QUIET_SEGMENT_ID,
+                    tieredEndOffset + untieredEventCount,
+                    0,
+                    List.of(),
+                    0,
+                    FutureEventTimes.NONE,
+                    new SegmentUsage(0, tieredEndOffset, 0, 0, 0));
+            return new UnsharedCut(
+                    new TreeMap<>(Map.of(BUSY_SEGMENT_ID, busyEndOffset, QUIET_SEGMENT_ID, compactedEndOffset)),
+                    tail.endOffset() > compactedEndOffset ? List.of(tail) : List.of());
+        }
+
+        @Override
+        StreamChanges fetchChanges(
+                Layout layout, String clusterId, TableProgress progress, TableMemory.Reservation memory) {
+            UnsharedCut cut = resolveCut(layout);
+            var selection = new RowSelection(Long.MIN_VALUE, cut.endOffsets(), new TreeSet<>());
+            return new StreamChanges(
+                    clusterId, selection, false, new TreeSet<>(addedKeys), Map.of(), Map.of(), cut.laterTails());
+        }
+    }
+}
