@@ -18,4 +18,4 @@ stop. Only existing records are used, so no format and no replay has changed.
 stopped are never merged.
 
 **Limit.** The removal of whole segments or of a stream, and the compaction for a flush, do not wait: restores, deletions and the table itself depend on
-them. Their removals can still exceed the share.
+them. Their removals can still [exceed the share](removals-exceed-change-log-limit.md).
