@@ -56,6 +56,7 @@ public final class AccessRules {
             ReadMessage.EndTimeReached.class,
             ReadMessage.CreditNeeded.class,
             ReadMessage.SliceData.class,
+            SegmentMessage.CheckSlice.class,
             SegmentMessage.CreateSegments.class,
             SegmentMessage.SealSegment.class,
             SegmentMessage.SegmentSealed.class,
