@@ -338,6 +338,7 @@ public final class StreamWriter {
         }
         if (!queue.isSuperseded()) {
             queue.onRefused(new Failure(ErrorCode.SEGMENT_SEALED, "the container did not name the successors"));
+            containerLookup.startLookup(() -> fetchSuccessors(queue.getSegment()));
             controllerLookup.startLookup(this::fetchLatestSegments);
         }
     }

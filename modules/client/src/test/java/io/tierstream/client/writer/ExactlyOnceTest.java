@@ -13,6 +13,7 @@ import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Routing;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.model.WriterSession;
+import io.tierstream.testkit.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -149,10 +150,29 @@ class ExactlyOnceTest {
 
     @Test
     void fetchesTheLayoutWhenARefusalNamesNoSuccessor() {
+        appendToArchivedSegment(/* hasQuorum= */ true, /* hasReadRight= */ false);
+    }
+
+    @Test
+    void fetchesTheSuccessorsOfAnArchivedSegmentWithoutTheController() {
+        appendToArchivedSegment(/* hasQuorum= */ false, /* hasReadRight= */ true);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "append-only-writer-needs-controller", message = "the condition did not hold")
+    void fetchesTheSuccessorsOfAnArchivedSegmentWithoutTheControllerOrTheReadRight() {
+        appendToArchivedSegment(/* hasQuorum= */ false, /* hasReadRight= */ false);
+    }
+
+    private void appendToArchivedSegment(boolean hasQuorum, boolean hasReadRight) {
         List<FakeSegment> parents = cluster.createStream();
         RecordingWriter writer = fixture.openWriter(WriterOptions.DEFAULT);
         cluster.scaleSegments(parents, "m");
         cluster.refusalsNameSuccessors = false;
+        cluster.hasQuorum = hasQuorum;
+        if (!hasReadRight) {
+            cluster.tailsRefusal = new Failure(ErrorCode.PERMISSION_DENIED, "no read right");
+        }
 
         writer.appendKeys("a", "z");
 
