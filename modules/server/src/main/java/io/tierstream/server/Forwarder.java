@@ -17,7 +17,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves clients that cannot reach another node. Each accepted connection gets one connection to the destination, and the
+ * Serves clients and voters that cannot reach another node. Each accepted connection gets one connection to the destination, and the
  * messages of both are passed on unchanged and in order. It never connects to another forwarder, checks no token and
  * acknowledges nothing. Confined to its event loop.
  */
@@ -41,9 +41,10 @@ final class Forwarder {
         view = newView;
         newView.containers()
                 .forEach(owner -> registerService(new Service(Service.Kind.FORWARDED_CONTAINER, owner.containerId())));
-        newView.members()
-                .forEach(member -> registerService(new Service(
-                        Service.Kind.FORWARDED_CONTROLLER, member.node().nodeId())));
+        for (ClusterView.Member member : newView.members()) {
+            registerService(Service.CONTROLLER.toForwardedService(member.node().nodeId()));
+            registerService(Service.ICEBERG.toForwardedService(member.node().nodeId()));
+        }
     }
 
     void close() {
@@ -68,7 +69,8 @@ final class Forwarder {
             return owner == null ? null : loop.connect(owner, Service.ofContainer(service.id()), handler);
         }
         ClusterView.Member member = view.findMember(service.id());
-        return member == null ? null : loop.connect(member.node().address(), Service.CONTROLLER, handler);
+        Service destination = service.kind() == Service.Kind.FORWARDED_ICEBERG ? Service.ICEBERG : Service.CONTROLLER;
+        return member == null ? null : loop.connect(member.node().address(), destination, handler);
     }
 
     /** The handler of both connections of one client. */

@@ -356,7 +356,7 @@ class AccessMatrixTest {
                 kind,
                 switch (kind) {
                     case CONTAINER, CONTAINER_LOG, FORWARDED_CONTAINER -> containerId;
-                    case FORWARDED_CONTROLLER -> 1;
+                    case FORWARDED_CONTROLLER, FORWARDED_ICEBERG -> 1;
                     default -> 0;
                 });
     }

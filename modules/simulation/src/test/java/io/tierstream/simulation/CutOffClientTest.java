@@ -1,18 +1,25 @@
 package io.tierstream.simulation;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.client.WriterOptions;
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.writer.WriterFactory;
+import io.tierstream.protocol.message.IcebergMessage;
+import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.StreamConfig;
+import io.tierstream.protocol.runtime.Connection;
+import io.tierstream.protocol.runtime.ConnectionHandler;
+import io.tierstream.protocol.runtime.Service;
 import io.tierstream.testkit.SimulatedProcess;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -61,6 +68,30 @@ class CutOffClientTest {
 
         assertThat(ScriptedCluster.readEvents(script.world, client, process.getWorkers(), ScriptedCluster.STREAM_NAME))
                 .hasSize(10 * KEYS.size());
+    }
+
+    @Test
+    void clientFlushesATableThroughAnotherNode() {
+        var script = new ScriptedCluster(1, 3, StreamConfig.DEFAULT, KEYS);
+        Address owner = requireNonNull(script.awaitResult(script.admin.getClusterStatus())
+                .view()
+                .findOwnerAddress(IcebergMessage.PUBLISHER_CONTAINER_ID));
+        SimulatedProcess process =
+                requireNonNull(script.cluster.findNode(owner)).getProcess();
+        process.getServiceRegistry().register(Service.ICEBERG, process.createEventLoop(), _ -> new ConnectionHandler() {
+            @Override
+            public void onMessage(Connection connection, Message message) {
+                if (message instanceof Message.Request(long requestId, IcebergMessage.PublishTable _)) {
+                    connection.send(new Message.Response(requestId, new Message.Success()));
+                }
+            }
+
+            @Override
+            public void onClosed(Connection connection) {}
+        });
+        script.world.getNetwork().partition(List.of(ScriptedCluster.ADMIN_ADDRESS), List.of(owner));
+
+        script.awaitResult(script.admin.flushTable(ScriptedCluster.STREAM_NAME));
     }
 
     /** Returns how many messages pass through a forwarder in the next second. */

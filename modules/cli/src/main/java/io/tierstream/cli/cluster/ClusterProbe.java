@@ -1,6 +1,7 @@
 package io.tierstream.cli.cluster;
 
 import io.tierstream.client.Credentials;
+import io.tierstream.client.cluster.ViewTracker;
 import io.tierstream.protocol.message.ControllerMessage.ClusterStatus;
 import io.tierstream.protocol.message.ControllerMessage.DeclareNodeLost;
 import io.tierstream.protocol.message.ControllerMessage.Drain;
@@ -39,9 +40,12 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 public final class ClusterProbe implements AutoCloseable {
+    private static final long POLL_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
+
     private final CompletableFuture<Message> fatalError = new CompletableFuture<>();
     private final NettyRuntime runtime;
     private final EventLoop loop;
+    private final ViewTracker viewTracker;
     private final ControllerClient controller;
 
     /** Creates a probe of {@code host:port,...}. */
@@ -56,7 +60,9 @@ public final class ClusterProbe implements AutoCloseable {
                 credentials == null ? null : Tls.createForClient(credentials.caFile()));
         EventLoop plainLoop = runtime.createLoop("cluster-probe");
         loop = credentials == null ? plainLoop : new TokenLoop(plainLoop, credentials.token());
-        controller = new ControllerClient(loop, Address.parseList(endpoints));
+        List<Address> addresses = Address.parseList(endpoints);
+        viewTracker = new ViewTracker(loop, addresses);
+        controller = new ControllerClient(loop, addresses, viewTracker.getRouteSelector());
     }
 
     /** Returns the status according to the controller, if a voter answers within {@code timeout}. */
@@ -73,7 +79,7 @@ public final class ClusterProbe implements AutoCloseable {
 
     /** Returns the metrics of the containers of {@code view} that answer within {@code timeout} each. */
     public List<ContainerMetrics> fetchContainerMetrics(ClusterView view, Duration timeout) {
-        var containers = new ContainerClient(loop, view);
+        var containers = new ContainerClient(loop, view, viewTracker.getRouteSelector());
         List<ContainerMetrics> metrics = new ArrayList<>();
         for (Ownership owner : view.containers()) {
             if (awaitResponse(callback -> containers.sendRequest(
@@ -158,9 +164,22 @@ public final class ClusterProbe implements AutoCloseable {
         return awaitResponse(callback -> controller.sendRequest(request, timeout.toNanos(), callback));
     }
 
+    /** The polls show which nodes need a forwarded route. */
+    private void pollViewUntilDone(CompletableFuture<?> result) {
+        loop.schedule(POLL_INTERVAL_NANOS, () -> {
+            if (!result.isDone()) {
+                viewTracker.reportStall();
+                pollViewUntilDone(result);
+            }
+        });
+    }
+
     private Object awaitResponse(Consumer<Consumer<Message>> sender) {
         var result = new CompletableFuture<Message>();
-        loop.execute(() -> sender.accept(result::complete));
+        loop.execute(() -> {
+            sender.accept(result::complete);
+            pollViewUntilDone(result);
+        });
         Object answer = CompletableFuture.anyOf(result, fatalError).join();
         if (answer instanceof Failure failure
                 && (failure.code() == ErrorCode.UNAUTHENTICATED

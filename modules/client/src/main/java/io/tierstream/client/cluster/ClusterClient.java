@@ -12,7 +12,6 @@ import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.rpc.ContainerClient;
 import io.tierstream.protocol.rpc.ControllerClient;
-import io.tierstream.protocol.rpc.Route;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.Service;
 import java.time.Duration;
@@ -53,8 +52,8 @@ public final class ClusterClient {
         this.viewTracker = new ViewTracker(loop, endpoints);
         this.controllerClient = new ControllerClient(loop, endpoints, viewTracker.getRouteSelector());
         this.containerClient = new ContainerClient(loop, viewTracker.getView(), viewTracker.getRouteSelector());
-        this.icebergClient =
-                new ContainerClient(loop, viewTracker.getView(), Route.Selector.DIRECT, containerId -> Service.ICEBERG);
+        this.icebergClient = new ContainerClient(
+                loop, viewTracker.getView(), viewTracker.getRouteSelector(), containerId -> Service.ICEBERG);
         viewTracker.addListener(view -> {
             controllerClient.onViewChanged(view);
             containerClient.onViewChanged(view);

@@ -5,7 +5,6 @@ import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ClusterView.Member;
 import io.tierstream.protocol.rpc.Route;
 import io.tierstream.protocol.runtime.EventLoop;
-import io.tierstream.protocol.runtime.Service;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -19,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Routes through another node to one that the cluster considers running, but that answers none of this client's view
  * polls. The first answer restores the direct route. Confined to its event loop.
  */
-final class RouteSelector implements Route.Selector {
+public final class RouteSelector implements Route.Selector {
     /** The cluster replaces a node that has crashed sooner than this. */
     static final long FORWARDING_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -90,11 +89,9 @@ final class RouteSelector implements Route.Selector {
         if (member == null) {
             return destination;
         }
-        Service service = destination.service().kind() == Service.Kind.CONTAINER
-                ? new Service(
-                        Service.Kind.FORWARDED_CONTAINER, destination.service().id())
-                : new Service(Service.Kind.FORWARDED_CONTROLLER, member.node().nodeId());
-        return new Route(forwarder, service);
+        return new Route(
+                forwarder,
+                destination.service().toForwardedService(member.node().nodeId()));
     }
 
     /** The forwarder may be cut off from the destination too, so the next route draws one again. */

@@ -67,7 +67,7 @@ public final class ViewTracker {
         }
     }
 
-    ViewTracker(EventLoop loop, List<Address> endpoints) {
+    public ViewTracker(EventLoop loop, List<Address> endpoints) {
         this.loop = loop;
         this.routes = new RouteSelector(loop, this::probeNode);
         this.lastPollNanos = loop.getNanos() - SLOW_POLL_INTERVAL_NANOS;
@@ -125,7 +125,7 @@ public final class ViewTracker {
         }
     }
 
-    RouteSelector getRouteSelector() {
+    public RouteSelector getRouteSelector() {
         return routes;
     }
 

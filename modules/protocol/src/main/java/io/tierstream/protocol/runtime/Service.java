@@ -4,7 +4,8 @@ package io.tierstream.protocol.runtime;
  * The state machine at the far end of a connection. A node has one port; the transport binds each accepted connection
  * to the event loop of the service that it names, so no request crosses threads.
  *
- * @param id the container id for the kinds of a container, the node id for {@link Kind#FORWARDED_CONTROLLER}, otherwise 0
+ * @param id the container id for the kinds of a container, the node id for {@link Kind#FORWARDED_CONTROLLER} and
+ *     {@link Kind#FORWARDED_ICEBERG}, otherwise 0
  */
 public record Service(Kind kind, int id) {
     /** Served by every node. A node that is not a voter answers only with its cluster view. */
@@ -34,15 +35,27 @@ public record Service(Kind kind, int id) {
         FORWARDED_CONTAINER,
         /** Served by every node, which passes the connection on to the {@link #CONTROLLER} service of another. */
         FORWARDED_CONTROLLER,
-        ICEBERG;
+        ICEBERG,
+        /** Served by every node, which passes the connection on to the {@link #ICEBERG} service of another. */
+        FORWARDED_ICEBERG;
 
         public boolean isOpenToClients() {
             return this == CONTROLLER || this == HISTORY || this == CONTAINER || this == ICEBERG || isForwarded();
         }
 
         public boolean isForwarded() {
-            return this == FORWARDED_CONTAINER || this == FORWARDED_CONTROLLER;
+            return this == FORWARDED_CONTAINER || this == FORWARDED_CONTROLLER || this == FORWARDED_ICEBERG;
         }
+    }
+
+    /** Returns the service of a forwarder that leads to this service on the node {@code nodeId}. */
+    public Service toForwardedService(int nodeId) {
+        return switch (kind) {
+            case CONTAINER -> new Service(Kind.FORWARDED_CONTAINER, id);
+            case CONTROLLER -> new Service(Kind.FORWARDED_CONTROLLER, nodeId);
+            case ICEBERG -> new Service(Kind.FORWARDED_ICEBERG, nodeId);
+            default -> throw new IllegalStateException("no node forwards service=" + kind);
+        };
     }
 
     public static Service ofContainer(int containerId) {
