@@ -111,7 +111,7 @@ public final class Controller {
         this.prober = new ReachabilityProber(loop, detector, agent.getNodeId());
         this.diskMonitor = new LogDiskMonitor(loop.getProblemRegistry());
         this.latestView = state.getView();
-        this.containers = new ContainerClient(loop, latestView);
+        this.containers = new ContainerClient(loop, latestView, prober);
         this.driver = new OperationDriver(loop, state, containers, this::submitFinishedPhase);
         this.log = logFactory.openLog(loop, new LogListener());
         agent.setRaftAddress(log.getAddress());

@@ -196,7 +196,7 @@ final class SimulatedConnection implements Connection {
     private void acceptAtRemoteProcess() {
         SimulatedProcess remoteProcess = network.findProcess(remoteAddress);
         SimulatedProcess.Listener listener = remoteProcess == null ? null : remoteProcess.findListener(service);
-        if (listener == null || (network.isRefusing(remoteAddress) && !isInProcess())) {
+        if (listener == null || (network.isRefusing(getProcess().getAddress(), remoteAddress) && !isInProcess())) {
             output.dropAll();
             // A paused process cannot refuse: its kernel accepts the connection, and nothing reads the service name.
             if (remoteProcess != null && remoteProcess.isAlive()) {

@@ -60,6 +60,7 @@ public final class SimulatedNetwork {
     private final Set<Link> blockedLinks = new HashSet<>();
     private final Set<MachineService> blockedServices = new HashSet<>();
     private final Set<Address> refusingAddresses = new HashSet<>();
+    private final Set<Link> refusedLinks = new HashSet<>();
     private final Set<SimulatedConnection> openConnections = new LinkedHashSet<>();
     private final List<Runnable> heldTransmissions = new ArrayList<>();
     private final List<Observer> observers = new ArrayList<>();
@@ -137,6 +138,15 @@ public final class SimulatedNetwork {
                 .forEach(SimulatedConnection::reset);
     }
 
+    /** Resets and refuses the connections that {@code source} opens to {@code destination}, and no others. */
+    public void refuseConnections(Address source, Address destination) {
+        refusedLinks.add(new Link(source, destination));
+        List.copyOf(openConnections).stream()
+                .filter(connection -> connection.isOpenedTo(destination)
+                        && connection.getProcess().getAddress().equals(source))
+                .forEach(SimulatedConnection::reset);
+    }
+
     /** Blocks both directions between the two groups, in addition to the links that are already blocked. */
     public void partition(Collection<Address> firstGroup, Collection<Address> secondGroup) {
         for (Address first : firstGroup) {
@@ -154,6 +164,7 @@ public final class SimulatedNetwork {
         pathLimits.clear();
         blockedServices.clear();
         refusingAddresses.clear();
+        refusedLinks.clear();
         retryHeldTransmissions();
     }
 
@@ -233,8 +244,8 @@ public final class SimulatedNetwork {
                 inbound == null ? nowNanos : inbound.reserveTransfer(nowNanos, byteCount));
     }
 
-    boolean isRefusing(Address address) {
-        return refusingAddresses.contains(address);
+    boolean isRefusing(Address source, Address destination) {
+        return refusingAddresses.contains(destination) || refusedLinks.contains(new Link(source, destination));
     }
 
     boolean isServiceBlocked(Address address, Service service) {
