@@ -50,7 +50,7 @@ class UnacknowledgedProduceTest {
         assertThat(channel.config().isAutoRead()).isFalse();
         listeners.world.runFor(Duration.ofSeconds(20));
         channel.close();
-        listeners.world.runFor(Duration.ofSeconds(240));
+        listeners.world.runFor(Duration.ofMinutes(4));
 
         assertStoredValues(15_002);
     }
