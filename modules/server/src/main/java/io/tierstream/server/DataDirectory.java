@@ -1,9 +1,11 @@
 package io.tierstream.server;
 
 import io.tierstream.controller.config.ControllerConfig.Voter;
+import io.tierstream.controller.ratis.ChecksummedFile;
 import io.tierstream.controller.ratis.SpaceReserve;
 import io.tierstream.controller.state.MetadataFormat;
 import io.tierstream.protocol.codec.RecordCodec;
+import io.tierstream.protocol.codec.VersionedCodec;
 import io.tierstream.protocol.message.SecurityMessage.TokenTableCopy;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.ErrorCode;
@@ -24,6 +26,8 @@ import java.util.Properties;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A node's data directory, locked against other processes until it is closed. Thread-safe.
@@ -42,6 +46,8 @@ final class DataDirectory implements AutoCloseable {
     /** The space that the journal leaves for the Raft log, without which a voter cannot start. */
     private static final long HEADROOM_BYTES = 256 << 20;
 
+    private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
+    private static final VersionedCodec TOKEN_CODEC = new VersionedCodec(2);
     private static final String TOKEN_FILE = "tokens";
     private static final String VOTER_PREFIX = "voter.";
 
@@ -129,14 +135,34 @@ final class DataDirectory implements AutoCloseable {
         }
     }
 
-    /** Returns the token table that the node last learned, or null. */
+    /** Returns the token table that the node last learned, or null if its file is missing or corrupt. */
     synchronized @Nullable TokenTableCopy loadTokenTable() throws IOException {
         Path file = path.resolve(TOKEN_FILE);
-        return Files.exists(file) ? MetadataFormat.decode(TokenTableCopy.class, Files.readAllBytes(file)) : null;
+        if (!Files.exists(file)) {
+            return null;
+        }
+        byte[] content = new ChecksummedFile(file).readContent();
+        TokenTableCopy copy = content != null
+                ? TOKEN_CODEC.decode(TokenTableCopy.class, content, file.toString())
+                : decodeLegacyTokenFile(Files.readAllBytes(file));
+        if (copy == null) {
+            LOGGER.warn("Ignoring the corrupt file={}; the node fetches the token table from the cluster", file);
+        }
+        return copy;
+    }
+
+    /** Returns null unless {@code stored} is a token file of a format version without a checksum. */
+    private static @Nullable TokenTableCopy decodeLegacyTokenFile(byte[] stored) {
+        try {
+            return MetadataFormat.decode(TokenTableCopy.class, stored);
+        } catch (RuntimeException exception) {
+            return null;
+        }
     }
 
     synchronized void saveTokenTable(TokenTableCopy copy) throws IOException {
-        replaceFile(path.resolve(TOKEN_FILE), MetadataFormat.encode(TokenTableCopy.class, copy));
+        new ChecksummedFile(path.resolve(TOKEN_FILE)).writeContent(TOKEN_CODEC.encode(TokenTableCopy.class, copy));
+        syncDirectory(path);
     }
 
     @Override

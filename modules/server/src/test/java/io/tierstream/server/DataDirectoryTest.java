@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tierstream.controller.config.ControllerConfig.Voter;
+import io.tierstream.controller.state.MetadataFormat;
+import io.tierstream.protocol.message.SecurityMessage.TokenTableCopy;
 import io.tierstream.protocol.model.Address;
+import io.tierstream.protocol.model.TokenTable;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -40,6 +43,33 @@ class DataDirectoryTest {
 
         try (var directory = DataDirectory.open(path, 1)) {
             assertThat(directory.getVoters()).isEqualTo(voters);
+        }
+    }
+
+    @Test
+    void ignoresATokenFileWithAnyFlippedBit() throws IOException {
+        var copy = new TokenTableCopy("a1b2", TokenTable.INITIAL);
+        try (var directory = DataDirectory.open(path, 1)) {
+            directory.saveTokenTable(copy);
+            assertThat(directory.loadTokenTable()).isEqualTo(copy);
+            byte[] stored = Files.readAllBytes(path.resolve("tokens"));
+
+            for (int bitIndex = 0; bitIndex < stored.length * Byte.SIZE; bitIndex++) {
+                byte[] corrupted = stored.clone();
+                corrupted[bitIndex / Byte.SIZE] ^= (byte) (1 << (bitIndex % Byte.SIZE));
+                Files.write(path.resolve("tokens"), corrupted);
+                assertThat(directory.loadTokenTable()).isNull();
+            }
+        }
+    }
+
+    @Test
+    void readsTokenFilesOfEarlierFormatsWithoutAChecksum() throws IOException {
+        var copy = new TokenTableCopy("a1b2", TokenTable.INITIAL);
+        byte[] stored = MetadataFormat.encode(TokenTableCopy.class, copy);
+        try (var directory = DataDirectory.open(path, 1)) {
+            Files.write(path.resolve("tokens"), stored);
+            assertThat(directory.loadTokenTable()).isEqualTo(copy);
         }
     }
 
