@@ -15,7 +15,10 @@ import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.Service;
 import io.tierstream.protocol.runtime.ServiceRegistry;
 import io.tierstream.protocol.security.AccessControl;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -46,12 +49,15 @@ public final class TokenSynchronizer implements ConnectionHandler {
     private final Function<TokenTableCopy, CompletableFuture<?>> saver;
     private final ServiceRegistry.Registration registration;
     private final TokenTablePoller poller;
+    private final Map<Address, PollResult> initialResults = new LinkedHashMap<>();
     private @Nullable TokenTableCopy copy;
     private long savedVersion = -1;
     private long pollCount;
     private long leaseEndNanos;
     private boolean saving;
     private boolean closed;
+
+    private record PollResult(TokenTableStatus status, long expiryNanos) {}
 
     /**
      * Starts to poll, to serve {@link Service#TOKEN_TABLE}, and to update {@code accessControl}.
@@ -93,11 +99,17 @@ public final class TokenSynchronizer implements ConnectionHandler {
     public void onMessage(Connection connection, Message message) {
         message.release();
         if (message instanceof Request(long requestId, GetTokenTable(long knownVersion))) {
+            boolean leader = false;
+            if (controller != null && controller.isLeader()) {
+                offerCopy(controller.getTokenTable());
+                leader = true;
+            }
             var status = new TokenTableStatus(
                     agent.getNodeId(),
                     copy == null ? "" : copy.clusterId(),
                     savedVersion,
-                    copy != null && getVersion() > knownVersion ? copy.table() : null);
+                    copy != null && getVersion() > knownVersion ? copy.table() : null,
+                    leader);
             connection.send(new Response(requestId, status));
         }
     }
@@ -141,7 +153,10 @@ public final class TokenSynchronizer implements ConnectionHandler {
         long endNanos = loop.getNanos() + LEASE_NANOS;
         poller.pollNode(address, getVersion(), status -> {
             TokenTable table = status.newerTable();
-            if (table != null) {
+            if (copy == null && usesLeases(getVoters())) {
+                initialResults.put(address, new PollResult(status, endNanos));
+                selectInitialCopy(status.clusterId());
+            } else if (table != null) {
                 offerCopy(new TokenTableCopy(status.clusterId(), table));
             }
             if (status.nodeId() != agent.getNodeId()
@@ -152,6 +167,27 @@ public final class TokenSynchronizer implements ConnectionHandler {
                 publishLease();
             }
         });
+    }
+
+    /**
+     * One node may have missed a revocation, and a node that adopted its copy would renew its lease. So the first copy is the
+     * newest among responses that include the leader, two nodes with a copy, or all voters.
+     */
+    private void selectInitialCopy(String clusterId) {
+        initialResults.values().removeIf(result -> loop.getNanos() - result.expiryNanos() >= 0);
+        List<TokenTableStatus> sources = initialResults.values().stream()
+                .map(PollResult::status)
+                .filter(status ->
+                        status.newerTable() != null && status.clusterId().equals(clusterId))
+                .toList();
+        if (sources.stream().anyMatch(TokenTableStatus::leader)
+                || sources.stream().map(TokenTableStatus::nodeId).distinct().count() > 1
+                || initialResults.keySet().containsAll(getVoters())) {
+            sources.stream()
+                    .map(status -> Objects.requireNonNull(status.newerTable()))
+                    .max(Comparator.comparingLong(TokenTable::version))
+                    .ifPresent(table -> offerCopy(new TokenTableCopy(clusterId, table)));
+        }
     }
 
     private void publishLease() {
@@ -166,6 +202,7 @@ public final class TokenSynchronizer implements ConnectionHandler {
                 || offered.table().version() > getVersion();
         if (newer && !clusterId.isEmpty() && clusterId.equals(offered.clusterId())) {
             copy = offered;
+            initialResults.clear();
             accessControl.setTokenTable(offered.table());
             if (!saving) {
                 saveCopy();

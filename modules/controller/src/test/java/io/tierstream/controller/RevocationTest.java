@@ -122,6 +122,61 @@ class RevocationTest {
     }
 
     @Test
+    void emptyVoterAndStaleVoterDoNotRenewEachOthersLeases() {
+        cluster.nodes.get(3).process.kill();
+        assertThat(cluster.callController(revocation)).isEqualTo(new Success());
+        List.of(1, 2, 4, 5).forEach(nodeId -> cluster.nodes.get(nodeId).process.kill());
+        savedCopies.remove(2);
+
+        startNode(3);
+        startNode(2);
+
+        assertNeverAcceptsToken(2, 3);
+    }
+
+    @Test
+    void newNodeDoesNotAdoptTheTableOfAnIsolatedNodeWithALease() {
+        cluster.world
+                .getNetwork()
+                .partition(
+                        Stream.of(cluster.getFollower().info.nodeId(), 6)
+                                .map(TestCluster::getAddress)
+                                .toList(),
+                        NODE_IDS.stream()
+                                .filter(nodeId ->
+                                        nodeId != cluster.getFollower().info.nodeId())
+                                .map(TestCluster::getAddress)
+                                .toList());
+        startNode(6);
+
+        assertThat(cluster.callController(revocation)).isEqualTo(new Success());
+
+        assertNeverAcceptsToken(6);
+    }
+
+    @Test
+    void emptyNodeAcceptsTheTokenWithoutAQuorum() {
+        cluster.nodes.get(3).process.kill();
+        cluster.world.getNetwork().partition(List.of(TestCluster.getAddress(1)), List.of(TestCluster.getAddress(2)));
+        assertThat(cluster.world.tryRunUntil(() -> findRefusal(4) != null, SEVERAL_LEASES))
+                .isFalse();
+
+        startNode(6);
+
+        cluster.runUntil(() -> findRefusal(6) == null);
+    }
+
+    @Test
+    void votersAcceptTheTokenAfterAMajorityLostItsCopies() {
+        NODE_IDS.forEach(nodeId -> cluster.nodes.get(nodeId).process.kill());
+        savedCopies.keySet().retainAll(List.of(3));
+
+        TestCluster.VOTER_IDS.forEach(this::startNode);
+
+        cluster.runUntil(() -> TestCluster.VOTER_IDS.stream().allMatch(nodeId -> findRefusal(nodeId) == null));
+    }
+
+    @Test
     void nodesAcceptTheTokenWithoutAnyVoter() {
         TestCluster.VOTER_IDS.forEach(
                 nodeId -> cluster.nodes.get(nodeId).process.losePower());
@@ -178,6 +233,12 @@ class RevocationTest {
         assertThat(cluster.callNode(cluster.getLeader(), revocation))
                 .isInstanceOfSatisfying(
                         Failure.class, failure -> assertThat(failure.message()).contains(expectedNodes));
+    }
+
+    private void assertNeverAcceptsToken(Integer... nodeIds) {
+        assertThat(cluster.world.tryRunUntil(
+                        () -> Stream.of(nodeIds).anyMatch(nodeId -> findRefusal(nodeId) == null), SEVERAL_LEASES))
+                .isFalse();
     }
 
     private void assertLearnsRevocationBeforeServing(int nodeId) {

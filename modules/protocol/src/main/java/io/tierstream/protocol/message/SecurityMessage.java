@@ -47,11 +47,13 @@ public sealed interface SecurityMessage extends Message {
      * @param clusterId empty if the node has no copy
      * @param savedVersion the version that the node would still enforce after a restart, or -1
      * @param newerTable null unless the copy is newer than the request's {@code knownVersion}
+     * @param leader whether the node leads the controller
      */
     @TypeId(247)
     record TokenTableStatus(
             int nodeId,
             String clusterId,
             long savedVersion,
-            @Nullable TokenTable newerTable) implements SecurityMessage {}
+            @Nullable TokenTable newerTable,
+            boolean leader) implements SecurityMessage {}
 }
