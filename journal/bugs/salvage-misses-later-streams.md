@@ -11,10 +11,10 @@ gave a sealed segment other successors, after which that read hung.
 **Fix.** A declared loss commits `BeginSalvage`, and `StreamSalvager` then lists all containers.
 
 - It adds the streams whose ids only the lost log can have used. Each id is added once, so a later deletion is final.
-- It removes a known stream that no container has, and adopts later settings and truncations.
+- It removes a known stream that no container has or that one has deleted, and adopts later settings and truncations.
 - Once every container that a journal replica knows exists, it takes each layout from the unfinished segments, which needs no object, and completes interrupted
   splits and merges. Until then, readers follow the lineage and fail at a missing container.
-- Until the listing ends, listings, creations and unknown names get `UNAVAILABLE`. So does a scale until its stream's layout is known.
+- Until the listing ends, listings, creations, [changes](salvage-reverts-confirmed-changes.md) and unknown names get `UNAVAILABLE`. So does a scale until its stream's layout is known.
 - A container that is added later is listed too.
 
 **Rejected.** `ListManifestStreams` and `AddRestoredStream` serve only a new generation. Creating the stream again gives it [another id](salvage-reuses-stream-ids.md).

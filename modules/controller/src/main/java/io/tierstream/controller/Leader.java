@@ -155,7 +155,8 @@ final class Leader {
             when get.segmentsOmitted() -> {
                 Validation.checkStreamName(get.name());
                 answerAfterBarrier(
-                        reply, () -> state.getStreams().getStream(get.name()).createLayout(List.of()));
+                        reply,
+                        () -> state.getStreams().getStreamForChange(get.name()).createLayout(List.of()));
             }
             case GetCurrentLayout get -> answerWithLayout(get.name(), get.initial(), reply);
             case GetExtents get ->

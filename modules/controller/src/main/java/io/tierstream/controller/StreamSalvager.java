@@ -144,7 +144,7 @@ final class StreamSalvager {
     }
 
     private CompletableFuture<?> removeIfDeleted(StreamInfo info, @Nullable StreamParts parts) {
-        return parts == null || parts.partsByContainer().values().stream().allMatch(ManifestStream::deleted)
+        return parts == null || parts.hasDeletedPart()
                 ? submitCommand(new Command.RemoveStream(info.name(), info.streamId()))
                 : skipStep();
     }

@@ -88,6 +88,9 @@ final class FakeContainers {
 
     int checkpointCount;
 
+    /** The container that lists a stream as deleted. */
+    final Map<Long, Integer> deletingContainerIdsByStream = new TreeMap<>();
+
     /** The first segments, by stream id and container id. */
     private final Map<Long, Map<Integer, List<SegmentInfo>>> partialLayouts = new TreeMap<>();
 
@@ -210,7 +213,7 @@ final class FakeContainers {
                                         Long.MIN_VALUE,
                                         partialLayouts.get(streamId).getOrDefault(containerId, List.of())),
                                 false,
-                                false));
+                                deletingContainerIdsByStream.getOrDefault(streamId, -1) == containerId));
             }
         }
         return new ManifestStreams(null, List.copyOf(page.values()));

@@ -10,9 +10,11 @@ import io.tierstream.protocol.message.ControllerMessage.GetCurrentLayout;
 import io.tierstream.protocol.message.ControllerMessage.GetLayout;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.message.ControllerMessage.ListStreams;
+import io.tierstream.protocol.message.ControllerMessage.PrepareUpdate;
 import io.tierstream.protocol.message.ControllerMessage.Redirect;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Success;
+import io.tierstream.protocol.message.RestoreMessage.ListStoredStreams;
 import io.tierstream.protocol.message.RestoreMessage.ListUnfinishedSegments;
 import io.tierstream.protocol.message.SegmentMessage.ActivateSegment;
 import io.tierstream.protocol.message.SegmentMessage.CreateSegments;
@@ -190,6 +192,34 @@ class RollbackTest {
 
         assertThat(cluster.containers.isSettled()).isTrue();
         assertThat(cluster.getLayout("merged").segments()).hasSize(1);
+    }
+
+    @Test
+    void lookupForAChangeWaitsForTheFirstListing() {
+        cluster.containers.refusedRequests = request -> request instanceof ListStoredStreams;
+        rollBackAndDeclareLoss();
+
+        for (Message request : List.of(new PrepareUpdate(1, "fleet"), new GetCurrentLayout("fleet", false, true))) {
+            assertThat(cluster.callNode(cluster.getLeader(), request))
+                    .asString()
+                    .contains("UNAVAILABLE");
+        }
+    }
+
+    @Test
+    void removesAStreamThatOnlySomeContainersHaveDeleted() {
+        Layout layout = cluster.createStream("half", "g", "m", "t");
+        assertThat(layout.containerIds()).hasSizeGreaterThan(1);
+        rollBack = cluster.consensus.backUpStorage();
+        cluster.createStream("later");
+        cluster.world.runFor(Duration.ofSeconds(1));
+        cluster.containers.deletingContainerIdsByStream.put(layout.stream().streamId(), layout.homeContainerId());
+
+        rollBackAndDeclareLoss();
+
+        assertThat(cluster.callController(new GetCurrentLayout("half", false)))
+                .asString()
+                .contains("STREAM_NOT_FOUND");
     }
 
     @Test

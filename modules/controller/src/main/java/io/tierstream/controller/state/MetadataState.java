@@ -113,8 +113,7 @@ public final class MetadataState {
                 case Command.BeginSalvage _ -> streams.beginSalvage();
                 case Command.SalvageStream salvage -> salvageStream(salvage);
                 case Command.ResumeActivation resume -> streams.resumeActivation(resume);
-                case Command.FinishStreamListing(int listedCount) ->
-                    streams.getSalvage().finishListing(listedCount);
+                case Command.FinishStreamListing(int listedCount) -> streams.finishListing(listedCount);
                 case Command.UpdateCluster update -> cluster.updateCluster(update, streams.isUnused());
                 case Command.MarkNodeLost(int nodeId) -> cluster.markNodeLost(nodeId, streams.isUnused());
                 case Command.SetDraining(int nodeId, boolean draining) -> cluster.setDraining(nodeId, draining);
@@ -124,7 +123,10 @@ public final class MetadataState {
                 case Command.AddStream add -> addStream(add, containerCount);
                 case Command.StartEpoch start -> streams.startEpoch(start, containerCount);
                 case Command.FinishPhase finish -> streams.finishPhase(finish.operationId(), finish.phase());
-                case Command.AdvanceStart advance -> streams.advanceStart(advance);
+                case Command.AdvanceStart advance -> {
+                    streams.getSalvage().checkCatalogIsComplete();
+                    streams.advanceStart(advance);
+                }
                 case Command.EnterGeneration(BeginRestore request) -> enterGeneration(request);
                 case Command.RestoreStream(AddRestoredStream request) -> addRestoredStream(request, containerCount);
                 case Command.StageLayout(StageLayoutPart part) -> {

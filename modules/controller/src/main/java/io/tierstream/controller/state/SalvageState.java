@@ -74,6 +74,10 @@ public final class SalvageState {
         }
     }
 
+    boolean isFirstListingPending() {
+        return firstListingPending;
+    }
+
     boolean hasBegun() {
         return !lostRangesByFirstId.isEmpty();
     }
@@ -84,13 +88,17 @@ public final class SalvageState {
         firstListingPending = true;
     }
 
-    /** {@code streamId} must satisfy {@link #isLostStreamId}. */
     void recordAddedStream(long streamId) {
+        removeLostStreamId(streamId);
+        unverifiedStreamIds.add(streamId);
+    }
+
+    /** {@code streamId} must satisfy {@link #isLostStreamId}. */
+    void removeLostStreamId(long streamId) {
         IdRange range = lostRangesByFirstId.floorEntry(streamId).getValue();
         lostRangesByFirstId.remove(range.firstId);
         addRange(range.firstId, streamId);
         addRange(streamId + 1, range.endId);
-        unverifiedStreamIds.add(streamId);
     }
 
     void endVerification(long streamId) {

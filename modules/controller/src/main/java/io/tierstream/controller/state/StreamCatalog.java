@@ -46,6 +46,9 @@ public final class StreamCatalog {
     /** A declared loss skips the rest of a block of stream ids, and the next block. A Kafka leader epoch holds only 16 blocks. */
     private static final long STREAM_ID_BLOCK_SIZE = 1L << 19;
 
+    /** Exceeds the number of updates of one stream that a lost log can hold. */
+    private static final long LOST_CONFIG_VERSION_COUNT = 1L << 40;
+
     private final NavigableMap<String, StreamState> streamsByName = new TreeMap<>();
 
     /** Includes deleted streams until their containers have removed them. */
@@ -102,9 +105,15 @@ public final class StreamCatalog {
         return requireStream(streamsByName.get(name), "name='" + name + "'");
     }
 
-    /** Also throws {@code STREAM_NOT_FOUND} if {@code name} belongs to a stream with another id. */
+    /** Also throws {@code UNAVAILABLE} while a salvage may still replace the stream or its settings. */
+    public StreamState getStreamForChange(String name) {
+        salvage.checkCatalogIsComplete();
+        return getStream(name);
+    }
+
+    /** Like {@link #getStreamForChange}, but also throws {@code STREAM_NOT_FOUND} if {@code name} belongs to a stream with another id. */
     public StreamState getStream(String name, long streamId) {
-        StreamState stream = getStream(name);
+        StreamState stream = getStreamForChange(name);
         if (stream.getInfo().streamId() != streamId) {
             throw new TierstreamException(
                     ErrorCode.STREAM_NOT_FOUND,
@@ -287,7 +296,8 @@ public final class StreamCatalog {
 
     Layout changeConfig(ChangeStreamConfig command) {
         boolean conditional = command.streamId() != 0;
-        StreamState stream = conditional ? getStream(command.name(), command.streamId()) : getStream(command.name());
+        StreamState stream =
+                conditional ? getStream(command.name(), command.streamId()) : getStreamForChange(command.name());
         StreamInfo info = stream.getInfo();
         if (conditional && command.configVersion() != info.configVersion()) {
             throw new TierstreamException(
@@ -373,6 +383,24 @@ public final class StreamCatalog {
                         .toList());
     }
 
+    void finishListing(int containerCount) {
+        if (salvage.isFirstListingPending()) {
+            streamsByName.values().forEach(StreamCatalog::skipLostConfigVersions);
+        }
+        salvage.finishListing(containerCount);
+    }
+
+    /** Precedes the first update, so that it also supersedes the settings in a container that is listed later. */
+    private static void skipLostConfigVersions(StreamState stream) {
+        StreamInfo info = stream.getInfo();
+        stream.setInfo(new StreamInfo(
+                info.streamId(),
+                info.name(),
+                info.config(),
+                info.configVersion() + LOST_CONFIG_VERSION_COUNT,
+                info.nonce()));
+    }
+
     /** Ignores a stream that this log has deleted. */
     void salvageStream(AddRestoredStream request, boolean verified) {
         StreamInfo info = request.stream();
@@ -401,6 +429,9 @@ public final class StreamCatalog {
         boolean reconfigured = info.configVersion() > stream.getInfo().configVersion();
         if (reconfigured) {
             stream.setInfo(info.withNonce(stream.getInfo().nonce()));
+        }
+        if (added && !salvage.isFirstListingPending()) {
+            skipLostConfigVersions(stream);
         }
         if (reconfigured || containersAdded) {
             startConfigDelivery(stream);
@@ -548,6 +579,10 @@ public final class StreamCatalog {
     }
 
     void removeStream(Command.RemoveStream command) {
+        if (salvage.isLostStreamId(command.streamId())) { // The client's lookup preceded the loss.
+            salvage.checkCatalogIsComplete();
+            salvage.removeLostStreamId(command.streamId());
+        }
         StreamState stream = streamsByName.get(command.name());
         if (stream == null || stream.getInfo().streamId() != command.streamId()) {
             return;

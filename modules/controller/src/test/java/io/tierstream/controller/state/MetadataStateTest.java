@@ -83,17 +83,7 @@ class MetadataStateTest {
     @Test
     void salvageAddsAStreamOnceAlsoAcrossSnapshots() {
         MetadataState state = createStateWithContainer();
-        List<SegmentInfo> layout = List.of(new SegmentInfo(7, KeyRange.ALL, 0));
-        var command = new Command.SalvageStream(
-                new AddRestoredStream(
-                        new StreamInfo(5, "fleet", StreamConfig.DEFAULT, 1),
-                        0,
-                        0,
-                        new LineageMark(Long.MIN_VALUE, layout),
-                        layout,
-                        List.of(0),
-                        null),
-                false);
+        var command = createSalvageCommand(5, 1);
         state.applyCommand(command);
         assertThat(state.getStreams().findStream(5))
                 .as("without a declared loss")
@@ -114,6 +104,52 @@ class MetadataStateTest {
         state.restoreSnapshot(state.captureSnapshot().get());
         assertThat(state.applyCommand(command)).isNotInstanceOf(Failure.class);
         assertThat(state.getStreams().findStream(5)).as("after its deletion").isNull();
+    }
+
+    @Test
+    void changesWaitForTheFirstListing() {
+        MetadataState state = createStateAfterDeclaredLoss();
+        state.applyCommand(createSalvageCommand(5, 1));
+        List<Command> changes = List.of(
+                new Command.ApplyOnce(
+                        1, new Command.ChangeStreamConfig("fleet", null, 60_000L, null, null, null, 0, 0)),
+                new Command.AdvanceStart(5, 1000, null, null),
+                new Command.RemoveStream("orders", 6));
+
+        changes.forEach(
+                change -> assertThat(state.applyCommand(change)).asString().contains("UNAVAILABLE"));
+        state.applyCommand(new Command.FinishStreamListing(1));
+        changes.forEach(change -> assertThat(state.applyCommand(change)).isNotInstanceOf(Failure.class));
+    }
+
+    @Test
+    void laterListingKeepsAConfirmedUpdate() {
+        for (boolean addedByFirstListing : List.of(true, false)) {
+            MetadataState state = createStateAfterDeclaredLoss();
+            if (!addedByFirstListing) {
+                state.applyCommand(new Command.FinishStreamListing(1));
+            }
+            state.applyCommand(createSalvageCommand(5, 1));
+            state.applyCommand(new Command.FinishStreamListing(2));
+            state.applyCommand(new Command.ChangeStreamConfig("fleet", null, 60_000L, null, null, null, 0, 0));
+
+            state.applyCommand(createSalvageCommand(5, 9));
+
+            StreamInfo info = state.getStreams().getStream(5).getInfo();
+            assertThat(info.config().retentionMillis()).isEqualTo(60_000);
+            assertThat(info.configVersion()).isGreaterThan(9);
+        }
+    }
+
+    @Test
+    void laterListingOmitsAStreamWhoseIdWasDeleted() {
+        MetadataState state = createStateAfterDeclaredLoss();
+        state.applyCommand(new Command.FinishStreamListing(1));
+        assertThat(state.applyCommand(new Command.RemoveStream("fleet", 5))).isEqualTo(new Success());
+
+        state.applyCommand(createSalvageCommand(5, 1));
+
+        assertThat(state.getStreams().findStream("fleet")).isNull();
     }
 
     @Test
@@ -281,6 +317,27 @@ class MetadataStateTest {
 
     private static Member createMember(int nodeId, NodeState state) {
         return new Member(new NodeInfo(nodeId, 1, new Address("host", 1), "zone", List.of(Role.STORE), 1), state);
+    }
+
+    private static Command createSalvageCommand(long streamId, long configVersion) {
+        List<SegmentInfo> layout = List.of(new SegmentInfo(7, KeyRange.ALL, 0));
+        return new Command.SalvageStream(
+                new AddRestoredStream(
+                        new StreamInfo(streamId, "fleet", StreamConfig.DEFAULT, configVersion),
+                        0,
+                        0,
+                        new LineageMark(Long.MIN_VALUE, layout),
+                        layout,
+                        List.of(0),
+                        null),
+                false);
+    }
+
+    private static MetadataState createStateAfterDeclaredLoss() {
+        MetadataState state = createStateWithContainer();
+        state.applyCommand(new Command.BeginSalvage());
+        state.applyCommand(new Command.BeginLeadership(1, true));
+        return state;
     }
 
     private static MetadataState createStateWithContainer() {
