@@ -165,9 +165,10 @@ final class StreamSalvager {
         if (known == null
                 && (start.segments().isEmpty()
                         || containerIds.size() > parts.partsByContainer().size()
+                        || getSalvage().isNameDeletedAfter(info.name(), info.streamId())
                         || (namesake != null && namesake.getInfo().streamId() > info.streamId()))) {
             LOG.warn(
-                    "Omitting stream name='{}' with streamId={}: its creation or deletion was interrupted, or a later stream has its name",
+                    "Omitting stream name='{}' with streamId={}: its creation or deletion was interrupted, or a later stream has had its name",
                     info.name(),
                     info.streamId());
             return skipStep();

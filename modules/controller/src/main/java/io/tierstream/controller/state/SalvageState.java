@@ -1,6 +1,7 @@
 package io.tierstream.controller.state;
 
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -11,23 +12,34 @@ import org.jspecify.annotations.Nullable;
 
 /** What the catalog has yet to learn from the containers after a declared loss of a log. A part of the replicated state. */
 public final class SalvageState {
+    static final int MAX_DELETED_NAME_COUNT = 10_000;
+
+    /** Replaces the deleted names beyond {@link #MAX_DELETED_NAME_COUNT}, and matches every name. */
+    private static final String WILDCARD_NAME = "";
+
     /** The stream ids that only a lost log can have used. An id leaves when its stream is added, so a deletion is final. */
     private final NavigableMap<Long, IdRange> lostRangesByFirstId = new TreeMap<>();
 
     /** The streams whose latest segments a lost log may have replaced. */
     private final Set<Long> unverifiedStreamIds = new TreeSet<>();
 
+    /** The greatest stream id that has been deleted under each name since the first declared loss. */
+    private final Map<String, Long> deletedStreamIdsByName = new TreeMap<>();
+
     private boolean firstListingPending;
     private int listedContainerCount;
 
     record IdRange(long firstId, long endId) {}
+
+    record DeletedName(String name, long streamId) {}
 
     /** An immutable copy. */
     record Snapshot(
             List<IdRange> lostRanges,
             List<Long> unverifiedStreamIds,
             boolean firstListingPending,
-            int listedContainerCount) {}
+            int listedContainerCount,
+            List<DeletedName> deletedNames) {}
 
     SalvageState(@Nullable Snapshot snapshot) {
         if (snapshot != null) {
@@ -35,6 +47,7 @@ public final class SalvageState {
             unverifiedStreamIds.addAll(snapshot.unverifiedStreamIds);
             firstListingPending = snapshot.firstListingPending;
             listedContainerCount = snapshot.listedContainerCount;
+            snapshot.deletedNames.forEach(deleted -> deletedStreamIdsByName.put(deleted.name, deleted.streamId));
         }
     }
 
@@ -46,6 +59,12 @@ public final class SalvageState {
     public boolean isLostStreamId(long streamId) {
         Map.Entry<Long, IdRange> entry = lostRangesByFirstId.floorEntry(streamId);
         return entry != null && streamId < entry.getValue().endId;
+    }
+
+    /** Returns whether adding the lost stream could undo the deletion of a later stream with its {@code name}. */
+    public boolean isNameDeletedAfter(String name, long streamId) {
+        return deletedStreamIdsByName.getOrDefault(name, 0L) > streamId
+                || deletedStreamIdsByName.getOrDefault(WILDCARD_NAME, 0L) > streamId;
     }
 
     public boolean isUnverified(long streamId) {
@@ -101,6 +120,19 @@ public final class SalvageState {
         addRange(streamId + 1, range.endId);
     }
 
+    void recordDeletedStream(String name, long streamId) {
+        endVerification(streamId);
+        if (hasBegun()) {
+            deletedStreamIdsByName.merge(name, streamId, Math::max);
+        }
+        // A wildcard must not exclude a stream from the first listing.
+        if (!firstListingPending && deletedStreamIdsByName.size() > MAX_DELETED_NAME_COUNT) {
+            long maxStreamId = Collections.max(deletedStreamIdsByName.values());
+            deletedStreamIdsByName.clear();
+            deletedStreamIdsByName.put(WILDCARD_NAME, maxStreamId);
+        }
+    }
+
     void endVerification(long streamId) {
         unverifiedStreamIds.remove(streamId);
     }
@@ -117,7 +149,10 @@ public final class SalvageState {
                         List.copyOf(lostRangesByFirstId.values()),
                         getUnverifiedStreamIds(),
                         firstListingPending,
-                        listedContainerCount)
+                        listedContainerCount,
+                        deletedStreamIdsByName.entrySet().stream()
+                                .map(entry -> new DeletedName(entry.getKey(), entry.getValue()))
+                                .toList())
                 : null;
     }
 

@@ -405,7 +405,8 @@ public final class StreamCatalog {
     void salvageStream(AddRestoredStream request, boolean verified) {
         StreamInfo info = request.stream();
         checkCoverage(request.frontier(), KeyRange.ALL);
-        boolean added = salvage.isLostStreamId(info.streamId());
+        boolean added =
+                salvage.isLostStreamId(info.streamId()) && !salvage.isNameDeletedAfter(info.name(), info.streamId());
         if (added) {
             addLostStream(request);
         }
@@ -591,7 +592,7 @@ public final class StreamCatalog {
         reservedNames.add(command.name());
         List<SegmentInfo> segments = stream.getLayout(false).segments();
         segments.forEach(this::unindexSegment);
-        salvage.endVerification(command.streamId());
+        salvage.recordDeletedStream(command.name(), command.streamId());
         stream.markDeleted();
         startOperation(stream, Phase.DELETE, segments, null);
     }

@@ -153,6 +153,28 @@ class MetadataStateTest {
     }
 
     @Test
+    void laterListingOmitsANameThatWasCreatedAndDeletedSinceTheLoss() {
+        for (int otherDeletionCount : List.of(0, SalvageState.MAX_DELETED_NAME_COUNT)) {
+            MetadataState state = createStateAfterDeclaredLoss();
+            state.applyCommand(new Command.FinishStreamListing(1));
+            long lastStreamId = createAndDeleteStream(state, "fleet");
+            for (int index = 0; index < otherDeletionCount; index++) {
+                lastStreamId = createAndDeleteStream(state, "scratch-" + index);
+            }
+            state.restoreSnapshot(state.captureSnapshot().get());
+
+            assertThat(state.applyCommand(createSalvageCommand(5, 1))).isEqualTo(new Success());
+            assertThat(state.getStreams().findStream("fleet")).isNull();
+
+            state.applyCommand(new Command.BeginSalvage());
+            state.applyCommand(createSalvageCommand(lastStreamId + 1, 1));
+            assertThat(state.getStreams().findStream("fleet"))
+                    .as("created by a second lost log")
+                    .isNotNull();
+        }
+    }
+
+    @Test
     void automaticMergeCannotRemoveUserBoundary() {
         MetadataState state = createStateWithContainer();
         state.applyCommand(new Command.AddStream(
@@ -331,6 +353,16 @@ class MetadataStateTest {
                         List.of(0),
                         null),
                 false);
+    }
+
+    private static long createAndDeleteStream(MetadataState state, String name) {
+        state.applyCommand(new Command.AddStream(
+                1, name, StreamConfig.DEFAULT, List.of(new Command.NewSegment(Bytes.EMPTY, 0)), 1));
+        long streamId = state.getStreams().getStream(name).getInfo().streamId();
+        state.applyCommand(new Command.RemoveStream(name, streamId));
+        Operation deletion = state.getStreams().getOperations().getLast();
+        state.applyCommand(new Command.FinishPhase(deletion.operationId(), deletion.phase()));
+        return streamId;
     }
 
     private static MetadataState createStateAfterDeclaredLoss() {
