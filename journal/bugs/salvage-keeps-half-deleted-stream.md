@@ -1,4 +1,6 @@
-# A salvage kept a stream that only some containers had deleted
+# A salvage keeps a stream that only some containers have deleted
+
+**Open.** It needs the loss of the controller's log during a deletion, which was never confirmed.
 
 **Found by** a model tester of the store, in the fix of [salvage-misses-later-streams](salvage-misses-later-streams.md).
 
@@ -6,8 +8,11 @@
 
 **Cause.** `StreamSalvager` removed a known stream only if all its containers had deleted it.
 
-**Fix.** One container's deletion suffices, as in a restore.
+**Partial fix.** One container's deletion suffices, as in a restore. The tester's case still fails: a container forgets a deleted stream once it has purged its slices.
 
-**Test.** `RollbackTest.removesAStreamThatOnlySomeContainersHaveDeleted`.
+**Considered; not built.** A missing part alone proves no deletion. Its container could have lost it, and deleting the stream would then destroy the other parts.
+Not tried yet: ask that container whether the stream's segment ids are below its `SegmentsCreatedBelow`.
+
+**Test.** `RollbackTest.removesAStreamThatOnlySomeContainersHaveDeleted`; `removesAStreamThatOneContainerHasDeletedAndPurged` is expected to fail.
 
 **Cost.** None.

@@ -208,12 +208,23 @@ class RollbackTest {
 
     @Test
     void removesAStreamThatOnlySomeContainersHaveDeleted() {
-        Layout layout = cluster.createStream("half", "g", "m", "t");
-        assertThat(layout.containerIds()).hasSizeGreaterThan(1);
-        rollBack = cluster.consensus.backUpStorage();
-        cluster.createStream("later");
-        cluster.world.runFor(Duration.ofSeconds(1));
+        Layout layout = createStreamBeforeTheCopy();
         cluster.containers.deletingContainerIdsByStream.put(layout.stream().streamId(), layout.homeContainerId());
+
+        rollBackAndDeclareLoss();
+
+        assertThat(cluster.callController(new GetCurrentLayout("half", false)))
+                .asString()
+                .contains("STREAM_NOT_FOUND");
+    }
+
+    @Test
+    @ExpectedFailure(bug = "salvage-keeps-half-deleted-stream", message = "STREAM_NOT_FOUND")
+    void removesAStreamThatOneContainerHasDeletedAndPurged() {
+        Layout layout = createStreamBeforeTheCopy();
+        layout.segments().stream()
+                .filter(segment -> segment.containerId() == layout.homeContainerId())
+                .forEach(segment -> cluster.containers.segments.remove(segment.segmentId()));
 
         rollBackAndDeclareLoss();
 
@@ -304,6 +315,15 @@ class RollbackTest {
 
         assertThat(((ClusterStatus) cluster.callController(new GetClusterStatus())).awaited())
                 .isEmpty();
+    }
+
+    private Layout createStreamBeforeTheCopy() {
+        Layout layout = cluster.createStream("half", "g", "m", "t");
+        assertThat(layout.containerIds()).hasSizeGreaterThan(1);
+        rollBack = cluster.consensus.backUpStorage();
+        cluster.createStream("later");
+        cluster.world.runFor(Duration.ofSeconds(1));
+        return layout;
     }
 
     private void rollBackAndDeclareLoss() {
