@@ -8,6 +8,7 @@ import io.tierstream.client.StreamUpdate;
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.reader.UntieredReader;
 import io.tierstream.protocol.model.LineageMark;
+import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.testkit.SimulatedProcess;
 import java.time.Duration;
 import java.time.Instant;
@@ -161,7 +162,12 @@ class OldControllerLogTest {
 
         assertThat(scenario.listStreams()).containsExactly(STREAM_NAME);
         assertThat(scenario.awaitResult(scenario.getAdmin().getLayout(STREAM_NAME)).stream())
-                .isEqualTo(expected);
+                .isEqualTo(new StreamInfo(
+                        expected.streamId(),
+                        expected.name(),
+                        expected.config(),
+                        expected.configVersion() + (1L << 40), // The salvage skips the versions of the lost log.
+                        expected.nonce()));
     }
 
     private void assertUntieredEvents(List<Event> expected) {
