@@ -144,7 +144,7 @@ final class StreamSalvager {
     }
 
     private CompletableFuture<?> removeIfDeleted(StreamInfo info, @Nullable StreamParts parts) {
-        return parts == null || parts.partsByContainer().values().stream().allMatch(ManifestStream::deleted)
+        return parts == null || parts.hasDeletedPart()
                 ? submitCommand(new Command.RemoveStream(info.name(), info.streamId()))
                 : skipStep();
     }
@@ -165,9 +165,10 @@ final class StreamSalvager {
         if (known == null
                 && (start.segments().isEmpty()
                         || containerIds.size() > parts.partsByContainer().size()
+                        || getSalvage().isNameDeletedAfter(info.name(), info.streamId())
                         || (namesake != null && namesake.getInfo().streamId() > info.streamId()))) {
             LOG.warn(
-                    "Omitting stream name='{}' with streamId={}: its creation or deletion was interrupted, or a later stream has its name",
+                    "Omitting stream name='{}' with streamId={}: its creation or deletion was interrupted, or a later stream has had its name",
                     info.name(),
                     info.streamId());
             return skipStep();

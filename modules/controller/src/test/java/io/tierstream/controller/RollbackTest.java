@@ -10,9 +10,11 @@ import io.tierstream.protocol.message.ControllerMessage.GetCurrentLayout;
 import io.tierstream.protocol.message.ControllerMessage.GetLayout;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.message.ControllerMessage.ListStreams;
+import io.tierstream.protocol.message.ControllerMessage.PrepareUpdate;
 import io.tierstream.protocol.message.ControllerMessage.Redirect;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Success;
+import io.tierstream.protocol.message.RestoreMessage.ListStoredStreams;
 import io.tierstream.protocol.message.RestoreMessage.ListUnfinishedSegments;
 import io.tierstream.protocol.message.SegmentMessage.ActivateSegment;
 import io.tierstream.protocol.message.SegmentMessage.CreateSegments;
@@ -193,6 +195,45 @@ class RollbackTest {
     }
 
     @Test
+    void lookupForAChangeWaitsForTheFirstListing() {
+        cluster.containers.refusedRequests = request -> request instanceof ListStoredStreams;
+        rollBackAndDeclareLoss();
+
+        for (Message request : List.of(new PrepareUpdate(1, "fleet"), new GetCurrentLayout("fleet", false, true))) {
+            assertThat(cluster.callNode(cluster.getLeader(), request))
+                    .asString()
+                    .contains("UNAVAILABLE");
+        }
+    }
+
+    @Test
+    void removesAStreamThatOnlySomeContainersHaveDeleted() {
+        Layout layout = createStreamBeforeTheCopy();
+        cluster.containers.deletingContainerIdsByStream.put(layout.stream().streamId(), layout.homeContainerId());
+
+        rollBackAndDeclareLoss();
+
+        assertThat(cluster.callController(new GetCurrentLayout("half", false)))
+                .asString()
+                .contains("STREAM_NOT_FOUND");
+    }
+
+    @Test
+    @ExpectedFailure(bug = "salvage-keeps-half-deleted-stream", message = "STREAM_NOT_FOUND")
+    void removesAStreamThatOneContainerHasDeletedAndPurged() {
+        Layout layout = createStreamBeforeTheCopy();
+        layout.segments().stream()
+                .filter(segment -> segment.containerId() == layout.homeContainerId())
+                .forEach(segment -> cluster.containers.segments.remove(segment.segmentId()));
+
+        rollBackAndDeclareLoss();
+
+        assertThat(cluster.callController(new GetCurrentLayout("half", false)))
+                .asString()
+                .contains("STREAM_NOT_FOUND");
+    }
+
+    @Test
     void salvagesALayoutOfSeveralParts() {
         for (int round = 0; round < 3; round++) {
             String prefix = Integer.toString(round).repeat(1000);
@@ -274,6 +315,15 @@ class RollbackTest {
 
         assertThat(((ClusterStatus) cluster.callController(new GetClusterStatus())).awaited())
                 .isEmpty();
+    }
+
+    private Layout createStreamBeforeTheCopy() {
+        Layout layout = cluster.createStream("half", "g", "m", "t");
+        assertThat(layout.containerIds()).hasSizeGreaterThan(1);
+        rollBack = cluster.consensus.backUpStorage();
+        cluster.createStream("later");
+        cluster.world.runFor(Duration.ofSeconds(1));
+        return layout;
     }
 
     private void rollBackAndDeclareLoss() {
