@@ -42,11 +42,15 @@ final class KafkaErrors {
         return result.is(Errors.UNKNOWN_SERVER_ERROR) ? new ApiError(Errors.REQUEST_TIMED_OUT) : result;
     }
 
-    /** Converts the failure of a group. A temporary one makes the client find the coordinator again. */
+    /**
+     * Converts the failure of a group. A temporary one makes the client find the coordinator again. So does
+     * {@code UNAUTHENTICATED}, which can concern another token, since those of a principal share the coordinator's reads. If
+     * the client's own token is revoked, its connection refuses the next request.
+     */
     static ApiError convertGroupError(Throwable error) {
         return convertError(error, code -> switch (code) {
             case EVENT_TOO_LARGE -> Errors.GROUP_MAX_SIZE_REACHED;
-            case PERMISSION_DENIED, UNAUTHENTICATED -> Errors.GROUP_AUTHORIZATION_FAILED;
+            case PERMISSION_DENIED -> Errors.GROUP_AUTHORIZATION_FAILED;
             default -> Errors.NOT_COORDINATOR;
         });
     }

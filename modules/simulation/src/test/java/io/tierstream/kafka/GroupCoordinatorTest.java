@@ -5,10 +5,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.client.kafka.GroupSnapshot;
 import io.tierstream.client.partition.TableHandle;
+import io.tierstream.client.reader.ReadMemory;
+import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.message.Message.Failure;
+import io.tierstream.protocol.message.Message.Response;
 import io.tierstream.protocol.message.TableMessage.TableEntry;
+import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.ClusterView;
+import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.rpc.ChangeGuard;
+import io.tierstream.protocol.runtime.Connection;
+import io.tierstream.protocol.runtime.ConnectionHandler;
+import io.tierstream.protocol.runtime.DelegatingLoop;
+import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.protocol.runtime.Service;
 import io.tierstream.protocol.security.EdgeSecurity;
 import java.time.Duration;
 import java.util.Collections;
@@ -40,6 +51,8 @@ import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.SyncGroupRequest;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** One static member, and listeners that each act as the coordinator of its group. */
 class GroupCoordinatorTest {
@@ -135,6 +148,77 @@ class GroupCoordinatorTest {
                     .containsExactlyInAnyOrder(Errors.NONE.code(), Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
             listeners.world.runFor(Duration.ofSeconds(1));
             assertThat(heap.hasCapacity(1)).isTrue();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"UNAUTHENTICATED, NOT_COORDINATOR", "PERMISSION_DENIED, GROUP_AUTHORIZATION_FAILED"})
+    void refusedUpdateFailsTheUpdatesOfAnotherTokenRetryably(ErrorCode code, Errors expectedOwnError) {
+        List<TableEntry> entries = List.of(new TableEntry(TOPIC + "/0", null));
+
+        List<CompletableFuture<Void>> updates = listeners.awaitResult(listeners.callListener(
+                0,
+                valid -> new GroupCoordinator(valid).useGroup(GROUP_ID, group -> {
+                    CompletableFuture<Void> refused = group.storeOffsets(createRefusedBackend(code), entries);
+                    CompletableFuture<Void> waiting = group.storeOffsets(valid, entries);
+                    CompletableFuture<Void> later =
+                            refused.exceptionallyCompose(_ -> group.storeOffsets(valid, entries));
+                    return CompletableFuture.completedFuture(List.of(refused, waiting, later));
+                })));
+
+        assertThat(updates.stream().map(this::awaitGroupError))
+                .containsExactly(expectedOwnError, Errors.NOT_COORDINATOR, Errors.NOT_COORDINATOR);
+    }
+
+    @Test
+    void loadWithARevokedTokenFailsTheRequestOfAnotherTokenRetryably() {
+        CompletableFuture<?> request = listeners.callListener(0, valid -> {
+            var coordinator = new GroupCoordinator(createRefusedBackend(ErrorCode.UNAUTHENTICATED));
+            var _ = coordinator.useGroup(GROUP_ID, CompletableFuture::completedFuture);
+            coordinator.setBackend(valid);
+            return coordinator.useGroup(GROUP_ID, CompletableFuture::completedFuture);
+        });
+
+        assertThat(awaitGroupError(request)).isEqualTo(Errors.NOT_COORDINATOR);
+    }
+
+    private Errors awaitGroupError(CompletableFuture<?> result) {
+        return listeners.awaitResult(result.handle((_, error) -> error == null
+                ? Errors.NONE
+                : KafkaErrors.convertGroupError(error).error()));
+    }
+
+    /** Returns a backend on the first listener's event loop, all of whose requests fail with {@code code}. */
+    private Backend createRefusedBackend(ErrorCode code) {
+        KafkaLoop original = listeners.loops.getFirst();
+        var loop = new KafkaLoop(
+                original.getConfig(),
+                new RefusingLoop(original.getEventLoop(), code),
+                Runnable::run,
+                new ReadMemory(1 << 20),
+                original.getHeap());
+        loop.setView(original.getBrokers().view());
+        return loop.getBackend(EdgeSecurity.DISABLED.authenticate(null));
+    }
+
+    private record RefusingLoop(EventLoop loop, ErrorCode code) implements DelegatingLoop {
+        @Override
+        public Connection connect(Address address, Service service, ConnectionHandler handler) {
+            return loop.connect(address, service, new ConnectionHandler() {
+                @Override
+                public void onMessage(Connection connection, Message message) {
+                    message.release();
+                    if (message instanceof Response response) {
+                        handler.onMessage(
+                                connection, new Response(response.requestId(), new Failure(code, "injected")));
+                    }
+                }
+
+                @Override
+                public void onClosed(Connection connection) {
+                    handler.onClosed(connection);
+                }
+            });
         }
     }
 

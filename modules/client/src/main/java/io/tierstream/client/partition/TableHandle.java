@@ -7,6 +7,7 @@ import io.tierstream.protocol.message.TableMessage.Table;
 import io.tierstream.protocol.message.TableMessage.TableEntry;
 import io.tierstream.protocol.message.TableMessage.TableUpdated;
 import io.tierstream.protocol.message.TableMessage.UpdateTable;
+import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -28,12 +29,24 @@ public final class TableHandle {
     private final Deque<Update> waitingUpdates = new ArrayDeque<>(1);
     private ClusterClient cluster;
     private Duration timeToLive;
-    private @Nullable TierstreamException failure;
+    private @Nullable UpdateFailure failure;
     private long version;
     private boolean updating;
 
     /** Changes that are sent through {@code cluster}, whose token has the rights for them. */
     private record Update(ClusterClient cluster, Map<String, TableEntry> entries, CompletableFuture<Void> result) {}
+
+    private record UpdateFailure(ClusterClient cluster, TierstreamException error) {
+        /** Returns {@code error}, or a retryable error if it concerns the token of a client other than {@code requester}. */
+        TierstreamException getErrorFor(ClusterClient requester) {
+            boolean isTokenError =
+                    error.getCode() == ErrorCode.UNAUTHENTICATED || error.getCode() == ErrorCode.PERMISSION_DENIED;
+            return isTokenError && !requester.equals(cluster)
+                    ? new TierstreamException(
+                            ErrorCode.UNAVAILABLE, "an earlier update of the table with another token was refused")
+                    : error;
+        }
+    }
 
     /** Creates the handle of a table that {@link #fetchTable} has returned with {@code version}. */
     public TableHandle(ClusterClient cluster, int containerId, String name, long version, Duration timeToLive) {
@@ -72,7 +85,7 @@ public final class TableHandle {
     /** Returns a future that completes when {@code entries}, which are not empty, and all earlier ones are durable. */
     public CompletableFuture<Void> updateEntries(List<TableEntry> entries) {
         if (failure != null) {
-            return CompletableFuture.failedFuture(failure);
+            return CompletableFuture.failedFuture(failure.getErrorFor(cluster));
         }
         if (waitingUpdates.isEmpty() || !waitingUpdates.getLast().cluster.equals(cluster)) {
             waitingUpdates.add(new Update(cluster, new LinkedHashMap<>(), new CompletableFuture<>()));
@@ -100,8 +113,10 @@ public final class TableHandle {
                     update.result.complete(null);
                 },
                 error -> {
-                    failure = error;
-                    waitingUpdates.forEach(waiting -> waiting.result.completeExceptionally(error));
+                    var updateFailure = new UpdateFailure(update.cluster, error);
+                    failure = updateFailure;
+                    waitingUpdates.forEach(waiting ->
+                            waiting.result.completeExceptionally(updateFailure.getErrorFor(waiting.cluster)));
                     update.result.completeExceptionally(error);
                 });
     }
