@@ -76,7 +76,10 @@ final class NodeMonitor {
         return metrics.getResult();
     }
 
-    /** Fails unless the node is up, has no problem that fails readiness, and a journal majority confirms each of its containers. */
+    /**
+     * Fails unless the node is up, has no problem that fails readiness, and a journal majority confirms each of its
+     * containers, or one of another node if it owns none.
+     */
     CompletableFuture<List<StreamTotals>> checkReadiness() {
         return readiness.getResult();
     }
@@ -115,15 +118,44 @@ final class NodeMonitor {
                 throw new TierstreamException(ErrorCode.UNAVAILABLE, JsonReports.formatProblem(problem));
             }
         }
+        if (containerIds.isEmpty()) {
+            return confirmAnyRemoteContainer();
+        }
         return Futures.collectResults(containerIds.stream()
-                .map(containerId -> getCluster()
-                        .callContainer(containerId, new GetStreamTotals(NO_STREAM), StreamTotals.class)
-                        .exceptionally(_ -> {
-                            throw new TierstreamException(
-                                    ErrorCode.UNAVAILABLE,
-                                    "containerId=%d is recovering or has no journal majority".formatted(containerId));
-                        }))
+                .map(containerId -> probeContainer(containerId).exceptionally(_ -> {
+                    throw new TierstreamException(
+                            ErrorCode.UNAVAILABLE,
+                            "containerId=%d is recovering or has no journal majority".formatted(containerId));
+                }))
                 .toList());
+    }
+
+    /**
+     * A partitioned node keeps a view in which it is up, so a node without containers proves its connectivity with those of
+     * other nodes. It probes one container of each owner, and the first confirmation suffices.
+     */
+    private CompletableFuture<List<StreamTotals>> confirmAnyRemoteContainer() {
+        if (view.containers().isEmpty()) {
+            return CompletableFuture.completedFuture(List.of());
+        }
+        Map<Integer, Integer> containerIdsByOwner = new LinkedHashMap<>();
+        view.containers().stream()
+                .filter(ownership -> view.findOwnerAddress(ownership.containerId()) != null)
+                .forEach(ownership -> containerIdsByOwner.putIfAbsent(ownership.nodeId(), ownership.containerId()));
+        var confirmation = new CompletableFuture<List<StreamTotals>>();
+        Futures.collectResults(containerIdsByOwner.values().stream()
+                        .map(containerId -> probeContainer(containerId)
+                                .handle((totals, error) -> error == null && confirmation.complete(List.of(totals))))
+                        .toList())
+                .thenRun(() -> confirmation.completeExceptionally(new TierstreamException(
+                        ErrorCode.UNAVAILABLE,
+                        "the node owns no container, and reaches none with a journal majority on nodeIds="
+                                + containerIdsByOwner.keySet())));
+        return confirmation;
+    }
+
+    private CompletableFuture<StreamTotals> probeContainer(int containerId) {
+        return getCluster().callContainer(containerId, new GetStreamTotals(NO_STREAM), StreamTotals.class);
     }
 
     /**
