@@ -10,7 +10,7 @@
 another voter's decision applies the same rule. Symptoms are detected as before, so overload and an outage of the whole object store give none.
 
 **Limit.** If both causes are slowness, the 15 s remain. A store without containers cannot show that it is still slow, and overload follows the containers,
-so an immediate replacement would move them back and forth.
+so an immediate replacement would move them back and forth. `ProbationTest.slowStoreReplacesARecoveredSlowStoreOnProbation` shows the wait, as an expected failure.
 
 **Tests.** `ProbationTest.failingStoreReplacesAStoreWithoutSymptomsOnProbation` and `slowStoreReplacesAFailingStoreOnProbationOnlyAfterTheFailureEnds`.
 `objectStoreOutageDoesNotReplaceAStoreOnProbation` covers the outage.

@@ -234,6 +234,20 @@ class ProbationTest {
     }
 
     @Test
+    @ExpectedFailure(bug = "earlier-probation-blocks-next", message = "the containers of the second slow store")
+    void slowStoreReplacesARecoveredSlowStoreOnProbation() {
+        startProbation(victim);
+        TestNode other = getOtherFollower();
+
+        other.work = SLOW;
+        cluster.world.runFor(Duration.ofSeconds(5));
+
+        assertThat(cluster.countContainers(other))
+                .as("the containers of the second slow store")
+                .isZero();
+    }
+
+    @Test
     void objectStoreOutageDoesNotReplaceAStoreOnProbation() {
         startProbation(victim);
         cluster.nodes.values().stream()
