@@ -12,5 +12,6 @@ The channel grants twice as much whenever the last push has been released, and s
 
 **Test.** `PacedMemberTest.readsTheSuccessorOfAnEmptyParentBeforeTheLaterEventsOfAnotherSegment`.
 
-**Cost.** Up to two more windows, within the documented three buffers of a paced reader. A successor still waits if delayed events fill those too.
-So does one in an HTTP read, whose memory is the node's.
+**Cost.** Up to two more windows, within the documented three buffers of a paced reader. A successor still waits if delayed events fill those too,
+as the expected failure `PacedMemberTest.readsTheDescendantOfManyEmptyParentsAfterDelayedEventsFillTheCatchUpWindows` shows.
+A successor also waits in an HTTP read, whose memory is the node's.

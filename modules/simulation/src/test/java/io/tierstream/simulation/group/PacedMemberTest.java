@@ -6,6 +6,7 @@ import io.tierstream.client.Event;
 import io.tierstream.client.GroupOptions;
 import io.tierstream.client.GroupStart;
 import io.tierstream.client.ReaderOptions;
+import io.tierstream.testkit.ExpectedFailure;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
@@ -117,6 +118,40 @@ class PacedMemberTest extends GroupFixture {
 
         world.runFor(Duration.ofSeconds(3));
         assertThat(delivered).filteredOn(event -> event.startsWith("a")).containsExactly("a=1");
+    }
+
+    @Test
+    void readsTheDescendantOfManyEmptyParentsBeforeFewLaterEvents() {
+        assertDescendantIsReadFirst(1);
+    }
+
+    /** Each subscription of an empty parent admits one large push of delayed events, until no catch-up credit remains. */
+    @Test
+    @ExpectedFailure(bug = "paced-member-stalls-behind-empty-parent", message = "the events of the descendant")
+    void readsTheDescendantOfManyEmptyParentsAfterDelayedEventsFillTheCatchUpWindows() {
+        assertDescendantIsReadFirst(3000);
+    }
+
+    private void assertDescendantIsReadFirst(int eventsPerBatch) {
+        List<String> laterKeys = List.of("m", "n", "o");
+        createStream(laterKeys);
+        for (int suffix = 40; suffix > 10; suffix--) {
+            awaitResult(scaleStream(List.of("b" + suffix), List.of()));
+        }
+        storeTimedEvents("a", 100);
+        world.runFor(Duration.ofSeconds(2));
+        for (int batchIndex = 0; batchIndex < 10; batchIndex++) {
+            long timeMicros = (batchIndex + 1) * 3_600_000_000L;
+            laterKeys.forEach(key -> appendKeys(Collections.nCopies(eventsPerBatch, key), timeMicros));
+            storeKeys(List.of());
+        }
+
+        new Member(PACED.withBufferBytes(1 << 20)).pollContinuously();
+
+        world.runFor(Duration.ofSeconds(3));
+        assertThat(delivered.stream().filter(event -> event.startsWith("a")))
+                .as("the events of the descendant")
+                .containsExactly("a=1");
     }
 
     private void storeTimedEvents(String key, long... timesSeconds) {
