@@ -12,11 +12,12 @@ saw the same events as for a segment that is merely older, which [must be paced]
 greatest of the predecessors' to a successor, and sends it with each assignment. `Pacer` releases events up to that time at once, and takes no earlier origin or lag from them.
 An unpaced member omits event times after the append time, since one wrong clock would otherwise make all following events late.
 
-A position has no such time after a creation, reset, restore, upgrade or skip of expired segments. Until its first commit, it is paced as before.
+**Still open.** A position has no such time after a creation, reset, restore, upgrade or skip of expired segments. Until its first commit, it is paced as before.
 
 **Failed attempt.** Append times tell late events from older ones only in part. Releasing every event that was appended after the origin's would leave all of a key-by-key import unpaced.
 
 **Tests.** `PacedMemberTest.lateEventsDoNotDelayTheNextMember` and `pacesTheEventsThatThePreviousMemberPolledButDidNotCommit`.
 `MemberAssignmentTest.lateEventsAtTheTailOfATakenOverSegmentDoNotDelayEachOther` has no coordinator, so its assignments now carry the time.
+`lateEventsAtAPositionWithoutAnEventTimeDoNotDelayEachOther` has its earlier input, and is the expected failure.
 
 **Cost.** An optional field in `Progress` and `SegmentState` of format version 3, and in `Grant`. A member keeps up to 256 event times for each segment with unprocessed events.

@@ -22,6 +22,7 @@ import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.SegmentPosition;
 import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.testkit.ExpectedFailure;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -227,12 +228,22 @@ class MemberAssignmentTest implements MemberAssignment.Listener {
 
     @Test
     void lateEventsAtTheTailOfATakenOverSegmentDoNotDelayEachOther() {
+        grantedMaxEventTimeMicros = 3_600_000_000L;
+        assertLateEventsAreNotDelayedAfterTakeover();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "late-events-stall-takeover", message = "a=1800")
+    void lateEventsAtAPositionWithoutAnEventTimeDoNotDelayEachOther() {
+        assertLateEventsAreNotDelayedAfterTakeover();
+    }
+
+    private void assertLateEventsAreNotDelayedAfterTakeover() {
         storeTimedEvent("a", 3600);
         List<FakeSegment> segments = fixture.cluster.scaleSegments(List.of(segment), "m");
         storeTimedEvent("z", 3601);
         fixture.cluster.appendTimeMicros += 2_000_000;
         storeTimedEvents("a", 0, 1800);
-        grantedMaxEventTimeMicros = 3_600_000_000L;
         startReplayAndTakeOver(segments, "z=3601");
 
         assertThat(takeEventsAfterOneSecond()).containsExactly("a=0", "a=1800");
