@@ -25,6 +25,10 @@ final class BlockingGroupReader implements GroupReader {
     private final @Nullable AssignmentListener listener;
     private final AtomicBoolean closed = new AtomicBoolean();
     private final AtomicBoolean finalCommitRequested = new AtomicBoolean();
+
+    /** Completes when the first {@link #commitAndClose} ends, with null if it has succeeded. */
+    private final CompletableFuture<@Nullable RuntimeException> finalCommitFailure = new CompletableFuture<>();
+
     private volatile boolean ended;
 
     private BlockingGroupReader(ClientLoop loop, GroupMember member, @Nullable AssignmentListener listener) {
@@ -120,13 +124,28 @@ final class BlockingGroupReader implements GroupReader {
     @Override
     public void commitAndClose() {
         loop.checkMayBlock();
-        if (finalCommitRequested.getAndSet(true)) {
-            return;
+        if (!finalCommitRequested.getAndSet(true)) {
+            runFinalCommit();
         }
-        if (closed.getAndSet(true)) {
-            throw new TierstreamException(ErrorCode.CLOSED, "the reader is closed");
+        RuntimeException failure = finalCommitFailure.join();
+        if (failure != null) {
+            throw failure;
         }
-        runUninterruptibly(member::commitAndClose);
+    }
+
+    private void runFinalCommit() {
+        try {
+            if (closed.getAndSet(true)) {
+                throw new TierstreamException(ErrorCode.CLOSED, "the reader is closed");
+            }
+            runUninterruptibly(member::commitAndClose);
+            finalCommitFailure.complete(null);
+        } catch (RuntimeException exception) {
+            finalCommitFailure.complete(exception);
+        } catch (Error error) {
+            finalCommitFailure.completeExceptionally(error);
+            throw error;
+        }
     }
 
     @Override

@@ -55,7 +55,7 @@ public interface GroupReader extends EventReader {
     /**
      * Commits the processed events and leaves the group. Unless {@link GroupOptions#manualCommit} is set, they include those
      * of the last poll. It fails like {@link #commit}, also after {@link #close}, but the reader is closed in any case. A second
-     * call does nothing.
+     * call has the outcome of the first.
      */
     void commitAndClose();
 

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(120)
 class FinalCommitTest {
     @Test
-    void commitAndCloseFailsOnceAfterTheReaderOrItsClientHasClosed(@TempDir Path directory) throws IOException {
+    void commitAndCloseFailsEachTimeAfterTheReaderOrItsClientHasClosed(@TempDir Path directory) throws IOException {
         try (var cluster = new InProcessCluster(directory, 1)) {
             cluster.startNode(1);
             TierstreamClient client = cluster.connectClient(1);
@@ -29,11 +29,12 @@ class FinalCommitTest {
             client.close();
 
             for (GroupReader reader : List.of(openReader, closedReader)) {
-                assertThatThrownBy(reader::commitAndClose)
-                        .isInstanceOfSatisfying(
-                                TierstreamException.class,
-                                error -> assertThat(error.getCode()).isEqualTo(ErrorCode.CLOSED));
-                reader.commitAndClose();
+                for (int attempt = 0; attempt < 2; attempt++) {
+                    assertThatThrownBy(reader::commitAndClose)
+                            .isInstanceOfSatisfying(
+                                    TierstreamException.class,
+                                    error -> assertThat(error.getCode()).isEqualTo(ErrorCode.CLOSED));
+                }
                 reader.close();
             }
         }
