@@ -3,6 +3,7 @@ package io.tierstream.kafka;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
@@ -13,6 +14,7 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
+import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.netty.EdgeBacklog;
 import io.tierstream.protocol.netty.EdgeChangeGuard;
 import io.tierstream.protocol.rpc.ChangeGuard;
@@ -76,6 +78,12 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
     /** An estimate for the objects of a closed connection, and the unused part of its input buffer. */
     private static final int CLOSED_CONNECTION_BYTES = 16 << 10;
 
+    /** An estimate for the objects of one of {@link #deferredFrames}. */
+    private static final int DEFERRED_FRAME_OVERHEAD_BYTES = 128;
+
+    /** How long reading pauses before each attempt to defer requests. Shorter backpressure copies nothing. */
+    private static final long DEFERRAL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
     private static final int MAX_PIPELINED_REQUESTS = 64;
     private static final long AUTHENTICATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final int IDLE_TIMEOUT_SECONDS = 600;
@@ -88,6 +96,13 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
     private final GroupRequests groups;
     private final ProducePipeline pipeline;
     private final Deque<ByteBuf> frames = new ArrayDeque<>();
+
+    /**
+     * Copies of waiting requests with {@code acks=0}, which precede {@link #frames} and do not pause reading. They are never
+     * discarded, since no client repeats them, and their memory is reserved.
+     */
+    private final Deque<ByteBuf> deferredFrames = new ArrayDeque<>();
+
     private final Deque<Exchange> exchanges = new ArrayDeque<>();
     private final Runnable advanceTask = this::advanceRequests;
     private final AtomicBoolean advanceQueued = new AtomicBoolean();
@@ -101,6 +116,14 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
 
     /** This connection's part of {@link ListenerHeap#closedConnections}. */
     private long reservedFrameBytes;
+
+    /** The estimated heap of {@link #deferredFrames}. */
+    private long deferredBytes;
+
+    /** This connection's part of {@link ListenerHeap#deferredRequests}. */
+    private long reservedDeferredBytes;
+
+    private boolean deferralScheduled;
 
     /** When the oldest of {@link #frames}, or the request that is starting, was read at the earliest. */
     private long readNanos;
@@ -128,7 +151,10 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
 
     /** A started request. A response of null is not sent. */
     private record Exchange(
-            RequestHeader header, long heapBytes, CompletableFuture<? extends @Nullable ApiMessage> response) {}
+            RequestHeader header,
+            long heapBytes,
+            boolean expectsResponse,
+            CompletableFuture<? extends @Nullable ApiMessage> response) {}
 
     KafkaConnection(KafkaLoop loop, Channel channel, EdgeSecurity security, GroupRequests groups) {
         this.loop = loop;
@@ -181,7 +207,7 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
         if (fetchSession != null) {
             fetchSession.close();
         }
-        if (frameBytes > 0) {
+        if (frameBytes > 0 || !deferredFrames.isEmpty()) {
             loop.getEventLoop().schedule(Backend.REQUEST_TIMEOUT.toNanos(), this::reserveFrameMemory);
         }
         queueAdvance();
@@ -189,6 +215,11 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
 
     /** No flow control limits the number of closed connections whose requests wait without a timeout. */
     private void reserveFrameMemory() {
+        if (frames.isEmpty() && !deferredFrames.isEmpty()) {
+            // So far, reservedDeferredBytes covers the connection.
+            loop.getEventLoop().schedule(Backend.REQUEST_TIMEOUT.toNanos(), this::reserveFrameMemory);
+            return;
+        }
         if (frameBytes == 0) {
             return;
         }
@@ -237,8 +268,7 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
             if (draining && exchanges.isEmpty()) {
                 closeAfterResponses("a produce request has timed out, and the client may have a better leader");
             }
-            while (!frames.isEmpty() && canStart(frames.element())) {
-                ByteBuf frame = frames.remove();
+            for (ByteBuf frame = pollStartableFrame(); frame != null; frame = pollStartableFrame()) {
                 try {
                     startRequest(frame);
                 } catch (RuntimeException exception) {
@@ -253,8 +283,87 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
             channel.config().setAutoRead(frames.isEmpty());
         } catch (RuntimeException exception) {
             closeChannel(exception.toString());
+            if (!deferredFrames.isEmpty()) {
+                queueAdvance();
+            }
         }
+        updateDeferredMemory();
         updateRetainedConnections();
+    }
+
+    /** Removes the next request that may start, and defers those with {@code acks=0} that may not. */
+    private @Nullable ByteBuf pollStartableFrame() {
+        if (!deferredFrames.isEmpty() && canStart(deferredFrames.element())) {
+            ByteBuf frame = deferredFrames.remove();
+            deferredBytes -= DEFERRED_FRAME_OVERHEAD_BYTES + frame.readableBytes();
+            frameBytes += frame.readableBytes();
+            return frame;
+        }
+        while (!frames.isEmpty()) {
+            ByteBuf frame = frames.element();
+            if ((deferredFrames.isEmpty() || canOvertakeExchanges(frame)) && canStart(frame)) {
+                return frames.remove();
+            }
+            if (!tryDeferFirstFrame()) {
+                break;
+            }
+        }
+        return null;
+    }
+
+    /** Lets reading continue, so that a later Metadata request is answered before its timeout. */
+    private boolean tryDeferFirstFrame() {
+        ByteBuf frame = frames.element();
+        if (!isProduce(frame) || exchanges.isEmpty() || exchanges.getLast().expectsResponse) {
+            return false;
+        }
+        boolean due = !deferredFrames.isEmpty() || loop.getEventLoop().getNanos() - readNanos >= DEFERRAL_DELAY_NANOS;
+        // A connection leaves the others as much memory as it holds.
+        long requiredBytes = reservedDeferredBytes
+                + (deferredFrames.isEmpty() ? CLOSED_CONNECTION_BYTES + frameBytes : frame.readableBytes());
+        if (!due || !loop.getHeap().deferredRequests().hasCapacity(requiredBytes)) {
+            scheduleDeferral();
+            return false;
+        }
+        if (!hasZeroAcks(frame)) {
+            return false;
+        }
+        // A slice would retain its whole input buffer.
+        deferredFrames.add(Unpooled.wrappedBuffer(ByteBufUtil.getBytes(frame)));
+        deferredBytes += DEFERRED_FRAME_OVERHEAD_BYTES + frame.readableBytes();
+        releaseFrame(frames.remove());
+        updateDeferredMemory();
+        return true;
+    }
+
+    private void scheduleDeferral() {
+        if (!deferralScheduled && channel.isActive()) {
+            deferralScheduled = true;
+            loop.getEventLoop().schedule(DEFERRAL_DELAY_NANOS, () -> {
+                deferralScheduled = false;
+                queueAdvance();
+            });
+        }
+    }
+
+    private void updateDeferredMemory() {
+        long byteCount = deferredFrames.isEmpty() ? 0 : CLOSED_CONNECTION_BYTES + deferredBytes + frameBytes;
+        if (byteCount != reservedDeferredBytes) {
+            loop.getHeap().deferredRequests().addBytes(byteCount - reservedDeferredBytes);
+            reservedDeferredBytes = byteCount;
+        }
+    }
+
+    /** Returns false for a malformed request, which fails when it starts. */
+    private static boolean hasZeroAcks(ByteBuf produceFrame) {
+        try {
+            ByteBuffer input = produceFrame.nioBuffer();
+            short version = RequestHeader.parse(input).apiVersion();
+            return SupportedApis.isSupported(ApiKeys.PRODUCE, version)
+                    && new ProduceRequestData(new ByteBufferAccessor(input), version).acks() == 0;
+        } catch (RuntimeException _) {
+            return false;
+        }
     }
 
     /** The token's connections to other nodes are in use during a request, and between the fetches of a consumer. */
@@ -285,10 +394,22 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
 
     /** A producer whose Metadata request times out behind its batches would close the connection, and lose its unsent records. */
     private boolean canOvertakeExchanges(ByteBuf frame) {
-        return !producerExpectsResponses
-                && !awaitingAdmission
-                && exchanges.element().header.apiKey() == ApiKeys.PRODUCE
-                && frame.getShort(frame.readerIndex()) == ApiKeys.METADATA.id;
+        return frame.getShort(frame.readerIndex()) == ApiKeys.METADATA.id
+                && exchanges.stream().noneMatch(Exchange::expectsResponse)
+                && !isLeaseExpired();
+    }
+
+    /** Without a lease, a Metadata request would close the connection. */
+    private boolean isLeaseExpired() {
+        EdgeSession session = sasl.getSession();
+        try {
+            if (session != null) {
+                session.checkLease();
+            }
+            return false;
+        } catch (TierstreamException _) {
+            return true;
+        }
     }
 
     private static boolean isProduce(ByteBuf frame) {
@@ -323,7 +444,8 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
             throw Errors.UNSUPPORTED_VERSION.exception(
                     "api=%s, version=%d is not supported".formatted(header.apiKey(), header.apiVersion()));
         }
-        var exchange = new Exchange(header, heapBytes, response);
+        var exchange = new Exchange(
+                header, heapBytes, header.apiKey() != ApiKeys.PRODUCE || producerExpectsResponses, response);
         if (header.apiKey() == ApiKeys.PRODUCE) {
             exchanges.addLast(exchange);
         } else {

@@ -13,6 +13,7 @@ record ListenerHeap(
         HeapLimit groups,
         HeapLimit gaps,
         HeapLimit closedConnections,
+        HeapLimit deferredRequests,
         HeapLimit groupResponses) {
     static ListenerHeap divideHeap(long maxHeapBytes) {
         return new ListenerHeap(
@@ -23,6 +24,7 @@ record ListenerHeap(
                 new HeapLimit("consumer groups", maxHeapBytes / 32),
                 new HeapLimit("the gaps in producers' sequences", maxHeapBytes / 64),
                 new HeapLimit("the waiting requests of closed connections", maxHeapBytes / 16),
+                new HeapLimit("deferred requests with acks=0", maxHeapBytes / 16),
                 new HeapLimit("the responses of group requests", maxHeapBytes / 32));
     }
 }

@@ -87,6 +87,51 @@ class UnacknowledgedProduceTest {
         assertStoredValues(2_001);
     }
 
+    /** The requests exceed the limit on pipelined ones. Without an earlier batch, the first also waits for its layout. */
+    @ParameterizedTest
+    @CsvSource({"true, 0", "true, 1", "false, 0", "false, 1"})
+    void answersMetadataBehindRequestsThatHaveNotStarted(boolean partitioned, int earlierCount) {
+        recreateTopic(partitioned, 0);
+        sendBatches(earlierCount, 1);
+        listeners.world.runFor(Duration.ofSeconds(1));
+        listeners.isolateListener(0);
+        sendMetadataAfterValues(earlierCount, 100);
+        sendMetadataAfterValues(100, 150);
+        assertThat(channel.outboundMessages()).as("Metadata responses").hasSize(2);
+        channel.close();
+        listeners.world.runFor(Duration.ofSeconds(20));
+        listeners.world.getNetwork().heal();
+        listeners.world.runFor(Duration.ofSeconds(60));
+
+        assertStoredValues(150);
+        assertThat(loop.getHeap().deferredRequests().describeUsage()).contains("take 0 bytes");
+    }
+
+    @Test
+    void metadataDoesNotOvertakeAWaitingRequestThatHasAResponse() {
+        recreateTopic(true, 0);
+        listeners.isolateListener(0);
+        IntStream.range(0, 10).forEach(value -> sendValues(value == 5 ? 1 : 0, value, 1));
+        sendMetadataAfterValues(10, 20);
+        assertThat(channel.outboundMessages()).isEmpty();
+        listeners.world.getNetwork().heal();
+        listeners.world.runFor(Duration.ofSeconds(60));
+
+        assertThat(channel.outboundMessages()).hasSize(2);
+        assertStoredValues(20);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "metadata-timeout-loses-acks-0", message = "Metadata responses")
+    void answersMetadataBehindRequestsBeyondTheMemoryLimit() {
+        recreateTopic(true, 0);
+        listeners.isolateListener(0);
+        sendMetadataAfterValues(0, 2_000);
+        listeners.world.runFor(Duration.ofSeconds(20));
+
+        assertThat(channel.outboundMessages()).as("Metadata responses").hasSize(1);
+    }
+
     @Test
     void opensItsSessionAfterTheControllerQuorumReturns() {
         recreateTopic(false, 0);
@@ -188,6 +233,12 @@ class UnacknowledgedProduceTest {
         listeners.world.getNetwork().resetConnections(address);
         listeners.world.getNetwork().heal();
         listeners.world.runFor(Duration.ofSeconds(20));
+    }
+
+    private void sendMetadataAfterValues(int firstValue, int endValue) {
+        IntStream.range(firstValue, endValue).forEach(value -> sendValues(0, value, 1));
+        KafkaChannels.writeRequest(channel, new MetadataRequestData());
+        listeners.world.runFor(Duration.ofSeconds(10));
     }
 
     private void assertStoredValues(int recordCount) {
