@@ -62,13 +62,15 @@ class CompactionBacklogTest extends StoreFixture {
                 1 << 20));
     }
 
-    /** The range read that counts {@link #readCountUntilHold} down to 0 reaches the bucket only when {@link #readReleased} completes. */
+    /** The index read that counts {@link #readCountUntilHold} down to 0 reaches the bucket only when {@link #readReleased} completes. */
     @Override
     ObjectStore createBucketClient() {
         ObjectStore client = super.createBucketClient();
         return (ObjectStore) Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, (_, method, arguments) -> {
-                    if (!method.getName().equals("getRange") || --readCountUntilHold != 0) {
+                    if (!method.getName().equals("getRange")
+                            || !((String) arguments[0]).startsWith("index/")
+                            || --readCountUntilHold != 0) {
                         return method.invoke(client, arguments);
                     }
                     return readReleased.thenCompose(
@@ -170,8 +172,7 @@ class CompactionBacklogTest extends StoreFixture {
     @Test
     void aListingPageThatRestartsAfterACompactionReportsIt() {
         var firstPage = (ChunkUrls) awaitResult(createListing(ChunkCursor.START));
-        // That read is of a leaf with late windows, which the first compactions do not need.
-        readCountUntilHold = 12;
+        readCountUntilHold = 1;
         TestConnection listing = connect();
         listing.sendRequest(createListing(new ChunkCursor(115, WINDOW_COUNT / 2)));
         world.runFor(COMPACTION_AGE.plusMinutes(2));

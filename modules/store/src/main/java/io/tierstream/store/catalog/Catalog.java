@@ -229,6 +229,11 @@ public final class Catalog {
         return oldCopyDetector.runCheckedUpload(key, upload);
     }
 
+    /** See {@link OldCopyDetector#recordStoredChunk}. */
+    public void recordStoredChunk(String key) {
+        oldCopyDetector.recordStoredChunk(key);
+    }
+
     /** Returns whether the first comparison of the log with the bucket may yet stop the node's containers. */
     public boolean isFirstCheckPending() {
         return verifier.isDiverged() || !(checkAttempted || verifier.isVerified());

@@ -104,7 +104,14 @@ final class OldCopyDetector {
                 .thenCompose(_ -> upload.get())
                 .thenComposeAsync(_ -> objectMissing ? checkBucket() : checkLastObject(), context.getLoop())
                 .thenCompose(_ -> requireWrittenObject(key))
-                .thenRun(() -> lastChunkKey = key);
+                .thenAccept(_ -> {});
+    }
+
+    /** Makes later checks require the chunk. Its window must not be tiered yet, so that no manifest can have released it. */
+    void recordStoredChunk(String key) {
+        if (isInFirstBucket.test(key)) {
+            lastChunkKey = key;
+        }
     }
 
     void close() {

@@ -243,6 +243,7 @@ final class WindowUpload {
             backoff.scheduleRetry(() -> putChunk(chunk, key, backoff));
             return;
         }
+        catalog.recordStoredChunk(key);
         uploadKeys.put(chunk.objectKey(), key);
         unsentChunks.removeIf(unsent -> unsent.objectKey().equals(chunk.objectKey()));
         chunk.content().release();
