@@ -7,7 +7,7 @@
 **Cause.** Each wait had the timeout of a producer that receives the error and retries: those for a layout, for memory, for a session, in `KeyedWindow` and in both writers.
 An expired token lease, the limit on open producers and the limit on a request's decompressed bytes relied on a retry too.
 
-**Fix.** None of these fails a batch with `acks=0`. The node stops reading the connection at 64 requests, or when `ProduceMemory` is full. Only a permanent error, such as
+**Fix.** None of these fails a batch with `acks=0`. At 64 requests, or when `ProduceMemory` is full, the node [queues further ones](metadata-timeout-loses-acks-0.md) and then stops reading. Only a permanent error, such as
 a deleted topic or a revoked token, ends the wait.
 
 - In ordered and hashed streams, these producers have a session of their own, so that the timeouts of the others do not end it.

@@ -133,6 +133,28 @@ class UnacknowledgedProduceTest {
     }
 
     @Test
+    @ExpectedFailure(bug = "metadata-timeout-loses-acks-0", message = "the order of the records")
+    void keepsTheOrderOfAProducerThatMovesToAnotherNode() {
+        recreateTopic(true, 0);
+        listeners.isolateListener(0);
+        sendMetadataAfterValues(0, 1);
+        KafkaLoop otherLoop = listeners.loops.get(1);
+        EmbeddedChannel otherChannel = KafkaChannels.openChannel(otherLoop, new GroupRequests(otherLoop));
+        KafkaChannels.writeRequest(
+                otherChannel,
+                listeners.createProduceRequest(-1, -1, -1, List.of(1)).setAcks((short) 0));
+        listeners.world.runFor(Duration.ofSeconds(1));
+        listeners.world.getNetwork().heal();
+        listeners.world.runFor(Duration.ofSeconds(60));
+        otherChannel.finishAndReleaseAll();
+
+        assertThat(listeners.readValues())
+                .hasSize(2)
+                .as("the order of the records")
+                .containsExactly(0, 1);
+    }
+
+    @Test
     void opensItsSessionAfterTheControllerQuorumReturns() {
         recreateTopic(false, 0);
         listeners.cluster.getConsensus().setQuorumBlocked(true);
