@@ -14,10 +14,12 @@ import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Permission;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.model.Token;
+import io.tierstream.protocol.model.TokenTable;
 import io.tierstream.protocol.runtime.Connection;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.Service;
 import io.tierstream.protocol.security.AccessControl;
+import io.tierstream.testkit.ExpectedFailure;
 import io.tierstream.testkit.RecordingHandler;
 import java.io.IOException;
 import java.time.Duration;
@@ -119,6 +121,28 @@ class RevocationTest {
         startNode(5);
 
         assertLearnsRevocationBeforeServing(5);
+    }
+
+    /** A declared loss of Raft logs can leave the controller's table at a lower version than the nodes' copies. */
+    @Test
+    @ExpectedFailure(bug = "declared-loss-disables-revocation", message = "nodes that accept the revoked token")
+    void noNodeAcceptsARevokedTokenIfSavedCopiesHaveAGreaterVersion() {
+        cluster.nodes.get(5).process.kill();
+        TokenTableCopy committedCopy = savedCopies.get(5);
+        TokenTable table = committedCopy.table();
+        // The lost log created and revoked a second token.
+        var newerCopy =
+                new TokenTableCopy(committedCopy.clusterId(), new TokenTable(table.version() + 2, table.entries()));
+        savedCopies.put(5, newerCopy);
+        startNode(5);
+        cluster.runUntil(() -> NODE_IDS.stream().map(savedCopies::get).allMatch(newerCopy::equals));
+
+        assertThat(cluster.callController(revocation)).isEqualTo(new Success());
+
+        assertThat(NODE_IDS)
+                .filteredOn(nodeId -> findRefusal(nodeId) == null)
+                .as("nodes that accept the revoked token")
+                .isEmpty();
     }
 
     @Test
