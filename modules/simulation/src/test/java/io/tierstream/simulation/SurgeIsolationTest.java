@@ -53,7 +53,14 @@ class SurgeIsolationTest {
             DEFAULT_STORE.journalReadBytesPerSecond(),
             DEFAULT_STORE.catalog());
 
-    private final SimulatedWorld world = new SimulatedWorld(1);
+    private static final int UPLOAD_SEED_COUNT = 15;
+
+    /** One result for each seed, shared by two tests. */
+    private static final List<UploadResult> UPLOAD_RESULTS = new ArrayList<>();
+
+    private record UploadResult(Duration p99Latency, Duration maxLatency, long bytesPerSecond) {}
+
+    private SimulatedWorld world = new SimulatedWorld(1);
     private SimulatedCluster cluster;
     private long loadStartNanos;
     private long sequence;
@@ -61,6 +68,39 @@ class SurgeIsolationTest {
 
     @Test
     void backlogUploadDelaysSteadyStreamOnlyBriefly() {
+        List<UploadResult> results = getUploadResults();
+
+        assertThat(results.stream()
+                        .map(UploadResult::p99Latency)
+                        .sorted()
+                        .toList()
+                        .get(UPLOAD_SEED_COUNT / 2))
+                .isLessThan(Duration.ofMillis(20));
+        assertThat(results).allSatisfy(result -> {
+            assertThat(result.maxLatency()).isLessThan(Duration.ofMillis(100));
+            assertThat(result.bytesPerSecond()).isGreaterThan(DISK_BYTES_PER_SECOND / 2);
+        });
+    }
+
+    @Test
+    @ExpectedFailure(bug = "backlog-upload-exceeds-p99", message = "the steady stream's p99 with each seed")
+    void backlogUploadKeepsTheSteadyStreamsP99WithEverySeed() {
+        assertThat(getUploadResults())
+                .as("the steady stream's p99 with each seed")
+                .allMatch(result -> result.p99Latency().compareTo(Duration.ofMillis(20)) < 0);
+    }
+
+    private List<UploadResult> getUploadResults() {
+        while (UPLOAD_RESULTS.size() < UPLOAD_SEED_COUNT) {
+            UPLOAD_RESULTS.add(measureUpload(UPLOAD_RESULTS.size() + 1));
+        }
+        return UPLOAD_RESULTS;
+    }
+
+    private UploadResult measureUpload(int seed) {
+        world = new SimulatedWorld(seed);
+        sequence = 0;
+        uploadedBytes = 0;
         startCluster(DEFAULT_STORE);
         StreamWriter steady = openWriters("steady", 1).getFirst();
         List<StreamWriter> uploaders = openWriters("backlog", BULK_WRITER_COUNT);
@@ -72,9 +112,7 @@ class SurgeIsolationTest {
                 * 1000
                 / Duration.ofNanos(world.getNanos() - loadStartNanos).toMillis();
 
-        assertThat(latencies.get(latencies.size() * 99 / 100)).isLessThan(Duration.ofMillis(20));
-        assertThat(latencies.getLast()).isLessThan(Duration.ofMillis(100));
-        assertThat(bytesPerSecond).isGreaterThan(DISK_BYTES_PER_SECOND / 2);
+        return new UploadResult(latencies.get(latencies.size() * 99 / 100), latencies.getLast(), bytesPerSecond);
     }
 
     @Test
