@@ -13,7 +13,7 @@ An owner's first manifest may be [withdrawn](newer-directories-diverge.md), so i
 `containerContinuesOnceAnOperatorHasReplacedItsDeletedManifest`.
 
 **Cost.** A record of about 100 bytes for each manifest, a field in checkpoints of format version 3, and two GETs at a container's start. A restart no longer recovers from deleted
-manifests, since that bucket equals an incomplete copy: the operator replaces them (docs/history.md).
+manifests, since that bucket equals an incomplete copy: the operator replaces them (docs/history.md). It [may add a millisecond](backlog-upload-exceeds-p99.md) to the p99 beside a backlog upload.
 
 ## Open
 

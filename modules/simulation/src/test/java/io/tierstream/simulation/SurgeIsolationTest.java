@@ -16,6 +16,7 @@ import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.simulation.cluster.ClusterConfig;
 import io.tierstream.simulation.cluster.SimulatedCluster;
 import io.tierstream.store.config.StoreConfig;
+import io.tierstream.testkit.ExpectedFailure;
 import io.tierstream.testkit.Latency;
 import io.tierstream.testkit.SimulatedWorld;
 import java.time.Duration;
@@ -70,6 +71,7 @@ class SurgeIsolationTest {
     void backlogUploadDelaysSteadyStreamOnlyBriefly() {
         List<UploadResult> results = getUploadResults();
 
+        assertThat(results.getFirst().p99Latency()).isLessThan(Duration.ofMillis(20));
         assertThat(results.stream()
                         .map(UploadResult::p99Latency)
                         .sorted()

@@ -70,13 +70,14 @@ final class SurgeWindow {
      */
     void recordInterval(double latencyNanos, int cpuPercent, long intervalNanos, boolean limiting) {
         adaptBaseLatency(latencyNanos, intervalNanos, limiting);
+        double maxLatencyNanos = baseLatencyNanos * TOLERATED_LATENCY_FACTOR + TOLERATED_DELAY_NANOS;
         if (!limiting) {
             windowBytes += (initialBytes - windowBytes) * (1 - SHRINK_FACTOR);
-        } else if (isLoopFull(cpuPercent)
-                || latencyNanos > baseLatencyNanos * TOLERATED_LATENCY_FACTOR + TOLERATED_DELAY_NANOS) {
+        } else if (isLoopFull(cpuPercent) || latencyNanos > maxLatencyNanos) {
             windowBytes *= SHRINK_FACTOR;
         } else {
-            windowBytes *= GROWTH_FACTOR;
+            // At saturation the latency is proportional to the window, so a greater factor would exceed the limit.
+            windowBytes *= Math.min(GROWTH_FACTOR, maxLatencyNanos / latencyNanos);
             restartFloorPeriod();
         }
         double floorBytes = Math.max(minBytes, guaranteedBytesPerSecond * latencyNanos / 1e9);
