@@ -12,4 +12,4 @@ quorum. A fallback after the container's error was rejected, since it would wait
 
 **Test.** `ExactlyOnceTest.findsTheSuccessorsOfAPartlySupersededSegmentWithoutItsContainer`.
 
-**Cost.** One layout request in this rare state. In it, a writer without the read right needs one reachable voter.
+**Cost.** One layout request in this rare state.

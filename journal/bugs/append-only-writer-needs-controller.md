@@ -1,11 +1,13 @@
-# Without the voters, an idle writer without the read right can stall
-
-**Open.** Appends wait for a voter, and none is lost.
+# Without the voters, an idle writer without the read right stalled
 
 **Found** by reading, during the fix of [idle-writer-needs-controller](idle-writer-needs-controller.md), which has the same symptom.
 
-**Cause.** The writer asks the container for the successors with `GetSegmentTails`, which a secured cluster refuses without the read right.
+**Cause.** The writer asked the container for the successors with `GetSegmentTails`, which a secured cluster refuses without the read right.
 
-**Not tried.** A request for the successors alone, which the append right permits. Or `AppendService` loads the archived segment in the background, and names its successors in the next refusal.
+**Fix.** It sends `GetSuccessors`, which takes the append right and reveals no more than the refusal of a sealed segment. The request names its stream, since
+the access check cannot find an archived segment, and the container ignores a segment of another stream.
 
-**Test.** `ExactlyOnceTest.fetchesTheSuccessorsOfAnArchivedSegmentWithoutTheControllerOrTheReadRight` is expected to fail.
+**Tests.** `ExactlyOnceTest.fetchesTheSuccessorsOfAnArchivedSegmentWithoutTheControllerOrTheReadRight`,
+`CatalogTest.returnsTheSuccessorsOfAnArchivedSegmentOnlyForItsOwnStream` and `AccessMatrixTest.rightsHoldWhileASealedSegmentMovesToTheIndex`.
+
+**Cost.** A new message.

@@ -6,7 +6,7 @@
 
 **Cause.** The refusal of an archived segment names no successors, so that an append never waits for the object store. The writer then asked only the controller.
 
-**Fix.** It also asks the container, which reads the index. That needs the read right: see [append-only-writer-needs-controller](append-only-writer-needs-controller.md).
+**Fix.** It also asks the container, which reads the index. At first that needed the read right: see [append-only-writer-needs-controller](append-only-writer-needs-controller.md).
 
 **Test.** `ExactlyOnceTest.fetchesTheSuccessorsOfAnArchivedSegmentWithoutTheController`.
 

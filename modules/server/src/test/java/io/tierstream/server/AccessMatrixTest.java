@@ -24,6 +24,8 @@ import io.tierstream.protocol.message.ReadMessage.SliceData;
 import io.tierstream.protocol.message.ReadMessage.Subscribe;
 import io.tierstream.protocol.message.ReadMessage.TieredSlices;
 import io.tierstream.protocol.message.SegmentMessage.GetSegmentTails;
+import io.tierstream.protocol.message.SegmentMessage.GetSuccessors;
+import io.tierstream.protocol.message.SegmentMessage.SegmentList;
 import io.tierstream.protocol.message.SegmentMessage.SegmentTails;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.Bytes;
@@ -80,7 +82,8 @@ class AccessMatrixTest {
     private static final Set<String> ANY_WRITER = Set.of(
             "AllocateSessionEpoch", "OpenWriter", "CloseWriter", "GetStamp", "ReportAppendTimes", "SetDictionary");
     private static final Set<String> STREAM_LAYOUT = Set.of("GetLayout", "GetCurrentLayout");
-    private static final Set<String> STREAM_WRITER = Set.of("Append", "CompressedAppend", "AppendToPartitions");
+    private static final Set<String> STREAM_WRITER =
+            Set.of("Append", "CompressedAppend", "AppendToPartitions", "GetSuccessors");
     private static final Set<String> STREAM_READER = Set.of(
             "Subscribe",
             "GetSegmentTails",
@@ -270,10 +273,24 @@ class AccessMatrixTest {
                 new Subscribe(segment.segmentId(), 0, Long.MIN_VALUE, Long.MAX_VALUE, null), TieredSlices.class,
                 new Subscribe(segment.segmentId(), 1, Long.MIN_VALUE, Long.MAX_VALUE, null), SegmentEnd.class,
                 new Request(1, new GetSegmentTails(List.of(segment.segmentId()))), SegmentTails.class);
+        var writer = new TokenLoop(tlsLoop, createToken(Right.APPEND, "private."));
+        var unrelatedWriter = new TokenLoop(tlsLoop, createToken(Right.APPEND, "public."));
+        var lookup = new Request(
+                1,
+                new GetSuccessors(
+                        admin.describeStream("private.sealed").stream().streamId(), segment.segmentId()));
         int port = secured.cluster.getPort(1);
         Service container = Service.ofContainer(segment.containerId());
         long endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(2);
         do {
+            assertThat(sendMessage(writer, port, container, lookup).join())
+                    .isInstanceOfSatisfying(
+                            SegmentList.class,
+                            successors -> assertThat(successors.segments()).hasSize(2));
+            assertThat(sendMessage(unrelatedWriter, port, container, lookup)
+                            .join()
+                            .toString())
+                    .contains("PERMISSION_DENIED");
             resultTypes.forEach((message, resultType) -> {
                 assertThat(sendMessage(reader, port, container, message).join()).isInstanceOf(resultType);
                 assertThat(sendMessage(unrelatedLoop, port, container, message)

@@ -13,7 +13,9 @@ import io.tierstream.protocol.message.RetentionMessage.ExpireStream;
 import io.tierstream.protocol.message.SegmentMessage.ChunkCursor;
 import io.tierstream.protocol.message.SegmentMessage.ChunkUrls;
 import io.tierstream.protocol.message.SegmentMessage.CreateSegments;
+import io.tierstream.protocol.message.SegmentMessage.GetSuccessors;
 import io.tierstream.protocol.message.SegmentMessage.ListChunks;
+import io.tierstream.protocol.message.SegmentMessage.SegmentList;
 import io.tierstream.protocol.message.SegmentMessage.SegmentTail;
 import io.tierstream.protocol.message.SegmentMessage.SegmentTails;
 import io.tierstream.protocol.model.ErrorCode;
@@ -72,6 +74,16 @@ class CatalogTest extends StoreFixture {
         assertThat(writer.append(ROOT, "a:5000")).isEqualTo(ErrorCode.SEGMENT_SEALED);
         assertThat(writer.getRefusals().getFirst().successors()).isEmpty();
         assertThat(writer.append(LEFT.segmentId(), "a:5000")).isNull();
+    }
+
+    @Test
+    void returnsTheSuccessorsOfAnArchivedSegmentOnlyForItsOwnStream() {
+        archiveRootSegment();
+        startNextEpoch();
+
+        assertThat(awaitResult(new GetSuccessors(STREAM.streamId(), ROOT)))
+                .isEqualTo(new SegmentList(List.of(LEFT, RIGHT)));
+        assertThat(awaitResult(new GetSuccessors(STREAM.streamId() + 1, ROOT))).isEqualTo(new SegmentList(List.of()));
     }
 
     @Test

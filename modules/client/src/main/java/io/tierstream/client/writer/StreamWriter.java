@@ -9,8 +9,8 @@ import io.tierstream.client.cluster.SegmentMap;
 import io.tierstream.protocol.event.EventRecord;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.message.Message.Failure;
-import io.tierstream.protocol.message.SegmentMessage.GetSegmentTails;
-import io.tierstream.protocol.message.SegmentMessage.SegmentTails;
+import io.tierstream.protocol.message.SegmentMessage.GetSuccessors;
+import io.tierstream.protocol.message.SegmentMessage.SegmentList;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.KeyRouter;
 import io.tierstream.protocol.model.SegmentInfo;
@@ -445,9 +445,9 @@ public final class StreamWriter {
     }
 
     private CompletableFuture<List<SegmentInfo>> fetchSuccessors(SegmentInfo segment) {
-        var request = new GetSegmentTails(List.of(segment.segmentId()));
-        return cluster.callContainer(segment.containerId(), request, SegmentTails.class)
-                .thenApply(result -> result.tails().get(0).successors())
+        var request = new GetSuccessors(stream.streamId(), segment.segmentId());
+        return cluster.callContainer(segment.containerId(), request, SegmentList.class)
+                .thenApply(SegmentList::segments)
                 .exceptionally(error -> List.of());
     }
 

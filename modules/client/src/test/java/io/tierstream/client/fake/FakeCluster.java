@@ -89,6 +89,9 @@ public final class FakeCluster {
     /** If set, the answer to every request for tails. A retryable one stands for an unreachable bucket. */
     public Message tailsRefusal;
 
+    /** If set, the answer to every request for successors. */
+    public Message successorsRefusal;
+
     public boolean repeatsPreviousBlock;
     public Routing routing = Routing.ORDERED;
     public long startTimeMicros = Long.MIN_VALUE;

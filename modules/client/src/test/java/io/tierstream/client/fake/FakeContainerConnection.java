@@ -31,7 +31,9 @@ import io.tierstream.protocol.message.ReadMessage.Subscribe;
 import io.tierstream.protocol.message.ReadMessage.TieredSlices;
 import io.tierstream.protocol.message.ReadMessage.Unsubscribe;
 import io.tierstream.protocol.message.SegmentMessage.GetSegmentTails;
+import io.tierstream.protocol.message.SegmentMessage.GetSuccessors;
 import io.tierstream.protocol.message.SegmentMessage.GetTailsAfterTime;
+import io.tierstream.protocol.message.SegmentMessage.SegmentList;
 import io.tierstream.protocol.message.SegmentMessage.SegmentTails;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.SegmentInfo;
@@ -213,6 +215,13 @@ final class FakeContainerConnection implements ConnectionHandler {
             }
             result =
                     new SegmentTails(segments.stream().map(FakeSegment::getTail).toList());
+        } else if (body instanceof GetSuccessors lookup) {
+            FakeSegment segment = cluster.getSegment(lookup.segmentId());
+            if (cluster.silentContainerIds.contains(containerId)) {
+                return false;
+            }
+            result = Objects.requireNonNullElse(
+                    cluster.successorsRefusal, new SegmentList(segment.getTail().successors()));
         } else {
             result = cluster.containerScript.apply(containerId, request.body());
         }

@@ -13,7 +13,6 @@ import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Routing;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.model.WriterSession;
-import io.tierstream.testkit.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -110,6 +109,7 @@ class ExactlyOnceTest {
         List<FakeSegment> halves = cluster.scaleSegments(List.of(initial.get(1)), "p");
         cluster.scaleSegments(List.of(initial.get(0), halves.get(0)));
         cluster.tailsRefusal = new Failure(refusalCode, "no read right, or no bucket");
+        cluster.successorsRefusal = cluster.tailsRefusal;
         writer.appendKeys("a");
         awaitExactlyOnce(writer);
 
@@ -159,7 +159,6 @@ class ExactlyOnceTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "append-only-writer-needs-controller", message = "the condition did not hold")
     void fetchesTheSuccessorsOfAnArchivedSegmentWithoutTheControllerOrTheReadRight() {
         appendToArchivedSegment(/* hasQuorum= */ false, /* hasReadRight= */ false);
     }

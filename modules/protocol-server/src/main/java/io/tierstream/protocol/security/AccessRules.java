@@ -161,6 +161,9 @@ public final class AccessRules {
         allow(AppendMessage.Append.class, (message, access) -> access.checkBatches(message.batches()));
         rewrite(AppendMessage.CompressedAppend.class, AccessRules::authorizeCompressedAppend);
         rewrite(PartitionMessage.AppendToPartitions.class, AccessRules::authorizePartitionAppend);
+        allow(
+                SegmentMessage.GetSuccessors.class,
+                (message, access) -> access.checkKnownStreamId(APPEND, message.streamId()));
 
         // Tables.
         rewrite(TableMessage.GetTable.class, TableRules::authorizeGet);

@@ -165,6 +165,13 @@ public sealed interface SegmentMessage extends Message {
     @TypeId(87)
     record GetTailsAfterTime(List<Long> segmentIds, long timeMicros) implements SegmentMessage {}
 
+    /**
+     * Asks for the successors of a segment, even one that has left memory. Unlike {@link GetSegmentTails}, it takes the right to
+     * append. The result is a {@link SegmentList}, which is empty unless the segment is sealed and belongs to {@code streamId}.
+     */
+    @TypeId(90)
+    record GetSuccessors(long streamId, long segmentId) implements SegmentMessage {}
+
     @TypeId(79)
     record SegmentTails(List<SegmentTail> tails) implements SegmentMessage {}
 

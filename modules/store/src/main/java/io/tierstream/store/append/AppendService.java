@@ -273,7 +273,7 @@ public final class AppendService {
             return;
         }
         if (segment == null && context.state().mayBeArchived(segmentId)) {
-            // The writer asks the controller for the successors, so that an append never waits for the object store.
+            // The writer asks for the successors separately, so that an append never waits for the object store.
             connection.refuseBatch(
                     new Failure(ErrorCode.SEGMENT_SEALED, "segmentId=" + segmentId + " is not active"), List.of());
             return;

@@ -25,6 +25,7 @@ import io.tierstream.protocol.message.SegmentMessage.GetJournalSegments;
 import io.tierstream.protocol.message.SegmentMessage.GetLoad;
 import io.tierstream.protocol.message.SegmentMessage.GetSegmentTails;
 import io.tierstream.protocol.message.SegmentMessage.GetStreamTotals;
+import io.tierstream.protocol.message.SegmentMessage.GetSuccessors;
 import io.tierstream.protocol.message.SegmentMessage.GetTailsAfterTime;
 import io.tierstream.protocol.message.SegmentMessage.GetUntieredSealedSegments;
 import io.tierstream.protocol.message.SegmentMessage.InheritWriterEntries;
@@ -246,6 +247,7 @@ final class ContainerServices {
             case SealSegment request -> List.of(request.segmentId());
             case GetHandoffPage request -> List.of(request.segmentId());
             case InheritWriterEntries request -> List.of(request.segmentId());
+            case GetSuccessors request -> List.of(request.segmentId());
             case GetSegmentTails request -> request.segmentIds();
             case GetTailsAfterTime request -> request.segmentIds();
             default -> List.of();
@@ -319,6 +321,7 @@ final class ContainerServices {
     private boolean isReadOnly(Message body) {
         return switch (body) {
             case GetSegmentTails _,
+                    GetSuccessors _,
                     GetStreamTotals _,
                     GetUntieredSealedSegments _,
                     GetJournalSegments _,
@@ -357,6 +360,7 @@ final class ContainerServices {
             case GetHandoffPage request -> lifecycle.getHandoffPage(request.segmentId(), request.firstHash());
             case InheritWriterEntries request ->
                 runStep(() -> lifecycle.inheritWriterEntries(request.segmentId(), request.writerEntries()));
+            case GetSuccessors request -> queries.getSuccessors(request.streamId(), request.segmentId());
             case GetSegmentTails request -> queries.getTails(request.segmentIds());
             case GetTailsAfterTime request -> {
                 appendService.advanceAppendTime(request.timeMicros());

@@ -39,6 +39,13 @@ final class StreamQueries {
         return new SegmentTails(tails);
     }
 
+    /** The caller's right was checked for {@code streamId}, so a segment of another stream counts as unknown. */
+    SegmentList getSuccessors(long streamId, long segmentId) {
+        Segment segment = state.findSegment(segmentId);
+        return new SegmentList(
+                segment == null || segment.getStream().streamId() != streamId ? List.of() : segment.getSuccessors());
+    }
+
     StreamTotals getTotals(long streamId) {
         StoredStream stream = state.findStream(streamId);
         return stream == null
