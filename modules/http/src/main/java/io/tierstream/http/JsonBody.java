@@ -24,7 +24,8 @@ final class JsonBody {
     /** Parses {@code bytes}, and refuses a field that is not in {@code fieldNames}. */
     JsonBody(byte[] bytes, List<String> fieldNames) {
         try {
-            object = MAPPER.readTree(bytes);
+            // A copy has its own table of field names. A shared one could overflow, and then fail other requests.
+            object = MAPPER.reader().with(MAPPER.getFactory().copy()).readTree(bytes);
         } catch (IOException exception) {
             throw HttpErrors.createInvalid("the body is not valid JSON: "
                     + (exception instanceof JsonProcessingException json

@@ -6,10 +6,14 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
 import io.tierstream.client.EventWriter;
 import io.tierstream.protocol.model.Bytes;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -22,10 +26,16 @@ import org.jspecify.annotations.Nullable;
  * number is its text as written, except that {@code 42.0} is {@code 42}.
  */
 public final class LineParser {
+    /** Jackson's shared table of field names overflows on similar names, and then fails the lines of every client. */
     private static final JsonFactory JSON = JsonFactory.builder()
-            .disable(JsonFactory.Feature.CHARSET_DETECTION)
+            .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+            .streamReadConstraints(StreamReadConstraints.builder()
+                    .maxNameLength(Integer.MAX_VALUE)
+                    .maxNumberLength(Integer.MAX_VALUE)
+                    .build())
             .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS) // Python writes NaN and Infinity by default.
             .build();
+
     private static final Pattern ZERO_FRACTION = Pattern.compile("\\.0+$");
     private static final int NO_MATCH = -1;
     private static final int MAX_QUOTED_LENGTH = 40;
@@ -73,7 +83,8 @@ public final class LineParser {
                 ? new Field(line, "", null)
                 : new Field(line, eventTimeField.optionName(), eventTimeField.path());
         Field[] fields = {key, sequence, eventTime};
-        try (JsonParser parser = JSON.createParser(line.bytes())) {
+        CharBuffer text = decodeLine(line);
+        try (JsonParser parser = JSON.createParser(text.array(), 0, text.limit())) {
             JsonToken token = parser.nextToken();
             if (token == null) {
                 return null;
@@ -103,6 +114,17 @@ public final class LineParser {
                 fixedKey != null ? fixedKey.getArray() : key.encodeText(),
                 sequencePath == null ? 0 : sequence.getSequence(),
                 eventTimeField == null ? EventWriter.NO_EVENT_TIME : eventTime.getTimeMicros(eventTimeField));
+    }
+
+    /** Without its table of names, Jackson would replace invalid bytes, and so change a key. */
+    private static CharBuffer decodeLine(Line line) throws InvalidLineException {
+        ByteBuffer bytes = ByteBuffer.wrap(line.bytes());
+        try {
+            return UTF_8.newDecoder().decode(bytes);
+        } catch (CharacterCodingException exception) {
+            throw new InvalidLineException(
+                    line.number(), "invalid JSON near byte %d: it is not UTF-8".formatted(bytes.position() + 1));
+        }
     }
 
     /** Reads to the end of the current object, whose own path is the first {@code pathOffsets} characters of each field's. */

@@ -1,5 +1,6 @@
 package io.tierstream.text;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -48,6 +49,37 @@ class LineParserTest {
         assertThatThrownBy(() -> new LineParser(null, "a.b", "n", null).parseLine(createLine(json)))
                 .hasMessageStartingWith("line 7: ")
                 .hasMessageContaining(expectedCause);
+    }
+
+    @Test
+    void acceptsAnyNumberOfFieldNamesThatDifferOnlyAtTheirEnd() throws IOException {
+        var parser = new LineParser(null, "id", null, null);
+        for (int index = 0; index < 20_000; index++) {
+            Line line = createLine("{\"cell_voltage_p%02d_m%02d_c%02d\":3.7,\"id\":\"a\"}"
+                    .formatted(index / 256, index / 16 % 16, index % 16));
+
+            assertThat(parser.parseLine(line).key()).isEqualTo("a".getBytes(UTF_8));
+        }
+    }
+
+    @Test
+    void acceptsLongNamesAndNumbers() throws IOException {
+        Line line = createLine("{\"%s\":%s,\"id\":\"a\"}".formatted("x".repeat(100_000), "1".repeat(100_000)));
+
+        assertThat(new LineParser(null, "id", null, null).parseLine(line).key()).isEqualTo("a".getBytes(UTF_8));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            {"id":"café"}        | 11
+            {"id":1,"x":"café"}  | 17
+            {"id":1,"café":1}    | 13
+            """)
+    void refusesInvalidUtf8(String json, int expectedByteNumber) {
+        var line = new Line(7, json.getBytes(ISO_8859_1));
+
+        assertThatThrownBy(() -> new LineParser(null, "id", null, null).parseLine(line))
+                .hasMessage("line 7: invalid JSON near byte %d: it is not UTF-8", expectedByteNumber);
     }
 
     @Test
