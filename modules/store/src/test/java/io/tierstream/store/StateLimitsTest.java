@@ -134,6 +134,17 @@ class StateLimitsTest extends StoreFixture {
     }
 
     @Test
+    void refusesATableRetryablyUntilTheReservationsOfOtherContainersEnd() {
+        journal.capacityBytes = 16 << 20;
+        journal.freeBytes = journal.capacityBytes;
+        journal.otherReservedBytes = CheckpointSpace.MIN_LIMIT_BYTES;
+
+        assertThat(createTable("alice/0").toString()).contains("THROTTLED", "journal.capacity");
+        journal.otherReservedBytes = 0;
+        assertThat(createTable("alice/0")).isInstanceOf(TableUpdated.class);
+    }
+
+    @Test
     void deletesGroupsTablesAndStreamsWhileTheJournalIsFull() {
         createGroup(0);
         long version = ((TableUpdated) createTable("alice/0")).version();

@@ -269,12 +269,11 @@ public final class GroupService {
 
     private void checkGrowth(GroupKey key, GroupSize growth) {
         checkHeapGrowth(key, growth.heapBytes(), memory::computeStreamLimitBytes);
-        long usedBytes = context.state().getGroupAndTableBytes();
-        String excess = context.budget().describeCheckpointExcess(usedBytes, growth.checkpointBytes());
-        if (!excess.isEmpty()) {
-            throw createGrowthError(
-                    usedBytes + growth.checkpointBytes() <= context.budget().getCheckpointGrowthLimitBytes(),
-                    "group='%s' %s".formatted(key.name(), excess));
+        Failure refusal = context.budget()
+                .findGrowthRefusal(
+                        context.state().getGroupAndTableBytes(), growth.checkpointBytes(), ErrorCode.INVALID_ARGUMENT);
+        if (refusal != null) {
+            throw new TierstreamException(refusal.code(), "group='%s' %s".formatted(key.name(), refusal.message()));
         }
     }
 

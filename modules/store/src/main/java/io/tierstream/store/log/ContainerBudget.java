@@ -1,10 +1,13 @@
 package io.tierstream.store.log;
 
 import io.tierstream.protocol.log.ContainerLog;
+import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.model.CheckpointSpace;
+import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Priority;
 import io.tierstream.store.config.StoreConfig;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** One container's share of the node's memory and of the journal space, which changes as containers move. */
 public final class ContainerBudget {
@@ -169,19 +172,26 @@ public final class ContainerBudget {
     }
 
     /**
-     * Returns why this container's groups and tables, of {@code usedBytes}, cannot grow by {@code growthBytes}, or an empty
-     * string. A small share is theirs regardless of the reservations, which also cover large batches and the tiering backlog.
+     * Returns why this container's groups and tables, of {@code usedBytes}, cannot grow by {@code growthBytes}, or null.
+     * A small share is theirs regardless of the reservations, which also cover large batches and the tiering backlog. The
+     * refusal has {@code permanentCode} only if the growth would not fit without those reservations either.
      */
-    public String describeCheckpointExcess(long usedBytes, long growthBytes) {
-        return describeExcess(usedBytes, growthBytes, GROWTH_LIMIT_PERCENT);
+    public @Nullable Failure findGrowthRefusal(long usedBytes, long growthBytes, ErrorCode permanentCode) {
+        String excess = describeExcess(usedBytes, growthBytes, GROWTH_LIMIT_PERCENT);
+        if (excess.isEmpty()) {
+            return null;
+        }
+        return new Failure(
+                usedBytes + growthBytes <= getCheckpointGrowthLimitBytes() ? ErrorCode.THROTTLED : permanentCode,
+                excess);
     }
 
-    /** Returns the limit of {@link #describeCheckpointExcess} in a journal without other reservations. */
+    /** Returns the limit of {@link #findGrowthRefusal} in a journal without other reservations. */
     public long getCheckpointGrowthLimitBytes() {
         return getCheckpointSpace().computeLimitBytes(GROWTH_LIMIT_PERCENT);
     }
 
-    /** Like {@link #describeCheckpointExcess}, for the state that running writers and readers add, which is refused last. */
+    /** Like {@link #findGrowthRefusal}, for the state that running writers and readers add, which is refused last. */
     public String describeCheckpointOverflow(long usedBytes) {
         return describeExcess(usedBytes, 1, CheckpointSpace.MAX_PERCENT);
     }

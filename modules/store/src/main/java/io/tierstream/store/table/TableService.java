@@ -66,9 +66,9 @@ public record TableService(ContainerContext context, boolean restorePending) {
                     "table='%s' has version=%d, expected %d"
                             .formatted(update.name(), version, update.expectedVersion()));
         }
-        String excess = findExceededLimit(tables, update);
+        Failure excess = findExceededLimit(tables, update);
         if (excess != null) {
-            return new Failure(ErrorCode.EVENT_TOO_LARGE, "table='%s' %s".formatted(update.name(), excess));
+            return new Failure(excess.code(), "table='%s' %s".formatted(update.name(), excess.message()));
         }
         if (!isRemoval(tables, update)) {
             new GroupLog(context).checkSpace();
@@ -77,30 +77,33 @@ public record TableService(ContainerContext context, boolean restorePending) {
         return new TableUpdated(tables.getVersion(update.name()));
     }
 
-    private @Nullable String findExceededLimit(TableCatalog tables, UpdateTable update) {
+    /** A refusal is retryable if the growth fits without a tiering backlog and the reservations of other containers. */
+    private @Nullable Failure findExceededLimit(TableCatalog tables, UpdateTable update) {
         long growthBytes = tables.computeGrowth(update);
         if (growthBytes <= 0) {
             return null;
         }
         long tableBytes = tables.getTableBytes(update.name());
         if (tableBytes + growthBytes > MAX_TABLE_BYTES) {
-            return "would have %d bytes, over the limit of %d".formatted(tableBytes + growthBytes, MAX_TABLE_BYTES);
+            return new Failure(
+                    ErrorCode.EVENT_TOO_LARGE,
+                    "would have %d bytes, over the limit of %d".formatted(tableBytes + growthBytes, MAX_TABLE_BYTES));
         }
         long ownerBytes = tables.getOwnerBytes(update.name());
         long limitBytes = MAX_CONTAINER_BYTES - tables.getByteCount() + ownerBytes;
+        Failure checkpointRefusal = null;
         if (growthBytes
                 > (long) Long.BYTES * update.entries().size()) { // Offsets that only get longer may use all space.
-            String excess =
-                    context.budget().describeCheckpointExcess(context.state().getGroupAndTableBytes(), growthBytes);
-            if (!excess.isEmpty()) {
-                return excess;
-            }
+            checkpointRefusal = context.budget()
+                    .findGrowthRefusal(context.state().getGroupAndTableBytes(), growthBytes, ErrorCode.EVENT_TOO_LARGE);
             int ratio = tableBytes == 0 ? MAX_OWNER_TO_FREE_RATIO_AT_CREATION : MAX_OWNER_TO_FREE_RATIO;
             limitBytes = limitBytes * ratio / (ratio + 1);
         }
         return ownerBytes + growthBytes <= limitBytes
-                ? null
-                : "would raise the tables of owner='%s' to %d bytes, over the limit of %d"
-                        .formatted(TableCatalog.getOwner(update.name()), ownerBytes + growthBytes, limitBytes);
+                ? checkpointRefusal
+                : new Failure(
+                        ErrorCode.EVENT_TOO_LARGE,
+                        "would raise the tables of owner='%s' to %d bytes, over the limit of %d"
+                                .formatted(TableCatalog.getOwner(update.name()), ownerBytes + growthBytes, limitBytes));
     }
 }
