@@ -16,8 +16,10 @@ import io.tierstream.protocol.message.ControllerMessage.CreateStream;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.message.ControllerMessage.ScaleStream;
 import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.Message.Success;
 import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Partitions;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.runtime.EventLoop;
@@ -25,6 +27,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -101,9 +104,20 @@ final class StreamRequests {
                     request.requestToken(),
                     new Waiter(continuation, reply, record == null));
         } else {
+            long epochToken = Objects.requireNonNull(epoch.request()).requestToken();
+            Message splitOutcome = requests.findOutcome(epochToken);
+            if (splitOutcome != null) { // The splits of a request in two epochs were refused, or have been undone.
+                reply.accept(
+                        splitOutcome instanceof Success
+                                ? new Failure(
+                                        ErrorCode.INVALID_ARGUMENT,
+                                        "another request has removed boundaries that this one had added, so its merges were not made")
+                                : splitOutcome);
+                return;
+            }
             admission.submitEpoch(
                     epoch,
-                    new Command.ApplyOnce(request.requestToken(), epoch),
+                    new Command.ApplyOnce(epochToken, epoch),
                     () -> {
                         boundaryChanges.revokeIfSuperseded(request, deadline);
                         return deadline.isExpired();

@@ -326,19 +326,32 @@ class RequestTest {
         });
     }
 
-    @Test
-    void refusesAScaleInWhichThousandsOfParentsWouldEachNameThousandsOfSuccessors() {
-        String[] boundaries =
-                IntStream.range(1000, 3000).mapToObj(Integer::toString).toArray(String[]::new);
+    @ParameterizedTest
+    @ValueSource(ints = {20, 600, 2000})
+    void replacesManyBoundariesWithoutNamingEverySuccessorInEveryParent(int boundaryCount) {
+        String[] boundaries = IntStream.range(1000, 1000 + boundaryCount)
+                .mapToObj(Integer::toString)
+                .toArray(String[]::new);
         String[] splits =
                 Arrays.stream(boundaries).map(boundary -> boundary + "x").toArray(String[]::new);
         cluster.createStream("wide", boundaries);
 
-        Message result = cluster.callController(
-                cluster.createScaleRequest("wide", TestCluster.toKeys(splits), TestCluster.toKeys(boundaries)));
+        Message request =
+                cluster.createScaleRequest("wide", TestCluster.toKeys(splits), TestCluster.toKeys(boundaries));
+
+        Message result = cluster.callController(request);
 
         assertThat(result)
                 .isInstanceOfSatisfying(
-                        Failure.class, failure -> assertThat(failure.message()).contains("separate requests"));
+                        Layout.class,
+                        layout -> assertThat(layout.segments().stream()
+                                        .skip(1)
+                                        .map(segment -> segment.range().start()))
+                                .containsExactlyElementsOf(TestCluster.toKeys(splits)));
+        assertThat(cluster.containers.segments.values().stream()
+                        .mapToInt(segment -> segment.successors.size())
+                        .sum())
+                .isLessThan(5 * boundaryCount);
+        assertThat(cluster.callController(request)).isEqualTo(result);
     }
 }

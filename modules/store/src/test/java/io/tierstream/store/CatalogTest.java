@@ -13,11 +13,14 @@ import io.tierstream.protocol.message.RetentionMessage.ExpireStream;
 import io.tierstream.protocol.message.SegmentMessage.ChunkCursor;
 import io.tierstream.protocol.message.SegmentMessage.ChunkUrls;
 import io.tierstream.protocol.message.SegmentMessage.CreateSegments;
+import io.tierstream.protocol.message.SegmentMessage.EstimateSplit;
 import io.tierstream.protocol.message.SegmentMessage.GetSuccessors;
 import io.tierstream.protocol.message.SegmentMessage.ListChunks;
 import io.tierstream.protocol.message.SegmentMessage.SegmentList;
 import io.tierstream.protocol.message.SegmentMessage.SegmentTail;
 import io.tierstream.protocol.message.SegmentMessage.SegmentTails;
+import io.tierstream.protocol.message.SegmentMessage.SplitEstimate;
+import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Generations;
 import io.tierstream.protocol.model.KeyRange;
@@ -97,6 +100,25 @@ class CatalogTest extends StoreFixture {
         assertThat(connect().openWriter(SESSION).append(ROOT, "a:5000")).isEqualTo(ErrorCode.SEGMENT_SEALED);
         assertThat(awaitFinalMessage(200)).isEqualTo(new SegmentEnd(ROOT, 200, List.of(LEFT, RIGHT)));
         assertThat(getTotals().eventCount()).isEqualTo(200);
+    }
+
+    @Test
+    void refusesSplitsWhileManySealedSegmentsWaitForTheIndex() {
+        bucket.setOutage(true);
+        long segmentId = ROOT;
+        Message estimate;
+        do {
+            scale(List.of(segmentId), new SegmentInfo(segmentId + 100, KeyRange.ALL, 0));
+            segmentId += 100;
+            estimate = awaitResult(new EstimateSplit(segmentId, List.of(Bytes.ofUtf8("m"))));
+        } while (estimate instanceof SplitEstimate && segmentId < 400_000);
+
+        assertThat(segmentId).isGreaterThan(10_000);
+        assertThat(estimate.toString()).contains("THROTTLED", "sealed segments");
+        bucket.setOutage(false);
+        world.runFor(Duration.ofMinutes(2));
+        assertThat(awaitResult(new EstimateSplit(segmentId, List.of(Bytes.ofUtf8("m")))))
+                .isInstanceOf(SplitEstimate.class);
     }
 
     @Test

@@ -12,6 +12,7 @@ import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.Limits;
 import io.tierstream.protocol.model.SegmentInfo;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -24,10 +25,19 @@ public final class ManualScalePlanner {
     /** Every parent stores all successors of its operation, so their size is quadratic in the size of a request. */
     private static final long MAX_SUCCESSOR_BYTES = 16 << 20;
 
+    /** With at most this many parents or successors, that size is linear. */
+    private static final int MAX_NARROW_SEGMENT_COUNT = 8;
+
     private ManualScalePlanner() {}
 
+    /** Returns the token of the epoch that makes only the splits of {@code request}. */
+    private static long getSplitToken(ScaleStream request) {
+        return ~request.requestToken();
+    }
+
     /**
-     * Plans {@code request} against the latest layout.
+     * Plans the next epoch of {@code request} against the latest layout. If the request would replace many segments with many
+     * others, that epoch has only its splits, under {@link #getSplitToken}, and the next plan has its merges.
      *
      * @return null while a segment that the request touches is pending
      * @throws TierstreamException when the request is invalid, or no store is up
@@ -65,7 +75,7 @@ public final class ManualScalePlanner {
             return null;
         }
 
-        List<Replacement> replacements = new ArrayList<>();
+        Map<List<Long>, List<Bytes>> startsByParentIds = new LinkedHashMap<>();
         List<Long> parentIds = new ArrayList<>();
         List<Bytes> starts = new ArrayList<>();
         long successorBytes = 0;
@@ -81,6 +91,17 @@ public final class ManualScalePlanner {
                             ? splits.tailSet(parent.getStart(), false)
                             : splits.subSet(parent.getStart(), false, end, false));
             if (end == null || !merges.contains(end)) {
+                if (Math.min(parentIds.size(), starts.size()) > MAX_NARROW_SEGMENT_COUNT) {
+                    return planEpoch(
+                            new ScaleStream(
+                                    getSplitToken(request),
+                                    request.name(),
+                                    request.streamId(),
+                                    request.splitBoundaries(),
+                                    List.of()),
+                            catalog,
+                            placement);
+                }
                 successorBytes += parentIds.size()
                         * starts.stream().mapToLong(SegmentInfo::estimateBytes).sum();
                 if (successorBytes > MAX_SUCCESSOR_BYTES) {
@@ -88,11 +109,14 @@ public final class ManualScalePlanner {
                             "replacing %d segments with %d needs successorBytes=%d, over the limit of %d; merge and split in separate requests"
                                     .formatted(parentIds.size(), starts.size(), successorBytes, MAX_SUCCESSOR_BYTES));
                 }
-                replacements.add(new Replacement(List.copyOf(parentIds), placement.placeSegments(starts, assumedLoad)));
+                startsByParentIds.put(List.copyOf(parentIds), List.copyOf(starts));
                 parentIds.clear();
                 starts.clear();
             }
         }
+        List<Replacement> replacements = startsByParentIds.entrySet().stream()
+                .map(entry -> new Replacement(entry.getKey(), placement.placeSegments(entry.getValue(), assumedLoad)))
+                .toList();
         return new StartEpoch(
                 stream.getInfo().streamId(),
                 replacements,

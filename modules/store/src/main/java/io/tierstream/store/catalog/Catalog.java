@@ -126,6 +126,10 @@ public final class Catalog {
         });
     }
 
+    public boolean isFlushDue() {
+        return updater.isFlushDue();
+    }
+
     /**
      * Runs {@code task}, during which the state also has those of {@code segmentIds} that have left memory. It runs now,
      * and without the object store, if none can have.

@@ -356,7 +356,7 @@ final class ContainerServices {
             case UpdateStream request -> runStep(() -> lifecycle.updateStream(request.stream()));
             case SealSegment request -> lifecycle.sealSegment(request.segmentId(), request.successors());
             case SegmentMessage.EstimateSplit request ->
-                lifecycle.estimateSplit(request.segmentId(), request.boundaries());
+                lifecycle.estimateSplit(request.segmentId(), request.boundaries(), catalog.isFlushDue());
             case GetHandoffPage request -> lifecycle.getHandoffPage(request.segmentId(), request.firstHash());
             case InheritWriterEntries request ->
                 runStep(() -> lifecycle.inheritWriterEntries(request.segmentId(), request.writerEntries()));
