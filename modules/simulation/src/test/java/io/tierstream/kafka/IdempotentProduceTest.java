@@ -11,7 +11,10 @@ import io.tierstream.client.kafka.TableCodec;
 import io.tierstream.client.partition.TableHandle;
 import io.tierstream.kafka.ProducerProgress.Progress;
 import io.tierstream.protocol.model.StreamConfig;
+import io.tierstream.protocol.runtime.Service;
 import io.tierstream.simulation.cluster.SimulatedNode;
+import io.tierstream.store.config.CatalogConfig;
+import io.tierstream.store.config.StoreConfig;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -250,6 +253,24 @@ class IdempotentProduceTest {
         assertThat(produceValues(1, 1, 8)).isEqualTo(OUT_OF_ORDER_SEQUENCE_NUMBER);
         assertThat(produceValues(1, 4, 40)).isEqualTo(OUT_OF_ORDER_SEQUENCE_NUMBER);
         assertThat(listeners.readValues()).containsExactly(32);
+    }
+
+    @Test
+    void findsTheSuccessorOfAnArchivedSegmentWithoutTheController() {
+        var frequentFlushes =
+                new CatalogConfig(8, 1, 8, 500_000_000, 0, Long.MAX_VALUE / 4, 1 << 20, 500_000_000, 1 << 20);
+        listeners = new SimulatedListeners(
+                1, true, 1 << 30, StoreConfig.createDefault(64 << 20).withCatalog(frequentFlushes));
+        assertThat(produceValues(0, 0, 0)).isEqualTo(NONE);
+        listeners.awaitResult(listeners.admin.movePartitions(SimulatedListeners.TOPIC, List.of(0)));
+        listeners.awaitResult(listeners.admin.flushStream(SimulatedListeners.TOPIC));
+        listeners.world.runFor(Duration.ofSeconds(5));
+        listeners
+                .cluster
+                .getAddresses()
+                .forEach(address -> listeners.world.getNetwork().blockService(address, Service.CONTROLLER));
+
+        assertThat(produceValues(0, 1, 8)).isEqualTo(NONE);
     }
 
     private void restartNodesAndMovePartition(boolean partitioned) {

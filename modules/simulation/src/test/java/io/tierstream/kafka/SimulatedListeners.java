@@ -55,10 +55,13 @@ final class SimulatedListeners {
     }
 
     SimulatedListeners(long seed, boolean partitioned, long heapBytes) {
+        this(seed, partitioned, heapBytes, StoreConfig.createDefault(64 << 20));
+    }
+
+    SimulatedListeners(long seed, boolean partitioned, long heapBytes, StoreConfig store) {
         this(
                 new SimulatedWorld(seed),
-                world -> new SimulatedCluster(
-                        world, ScriptedCluster.createConfig(3, StoreConfig.createDefault(64 << 20))),
+                world -> new SimulatedCluster(world, ScriptedCluster.createConfig(3, store)),
                 admin -> partitioned
                         ? admin.createStream(TOPIC, StreamConfig.DEFAULT.withPartitions(1), List.of())
                         : admin.createStream(

@@ -7,6 +7,8 @@ import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.PartitionMessage;
 import io.tierstream.protocol.message.PartitionMessage.PartitionBatch;
 import io.tierstream.protocol.message.PartitionMessage.PartitionResult;
+import io.tierstream.protocol.message.SegmentMessage.GetSuccessors;
+import io.tierstream.protocol.message.SegmentMessage.SegmentList;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Partitions;
@@ -46,6 +48,7 @@ public final class PartitionWriter {
     private WriterSession ownSession;
     private long ownSequence;
     private int inFlightCount;
+    private boolean fetchingSuccessor;
 
     /** Set from a refusal, or the start of an epoch, until the batches are sent again. */
     private @Nullable Failure refusal;
@@ -255,6 +258,8 @@ public final class PartitionWriter {
                         refusal = refusal == null ? failure : refusal;
                         if (error == null && result.successor() != null) {
                             learnSegment(result.successor());
+                        } else if (failure.code() == ErrorCode.SEGMENT_SEALED) {
+                            fetchSuccessor();
                         }
                     }
                     if (inFlightCount == 0 && refusal != null) {
@@ -263,6 +268,26 @@ public final class PartitionWriter {
                         backoff.reset();
                     }
                 });
+    }
+
+    /** The refusal of an archived segment names no successor, and the controller may be unavailable. */
+    private void fetchSuccessor() {
+        if (fetchingSuccessor) {
+            return;
+        }
+        fetchingSuccessor = true;
+        Futures.handleOutcome(
+                loop,
+                client.getCluster()
+                        .callContainer(
+                                segment.containerId(),
+                                new GetSuccessors(stream.streamId(), segment.segmentId()),
+                                SegmentList.class),
+                successors -> {
+                    fetchingSuccessor = false;
+                    successors.segments().forEach(this::learnSegment);
+                },
+                error -> fetchingSuccessor = false);
     }
 
     private void scheduleRetry(Failure cause) {
