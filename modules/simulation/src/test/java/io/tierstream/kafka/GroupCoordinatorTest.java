@@ -11,9 +11,11 @@ import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.Message.Response;
 import io.tierstream.protocol.message.TableMessage.TableEntry;
 import io.tierstream.protocol.model.Address;
+import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.StreamConfig;
+import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.rpc.ChangeGuard;
 import io.tierstream.protocol.runtime.Connection;
 import io.tierstream.protocol.runtime.ConnectionHandler;
@@ -25,6 +27,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
@@ -96,6 +99,22 @@ class GroupCoordinatorTest {
     @Test
     void reportsAGenerationThatIsTooLargeToStore() {
         assertThat(syncGroup(0, joinGroup(0), 8 << 20)).isEqualTo(Errors.GROUP_MAX_SIZE_REACHED);
+    }
+
+    @Test
+    void refusesOnlyTheUpdateThatIsTooLargePermanently() {
+        var table = new TableHandle(listeners.client, 0, "kafka-group/other", 0, Duration.ofDays(1));
+
+        List<CompletableFuture<String>> results = Stream.of(1, 2, 9 << 20, 3)
+                .map(length -> table.updateEntries(
+                                List.of(new TableEntry("key-" + length, Bytes.wrap(new byte[length]))))
+                        .handle((_, error) -> error == null
+                                ? "stored"
+                                : ((TierstreamException) error).getCode().name()))
+                .toList();
+
+        assertThat(results.stream().map(listeners::awaitResult))
+                .containsExactly("stored", "stored", "EVENT_TOO_LARGE", "UNAVAILABLE");
     }
 
     @Test

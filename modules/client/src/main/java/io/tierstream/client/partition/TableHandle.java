@@ -33,12 +33,19 @@ public final class TableHandle {
     private long version;
     private boolean updating;
 
+    /** This many of the first waiting updates were too large together, and are sent one at a time. */
+    private int separateUpdateCount;
+
     /** Changes that are sent through {@code cluster}, whose token has the rights for them. */
-    private record Update(ClusterClient cluster, Map<String, TableEntry> entries, CompletableFuture<Void> result) {}
+    private record Update(ClusterClient cluster, List<TableEntry> entries, CompletableFuture<Void> result) {}
 
     private record UpdateFailure(ClusterClient cluster, TierstreamException error) {
-        /** Returns {@code error}, or a retryable error if it concerns the token of a client other than {@code requester}. */
+        /** Returns {@code error}, or a retryable error if it concerns the update's size, or a token other than {@code requester}'s. */
         TierstreamException getErrorFor(ClusterClient requester) {
+            if (error.getCode() == ErrorCode.EVENT_TOO_LARGE) {
+                return new TierstreamException(
+                        ErrorCode.UNAVAILABLE, "an earlier update of the table was refused for its size");
+            }
             boolean isTokenError =
                     error.getCode() == ErrorCode.UNAUTHENTICATED || error.getCode() == ErrorCode.PERMISSION_DENIED;
             return isTokenError && !requester.equals(cluster)
@@ -87,11 +94,8 @@ public final class TableHandle {
         if (failure != null) {
             return CompletableFuture.failedFuture(failure.getErrorFor(cluster));
         }
-        if (waitingUpdates.isEmpty() || !waitingUpdates.getLast().cluster.equals(cluster)) {
-            waitingUpdates.add(new Update(cluster, new LinkedHashMap<>(), new CompletableFuture<>()));
-        }
-        Update update = waitingUpdates.getLast();
-        entries.forEach(entry -> update.entries.put(entry.key(), entry));
+        var update = new Update(cluster, List.copyOf(entries), new CompletableFuture<>());
+        waitingUpdates.add(update);
         sendWaitingEntries();
         return update.result;
     }
@@ -101,23 +105,39 @@ public final class TableHandle {
             return;
         }
         updating = true;
-        Update update = waitingUpdates.remove();
-        var request = new UpdateTable(name, version, timeToLive.toMillis(), List.copyOf(update.entries.values()));
+        ClusterClient sender = waitingUpdates.getFirst().cluster;
+        Deque<Update> updates = new ArrayDeque<>(1);
+        do {
+            updates.add(waitingUpdates.remove());
+        } while (separateUpdateCount == 0
+                && !waitingUpdates.isEmpty()
+                && waitingUpdates.getFirst().cluster.equals(sender));
+        separateUpdateCount = Math.max(0, separateUpdateCount - 1);
+        Map<String, TableEntry> entries = new LinkedHashMap<>();
+        updates.forEach(update -> update.entries.forEach(entry -> entries.put(entry.key(), entry)));
+        var request = new UpdateTable(name, version, timeToLive.toMillis(), List.copyOf(entries.values()));
         Futures.handleOutcome(
                 cluster.getLoop(),
-                update.cluster.callContainer(containerId, request, TableUpdated.class),
+                sender.callContainer(containerId, request, TableUpdated.class),
                 updated -> {
                     version = updated.version();
                     updating = false;
                     sendWaitingEntries();
-                    update.result.complete(null);
+                    updates.forEach(update -> update.result.complete(null));
                 },
                 error -> {
-                    var updateFailure = new UpdateFailure(update.cluster, error);
+                    if (error.getCode() == ErrorCode.EVENT_TOO_LARGE && updates.size() > 1) {
+                        updates.descendingIterator().forEachRemaining(waitingUpdates::addFirst);
+                        separateUpdateCount = updates.size();
+                        updating = false;
+                        sendWaitingEntries();
+                        return;
+                    }
+                    var updateFailure = new UpdateFailure(sender, error);
                     failure = updateFailure;
+                    updates.forEach(update -> update.result.completeExceptionally(error));
                     waitingUpdates.forEach(waiting ->
                             waiting.result.completeExceptionally(updateFailure.getErrorFor(waiting.cluster)));
-                    update.result.completeExceptionally(error);
                 });
     }
 }
