@@ -12,7 +12,7 @@ with the stored checksum, and after a failure confirms that it is still indexed 
 request every 5 s until the slice is intact or no longer needed.
 
 **Limits.** A node tracks one slice of each of at most 16 chunks, in memory, and status names the first. A chunk beyond those, or after a restart of
-the node, is reported when a read next fails on it. Damage that only compaction or an index lookup meets is not reported.
+the node, is reported when a read next fails on it. A damaged chunk that only compaction meets is not reported.
 
 **Test.** `DamagedChunkTest`.
 

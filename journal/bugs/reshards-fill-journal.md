@@ -11,6 +11,7 @@ the growth of the layout, which was none.
 in the request, and the splits pass the admission. Requests that were refused for their 16 MiB of successors now succeed.
 
 Sealed segments can still accumulate while the index cannot be flushed. A container therefore refuses splits, retryably, while a flush is due and they exceed 1/64 of its window.
+The refusal starts that flush. In a first version it did not, and the tester's eighth request waited for a new owner's first periodic flush, beyond its timeout of 20 s.
 
 **Tests.** `RequestTest.replacesManyBoundariesWithoutNamingEverySuccessorInEveryParent`, which replaces the test of that refusal, and
 `CatalogTest.refusesSplitsWhileManySealedSegmentsWaitForTheIndex`.

@@ -14,6 +14,7 @@ import io.tierstream.protocol.model.ProblemCode;
 import io.tierstream.protocol.model.Slice;
 import io.tierstream.protocol.rpc.RequestChannel;
 import io.tierstream.protocol.runtime.Service;
+import io.tierstream.simulation.cluster.SimulatedNode;
 import io.tierstream.testkit.SimulatedObjectStore;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -84,6 +85,34 @@ class DamagedChunkTest {
 
         assertThat(fetchLaterProblems()).isEmpty();
         assertFailedFetchIsNotReported(fetchedSlices.getFirst(), ErrorCode.OBJECT_NOT_FOUND);
+    }
+
+    @Test
+    void reportsACorruptIndexUntilItIsRepaired() {
+        for (int count = 0; count < 20; count++) {
+            writeChunk();
+        }
+        scenario.world.runFor(Duration.ofSeconds(30));
+        Runnable invertPacks = () -> bucket.getKeys().stream()
+                .filter(key -> key.startsWith("index/"))
+                .map(bucket::findObject)
+                .forEach(content -> {
+                    for (int index = 0; index < content.length; index++) {
+                        content[index] ^= -1;
+                    }
+                });
+        scenario.getCluster().getNodes().forEach(node -> node.getProcess().kill());
+        invertPacks.run();
+        scenario.getCluster().getNodes().forEach(SimulatedNode::start);
+        scenario.world.runFor(Duration.ofSeconds(20));
+
+        assertThatThrownBy(() -> scenario.readEvents(STREAM_NAME)).hasStackTraceContaining("index page");
+        assertThat(fetchLaterProblems())
+                .isNotEmpty()
+                .allSatisfy(problem -> assertThat(problem.message()).contains("objectKey=index/"));
+
+        invertPacks.run();
+        assertThat(fetchLaterProblems()).isEmpty();
     }
 
     @Test

@@ -4,6 +4,7 @@ import io.tierstream.protocol.message.IcebergMessage.ContainerRequest;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.SegmentMessage.ChunkUrls;
 import io.tierstream.protocol.message.SegmentMessage.ListChunks;
+import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Slice;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.runtime.ObjectStore;
@@ -49,7 +50,13 @@ public final class Catalog {
     private static final int FLUSH_CHECKS_PER_INTERVAL = 30;
     private static final int MAX_DROP_UPDATES_PER_INTERVAL = 300;
 
+    private static final long MIN_UNINDEXED_LIMIT_BYTES = 64 << 10;
+
+    /** Of a window, which is sized to the container's memory and journal. A decoded segment takes many times its encoding. */
+    private static final int UNINDEXED_LIMIT_DIVISOR = 64;
+
     private final CatalogContext context;
+    private final DamagedIndexMonitor damageMonitor;
     private final IndexUpdater updater;
     private final ChunkLister lister;
     private final GarbageCollector garbageCollector;
@@ -60,6 +67,7 @@ public final class Catalog {
 
     private boolean checkAttempted;
     private final ChangeLogService changeLogService;
+    private CompletableFuture<Boolean> requestedFlush = CompletableFuture.completedFuture(true);
     private boolean retentionBehind;
     private boolean closed;
 
@@ -81,6 +89,8 @@ public final class Catalog {
                 bucket,
                 pages,
                 new IndexReader(container.state().getCatalog(), pages));
+        damageMonitor = new DamagedIndexMonitor(context);
+        pages.setFailureListener(damageMonitor::recordFailure);
         oldCopyDetector = new OldCopyDetector(context, key -> objectStore.getBucketIndex(key) == 0);
         updater = new IndexUpdater(context, oldCopyDetector);
         var compactor = new Compactor(context, updater);
@@ -126,8 +136,29 @@ public final class Catalog {
         });
     }
 
-    public boolean isFlushDue() {
-        return updater.isFlushDue();
+    /**
+     * Throws {@code THROTTLED} if splits must wait for a flush that is due, and starts it. Sealed segments stay on the heap and in
+     * checkpoints until then, and splits and merges could add any number of them while the object store is down.
+     */
+    public void checkUnindexedSegments() {
+        if (!updater.isFlushDue()) {
+            return;
+        }
+        long byteCount = context.getCatalogState().getRecentEntries().values().stream()
+                .mapToLong(entry ->
+                        entry instanceof SegmentEntry sealed ? sealed.snapshot().getLength() : 0)
+                .sum();
+        long limitBytes = Math.max(
+                MIN_UNINDEXED_LIMIT_BYTES, context.container().budget().getWindowBytes() / UNINDEXED_LIMIT_DIVISOR);
+        if (byteCount > limitBytes) {
+            if (opened.isDone() && requestedFlush.isDone() && canFlushIndex()) {
+                requestedFlush = flushIndex();
+            }
+            throw new TierstreamException(
+                    ErrorCode.THROTTLED,
+                    "sealed segments of %d bytes, over the limit of %d, wait for the object store"
+                            .formatted(byteCount, limitBytes));
+        }
     }
 
     /**
@@ -277,6 +308,7 @@ public final class Catalog {
     public void close() {
         closed = true;
         oldCopyDetector.close();
+        damageMonitor.close();
         context.bucket().close();
     }
 

@@ -355,8 +355,10 @@ final class ContainerServices {
             case ReleaseHandoff request -> runStep(() -> lifecycle.releaseHandoff(request.segmentId()));
             case UpdateStream request -> runStep(() -> lifecycle.updateStream(request.stream()));
             case SealSegment request -> lifecycle.sealSegment(request.segmentId(), request.successors());
-            case SegmentMessage.EstimateSplit request ->
-                lifecycle.estimateSplit(request.segmentId(), request.boundaries(), catalog.isFlushDue());
+            case SegmentMessage.EstimateSplit request -> {
+                catalog.checkUnindexedSegments();
+                yield lifecycle.estimateSplit(request.segmentId(), request.boundaries());
+            }
             case GetHandoffPage request -> lifecycle.getHandoffPage(request.segmentId(), request.firstHash());
             case InheritWriterEntries request ->
                 runStep(() -> lifecycle.inheritWriterEntries(request.segmentId(), request.writerEntries()));

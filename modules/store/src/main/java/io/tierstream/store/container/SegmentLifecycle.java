@@ -16,7 +16,6 @@ import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.model.WriterEntry;
 import io.tierstream.store.append.AppendService;
-import io.tierstream.store.index.IndexEntry;
 import io.tierstream.store.log.ContainerContext;
 import io.tierstream.store.read.ReadService;
 import io.tierstream.store.state.RetentionRecord;
@@ -36,11 +35,6 @@ import java.util.List;
 
 /** The steps of a scaling operation in one container. Each is idempotent, and a delayed one cannot undo a later one. */
 final class SegmentLifecycle {
-    private static final long MIN_UNINDEXED_LIMIT_BYTES = 64 << 10;
-
-    /** Of a window, which is sized to the container's memory and journal. A decoded segment takes many times its encoding. */
-    private static final int UNINDEXED_LIMIT_DIVISOR = 64;
-
     private final ContainerContext context;
     private final AppendService appendService;
     private final ReadService readService;
@@ -186,30 +180,7 @@ final class SegmentLifecycle {
                 last ? null : page.endHash());
     }
 
-    /**
-     * Sealed segments stay on the heap and in checkpoints until the index is flushed. Splits and merges could add any number of
-     * them while the object store is down, so splits wait for a flush that is due.
-     */
-    private void checkUnindexedSegments() {
-        long byteCount = context.state().getCatalog().getRecentEntries().values().stream()
-                .mapToLong(entry -> entry instanceof IndexEntry.SegmentEntry sealed
-                        ? sealed.snapshot().getLength()
-                        : 0)
-                .sum();
-        long limitBytes =
-                Math.max(MIN_UNINDEXED_LIMIT_BYTES, context.budget().getWindowBytes() / UNINDEXED_LIMIT_DIVISOR);
-        if (byteCount > limitBytes) {
-            throw new TierstreamException(
-                    ErrorCode.THROTTLED,
-                    "sealed segments of %d bytes, over the limit of %d, wait for the object store"
-                            .formatted(byteCount, limitBytes));
-        }
-    }
-
-    SegmentMessage.SplitEstimate estimateSplit(long segmentId, List<Bytes> boundaries, boolean indexFlushDue) {
-        if (indexFlushDue) {
-            checkUnindexedSegments();
-        }
+    SegmentMessage.SplitEstimate estimateSplit(long segmentId, List<Bytes> boundaries) {
         Segment segment = context.state().findSegment(segmentId);
         if (segment == null) {
             throw createNotReadyException(segmentId);

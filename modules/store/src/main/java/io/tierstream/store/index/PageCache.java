@@ -15,6 +15,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,11 +39,16 @@ public final class PageCache {
     private final SequencedMap<PageReference, IndexPage> pages = new LinkedHashMap<>(16, 0.75f, true);
     private final Map<PageReference, CompletableFuture<IndexPage>> pendingReads = new HashMap<>();
     private final Set<String> damagedPackKeys = new TreeSet<>();
+    private BiConsumer<PageReference, ErrorCode> failureListener = (_, _) -> {};
     private long cachedBytes;
 
     public PageCache(BucketClient bucket, LongSupplier capacityBytes) {
         this.bucket = bucket;
         this.capacityBytes = capacityBytes;
+    }
+
+    public void setFailureListener(BiConsumer<PageReference, ErrorCode> listener) {
+        failureListener = listener;
     }
 
     /** Returns the least useful capacity for pages of up to {@code pageCapacity} elements. */
@@ -109,6 +115,7 @@ public final class PageCache {
                     Throwable cause = Completions.unwrapFailure(failure);
                     ErrorCode code =
                             cause instanceof TierstreamException known ? known.getCode() : ErrorCode.UNAVAILABLE;
+                    failureListener.accept(reference, code);
                     throw code == ErrorCode.DATA_CORRUPT
                             ? (TierstreamException) cause
                             : new TierstreamException(
