@@ -1,6 +1,4 @@
-# After a declared loss, `token revoke` succeeds and every node still accepts the token
-
-**Open.** No fix has been attempted yet.
+# After a declared loss, `token revoke` succeeded and every node still accepted the token
 
 **Found by** a model tester of the last fixes. Voter 3 was down while three tokens were created. Voters 1 and 2 lost their Raft logs but kept
 their `tokens` files. After `declare-lost`, `token revoke` succeeded, yet all three nodes accepted appends with that token 6 s later. A new token
@@ -8,14 +6,24 @@ reused id 3, and all three refused it. A token of the lost log was accepted ever
 
 **Promise.** When `token revoke` succeeds, no node accepts the token.
 
-**Cause.** The declared loss lowers the controller's `TokenTable.version`, while the nodes' copies keep the greater one.
-`TokenSynchronizer.offerCopy` ignores every committed table until its version exceeds the copy's, and `RevocationWaiter` takes
-`savedVersion() >= version` as confirmation. `BeginSalvage` does not change the tokens. From reading the code, not reproduced: once the
-controller's version exceeds the copies', tokens that the lost log had revoked become valid again.
+**Cause.** The declared loss lowered the controller's `TokenTable.version`, while the nodes' copies kept the greater one. A node ignored every table
+without a greater version, and `RevocationWaiter` took a saved version as confirmation. Once the controller's version overtook the copies',
+tokens that the lost log had revoked became valid again.
 
-**Suggested fix,** from the tester. As a step of the salvage, the leader commits the newest copy among the nodes, with a command that replaces the
-table if its version is greater. Token changes get `UNAVAILABLE` until then. Skipping versions alone would at once make the tokens that the lost
-log had revoked valid again.
+**Fix.**
 
-**Test.** `RevocationTest.noNodeAcceptsARevokedTokenIfSavedCopiesHaveAGreaterVersion`, an expected failure. It injects a saved copy with a greater
-version and does not run `declare-lost`, so a fix within the salvage must add that step to the test.
+- A node merges every table that differs from its copy. A token that either table has revoked stays revoked.
+- The leader commits what its node's copy has beyond the log (`TokenSalvager`), so the lost log's tokens work and can be listed and revoked.
+- The first token change after a declared loss polls all members for 2 s, and then skips to a multiple of 2^24. A copy that returns later thus has no new token's id.
+- A node confirms a revocation only if its saved table lacks the token.
+
+**Rejected.** Skipping versions alone revives the tokens that the lost log had revoked. Adopting the newest copy once misses a node that returns later.
+
+**What remains.** A revocation that only stopped nodes know applies once one of them returns. If that follows the first token change, tokens that only
+this node knows are lost, and its revocations spare the admin tokens if none would remain.
+
+**Tests.** In `RevocationTest`: `declaredLossKeepsTheTokenChangesThatTheNodesHaveSaved`, `revocationsOfBothLogsApplyOnceTheOnlyNewerCopyReturns`,
+`noNodeAcceptsARevokedTokenIfSavedCopiesHaveAGreaterVersion` and those that begin with `copyThatReturns`.
+
+**Cost.** One command in format 3, and other fields in two messages between nodes. Each token change takes one more commit. After a declared loss, the first
+takes 2 s longer, new ids have eight digits, and the revocation of a skipped id succeeds.

@@ -13,5 +13,4 @@ a lease would not suffice: an isolated node keeps its lease for 5 s.
 **Cost.** `TokenTableStatus` has a new field. If one of three nodes is down and another is empty, all tokens are refused, also for
 `cluster status` and `cluster declare-lost`, until the node returns or the operator [copies the file](../../docs/security.md#revocation).
 
-**Not covered**, from reading: a stale voter is trusted if all other voters are empty, and a revocation does not await a node that got its
-copy but was cut off before it became a member.
+**Related.** [non-member-accepts-revoked-token](non-member-accepts-revoked-token.md), and the open [empty-voters-trust-stale-tokens](empty-voters-trust-stale-tokens.md).

@@ -129,6 +129,13 @@ public final class Controller {
         return new TokenTableCopy(state.getView().clusterId(), state.getTokens());
     }
 
+    /** Lets a leader commit the changes that only this node's {@code copy} has. */
+    void offerTokenTable(TokenTableCopy copy) {
+        if (leader != null) {
+            leader.offerTokenTable(copy);
+        }
+    }
+
     public void close() {
         closed = true;
         guard = null;

@@ -54,6 +54,7 @@ import io.tierstream.protocol.message.RetentionMessage.TruncateStream;
 import io.tierstream.protocol.message.SecurityMessage.CreateToken;
 import io.tierstream.protocol.message.SecurityMessage.ListTokens;
 import io.tierstream.protocol.message.SecurityMessage.RevokeToken;
+import io.tierstream.protocol.message.SecurityMessage.TokenTableCopy;
 import io.tierstream.protocol.message.SecurityMessage.Tokens;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ClusterView.Member;
@@ -100,6 +101,7 @@ final class Leader {
     private final LineageMarker marker;
     private final MarkCollector markCollector;
     private final StreamSalvager salvager;
+    private final TokenSalvager tokenSalvager;
 
     Leader(
             EventLoop loop,
@@ -135,6 +137,7 @@ final class Leader {
         this.marker = new LineageMarker(state.getStreams(), containers);
         this.markCollector = new MarkCollector(loop, state.getStreams(), containers);
         this.salvager = new StreamSalvager(loop, state, containers, proposer);
+        this.tokenSalvager = new TokenSalvager(loop, state, proposer);
         this.autoScaler = new AutoScaler(
                 loop,
                 config.scaling(),
@@ -191,13 +194,13 @@ final class Leader {
             case GetClusterTime(long ageMicros) -> answerAfterBarrier(reply, () -> clock.readTime(ageMicros));
             case ConfirmClocks(long timeMicros) -> clock.confirmClocks(timeMicros, reply);
             case CreateToken create ->
-                proposer.submitCommand(
+                submitTokenChange(
                         new Command.ApplyOnce(
                                 deriveRequestToken(create),
                                 new Command.AddToken(create.principal(), create.permissions(), create.secretHash())),
                         reply);
             case RevokeToken(long tokenId) ->
-                proposer.submitCommand(
+                submitTokenChange(
                         new Command.RemoveToken(tokenId),
                         Replies.continueOnSuccess(
                                 reply, () -> new RevocationWaiter(loop, state, tokenId, reply).pollNodes()));
@@ -238,6 +241,10 @@ final class Leader {
         salvager.reconcileCatalog();
     }
 
+    void offerTokenTable(TokenTableCopy copy) {
+        tokenSalvager.offerCopy(copy);
+    }
+
     void onEntryApplied(long entryId, List<Message> results) {
         proposer.onEntryApplied(entryId, results);
     }
@@ -269,6 +276,7 @@ final class Leader {
         retention.close();
         markCollector.close();
         salvager.close();
+        tokenSalvager.close();
         updates.close();
         proposer.close();
         streamRequests.close();
@@ -283,6 +291,14 @@ final class Leader {
         } else {
             reply.accept(result);
         }
+    }
+
+    /** The barrier follows the command that records a declared loss. */
+    private void submitTokenChange(Command command, Consumer<Message> reply) {
+        runAfterBarrier(reply, () -> {
+            tokenSalvager.prepareChange();
+            proposer.submitCommand(command, reply);
+        });
     }
 
     /** A secret is random, and belongs to one request. */

@@ -4,8 +4,10 @@ import io.tierstream.controller.state.MetadataState;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.Message.Success;
+import io.tierstream.protocol.message.SecurityMessage.GetTokenTable;
 import io.tierstream.protocol.message.SecurityMessage.RevokeToken;
 import io.tierstream.protocol.message.SecurityMessage.TokenTableStatus;
+import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.NodeInfo;
 import io.tierstream.protocol.model.TokenTable;
@@ -18,20 +20,18 @@ import java.util.function.Consumer;
 /**
  * Delays the answer to one committed revocation until no node accepts the token. That holds once every node has saved the
  * new table. It also holds one lease after all but one have, since the last node gets that table with any renewal. Two
- * silent nodes could renew each other's leases, so they are awaited. Confined to its event loop.
+ * silent nodes could renew each other's leases, so they are awaited. So is the lease of a node that is no member.
+ * Confined to its event loop.
  */
 final class RevocationWaiter {
-    /** Allows for a monotonic clock that is a sixth slower than this node's. */
-    private static final long LEASE_WAIT_NANOS = TokenSynchronizer.LEASE_NANOS * 6 / 5;
-
     private final EventLoop loop;
     private final MetadataState state;
     private final long tokenId;
-    private final long version;
     private final long startNanos;
     private final Consumer<Message> reply;
     private final TokenTablePoller poller;
     private final Set<Integer> confirmedIds = new HashSet<>();
+    private final Set<Integer> leaseHolderIds = new HashSet<>();
     private long lastConfirmationNanos;
 
     /** {@code state} must have applied the revocation of {@code tokenId}. */
@@ -39,7 +39,6 @@ final class RevocationWaiter {
         this.loop = loop;
         this.state = state;
         this.tokenId = tokenId;
-        this.version = state.getTokens().version();
         this.startNanos = loop.getNanos();
         this.lastConfirmationNanos = startNanos;
         this.reply = reply;
@@ -52,19 +51,28 @@ final class RevocationWaiter {
         List<NodeInfo> unconfirmed = nodes.stream()
                 .filter(node -> !confirmedIds.contains(node.nodeId()))
                 .toList();
-        if (unconfirmed.isEmpty() || (unconfirmed.size() == 1 && hasLeaseEnded() && hasConfirmedStore(nodes))) {
+        if (unconfirmed.isEmpty()
+                ? !hasUnconfirmedLease()
+                : unconfirmed.size() == 1 && hasLeaseEnded() && hasConfirmedStore(nodes)) {
             sendReply(new Success());
-        } else if (loop.getNanos() - startNanos >= RevokeToken.MAX_WAIT.toNanos()) {
+        } else if (!unconfirmed.isEmpty() && loop.getNanos() - startNanos >= RevokeToken.MAX_WAIT.toNanos()) {
             sendReply(createFailure(unconfirmed));
         } else {
-            unconfirmed.forEach(node -> poller.pollNode(node.address(), Long.MAX_VALUE, this::recordStatus));
+            var request = new GetTokenTable(ClusterView.NO_NODE, null, tokenId);
+            unconfirmed.forEach(node -> poller.pollNode(node.address(), request, this::recordStatus));
             loop.schedule(TokenTablePoller.INTERVAL_NANOS, this::pollNodes);
         }
     }
 
+    private boolean hasUnconfirmedLease() {
+        return TokenSynchronizer.usesLeases(state.getView().voters())
+                && !confirmedIds.containsAll(leaseHolderIds)
+                && !hasLeaseEnded();
+    }
+
     private boolean hasLeaseEnded() {
         return TokenSynchronizer.usesLeases(state.getView().voters())
-                && loop.getNanos() - lastConfirmationNanos >= LEASE_WAIT_NANOS;
+                && loop.getNanos() - lastConfirmationNanos >= TokenSynchronizer.LEASE_WAIT_NANOS;
     }
 
     /** Only a store records the revocation of the initial token in the bucket. */
@@ -74,10 +82,11 @@ final class RevocationWaiter {
     }
 
     private void recordStatus(TokenTableStatus status) {
-        if (status.savedVersion() >= version
+        if (status.revocationSaved()
                 && status.clusterId().equals(state.getView().clusterId())
                 && confirmedIds.add(status.nodeId())) {
             lastConfirmationNanos = loop.getNanos();
+            leaseHolderIds.addAll(status.leaseHolderIds());
         }
     }
 

@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -29,12 +30,14 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a node's copy of the token table current: it polls the copies of the other nodes, and on a voter the replicated
- * state. Any committed table with a greater version replaces the copy, so no step needs a quorum. Each answer of another
- * node renews the lease on the copy, on which {@link RevocationWaiter} relies. Confined to the agent's loop, construction
- * included.
+ * state. Any other table is merged into the copy, so no step needs a quorum. The answers of other nodes renew the lease on
+ * the copy, on which {@link RevocationWaiter} relies. Confined to the agent's loop, construction included.
  */
 public final class TokenSynchronizer implements ConnectionHandler {
     static final long LEASE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    /** Allows for a monotonic clock that is a sixth slower than this node's. */
+    static final long LEASE_WAIT_NANOS = LEASE_NANOS * 6 / 5;
 
     private static final Logger LOG = LoggerFactory.getLogger(TokenSynchronizer.class);
     private static final long UNLIMITED_LEASE_NANOS = Long.MAX_VALUE / 2;
@@ -50,8 +53,15 @@ public final class TokenSynchronizer implements ConnectionHandler {
     private final ServiceRegistry.Registration registration;
     private final TokenTablePoller poller;
     private final Map<Address, PollResult> initialResults = new LinkedHashMap<>();
+    private final Map<Integer, Long> leaseEndNanosByGrantor = new TreeMap<>();
+    private final Map<Integer, Long> grantNanosByHolder = new TreeMap<>();
     private @Nullable TokenTableCopy copy;
-    private long savedVersion = -1;
+    private @Nullable TokenTableCopy durableCopy;
+    private long fingerprint = TokenTablePoller.NO_FINGERPRINT;
+
+    /** Whether the node has had a leader's table as a member. Only then does it save its copy, so a saved one proves this. */
+    private boolean joined;
+
     private long pollCount;
     private long leaseEndNanos;
     private boolean saving;
@@ -84,6 +94,7 @@ public final class TokenSynchronizer implements ConnectionHandler {
         this.leaseEndNanos = loop.getNanos();
         this.registration = registry.register(Service.TOKEN_TABLE, loop, _ -> this);
         if (savedCopy != null) {
+            joined = true;
             offerCopy(savedCopy);
         }
         loop.execute(this::pollTables);
@@ -98,18 +109,26 @@ public final class TokenSynchronizer implements ConnectionHandler {
     @Override
     public void onMessage(Connection connection, Message message) {
         message.release();
-        if (message instanceof Request(long requestId, GetTokenTable(long knownVersion))) {
+        if (message instanceof Request(long requestId, GetTokenTable request)) {
             boolean leader = false;
             if (controller != null && controller.isLeader()) {
                 offerCopy(controller.getTokenTable());
                 leader = true;
             }
+            grantNanosByHolder.values().removeIf(grantNanos -> loop.getNanos() - grantNanos >= LEASE_WAIT_NANOS);
+            if (request.leaseHolderId() != ClusterView.NO_NODE) {
+                grantNanosByHolder.put(request.leaseHolderId(), loop.getNanos());
+            }
+            Long tokenId = request.revokedTokenId();
+            boolean revocationSaved = tokenId != null && isRevocationSaved(tokenId);
+            Long knownFingerprint = request.knownFingerprint();
             var status = new TokenTableStatus(
                     agent.getNodeId(),
                     copy == null ? "" : copy.clusterId(),
-                    savedVersion,
-                    copy != null && getVersion() > knownVersion ? copy.table() : null,
-                    leader);
+                    copy != null && knownFingerprint != null && knownFingerprint != fingerprint ? copy.table() : null,
+                    leader,
+                    revocationSaved,
+                    revocationSaved ? List.copyOf(grantNanosByHolder.keySet()) : List.of());
             connection.send(new Response(requestId, status));
         }
     }
@@ -122,8 +141,11 @@ public final class TokenSynchronizer implements ConnectionHandler {
         return voters.size() > 1;
     }
 
-    private long getVersion() {
-        return copy == null ? -1 : copy.table().version();
+    private boolean isRevocationSaved(long tokenId) {
+        return copy != null
+                && durableCopy != null
+                && copy.table().isRevoked(tokenId)
+                && durableCopy.table().isRevoked(tokenId);
     }
 
     private List<Address> getVoters() {
@@ -138,6 +160,9 @@ public final class TokenSynchronizer implements ConnectionHandler {
         // A follower that replays its log onto an empty disk passes through tables with tokens that were revoked later.
         if (controller != null && (controller.isLeader() || copy != null)) {
             offerCopy(controller.getTokenTable());
+            if (copy != null) {
+                controller.offerTokenTable(copy);
+            }
         }
         publishLease();
         getVoters().forEach(this::pollNode);
@@ -151,60 +176,81 @@ public final class TokenSynchronizer implements ConnectionHandler {
     /** The lease counts from the request, since the answer may have been delayed for any time. */
     private void pollNode(Address address) {
         long endNanos = loop.getNanos() + LEASE_NANOS;
-        poller.pollNode(address, getVersion(), status -> {
-            TokenTable table = status.newerTable();
+        ClusterView view = agent.getView();
+        boolean member = view != null && view.findMember(agent.getNodeId()) != null;
+        poller.pollNode(address, new GetTokenTable(agent.getNodeId(), fingerprint, null), status -> {
+            TokenTable table = status.table();
             if (copy == null && usesLeases(getVoters())) {
                 initialResults.put(address, new PollResult(status, endNanos));
                 selectInitialCopy(status.clusterId());
             } else if (table != null) {
                 offerCopy(new TokenTableCopy(status.clusterId(), table));
             }
-            if (status.nodeId() != agent.getNodeId()
-                    && copy != null
-                    && copy.clusterId().equals(status.clusterId())
-                    && endNanos - leaseEndNanos > 0) {
-                leaseEndNanos = endNanos;
+            if (copy != null && copy.clusterId().equals(status.clusterId())) {
+                if (!joined && member && status.leader()) {
+                    joined = true;
+                    saveCopy();
+                }
+                if (status.nodeId() != agent.getNodeId()) {
+                    renewLease(status.nodeId(), endNanos);
+                }
                 publishLease();
             }
         });
     }
 
+    /** A revocation can omit one member besides a node that has not joined, so such a node needs two grantors. */
+    private void renewLease(int grantorId, long endNanos) {
+        long nowNanos = loop.getNanos();
+        leaseEndNanosByGrantor.put(grantorId, endNanos);
+        leaseEndNanos = leaseEndNanosByGrantor.values().stream()
+                .sorted(Comparator.comparingLong(grantEndNanos -> nowNanos - grantEndNanos))
+                .skip(joined ? 0 : 1)
+                .findFirst()
+                .orElse(leaseEndNanos);
+    }
+
     /**
-     * One node may have missed a revocation, and a node that adopted its copy would renew its lease. So the first copy is the
-     * newest among responses that include the leader, two nodes with a copy, or all voters.
+     * One node may have missed a revocation, and a node that adopted its copy would renew its lease. So the first copy is
+     * merged from responses that include the leader, two nodes with a copy, or all voters.
      */
     private void selectInitialCopy(String clusterId) {
         initialResults.values().removeIf(result -> loop.getNanos() - result.expiryNanos() >= 0);
         List<TokenTableStatus> sources = initialResults.values().stream()
                 .map(PollResult::status)
-                .filter(status ->
-                        status.newerTable() != null && status.clusterId().equals(clusterId))
+                .filter(status -> status.table() != null && status.clusterId().equals(clusterId))
                 .toList();
         if (sources.stream().anyMatch(TokenTableStatus::leader)
                 || sources.stream().map(TokenTableStatus::nodeId).distinct().count() > 1
                 || initialResults.keySet().containsAll(getVoters())) {
             sources.stream()
-                    .map(status -> Objects.requireNonNull(status.newerTable()))
-                    .max(Comparator.comparingLong(TokenTable::version))
+                    .map(status -> Objects.requireNonNull(status.table()))
+                    .reduce(TokenTable::mergeTable)
                     .ifPresent(table -> offerCopy(new TokenTableCopy(clusterId, table)));
         }
     }
 
     private void publishLease() {
-        accessControl.setLeaseEnd(usesLeases(getVoters()) ? leaseEndNanos : loop.getNanos() + UNLIMITED_LEASE_NANOS);
+        accessControl.setLeaseEnd(
+                usesLeases(getVoters()) || !joined ? leaseEndNanos : loop.getNanos() + UNLIMITED_LEASE_NANOS);
     }
 
     private void offerCopy(TokenTableCopy offered) {
         ClusterView view = agent.getView();
         String clusterId = view != null ? view.clusterId() : copy != null ? copy.clusterId() : offered.clusterId();
-        boolean newer = copy == null
-                || !copy.clusterId().equals(clusterId)
-                || offered.table().version() > getVersion();
-        if (newer && !clusterId.isEmpty() && clusterId.equals(offered.clusterId())) {
-            copy = offered;
+        if (clusterId.isEmpty() || !clusterId.equals(offered.clusterId())) {
+            return;
+        }
+        TokenTableCopy previous = copy;
+        TokenTable table = previous != null && previous.clusterId().equals(clusterId)
+                ? previous.table().mergeTable(offered.table())
+                : offered.table();
+        copy = new TokenTableCopy(clusterId, table);
+        if (!copy.equals(previous)) {
+            fingerprint = TokenTablePoller.computeFingerprint(table);
             initialResults.clear();
-            accessControl.setTokenTable(offered.table());
-            if (!saving) {
+            accessControl.setTokenTable(table);
+            if (joined && !saving) {
                 saveCopy();
             }
         }
@@ -227,7 +273,7 @@ public final class TokenSynchronizer implements ConnectionHandler {
                         return;
                     }
                     saving = false;
-                    savedVersion = saved.table().version();
+                    durableCopy = saved;
                     if (!saved.equals(copy)) {
                         saveCopy();
                     }

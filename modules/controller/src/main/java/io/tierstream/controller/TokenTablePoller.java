@@ -1,5 +1,6 @@
 package io.tierstream.controller;
 
+import io.tierstream.protocol.codec.RecordCodec;
 import io.tierstream.protocol.message.SecurityMessage.GetTokenTable;
 import io.tierstream.protocol.message.SecurityMessage.TokenTableStatus;
 import io.tierstream.protocol.model.Address;
@@ -7,6 +8,7 @@ import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ClusterView.Member;
 import io.tierstream.protocol.model.ClusterView.NodeState;
 import io.tierstream.protocol.model.NodeInfo;
+import io.tierstream.protocol.model.TokenTable;
 import io.tierstream.protocol.rpc.RequestChannel;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.Service;
@@ -17,12 +19,15 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.zip.CRC32C;
 
 /** Asks nodes for the state of their token tables, with at most one request to each at a time. Confined to its loop. */
 final class TokenTablePoller {
     static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-    private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+    /** Differs from the fingerprint of every table. */
+    static final long NO_FINGERPRINT = -1;
 
     private final EventLoop loop;
     private final Map<Address, RequestChannel> channels = new LinkedHashMap<>();
@@ -40,11 +45,18 @@ final class TokenTablePoller {
                 .toList();
     }
 
+    /** After the loss of a log, tables with equal versions can differ. */
+    static long computeFingerprint(TokenTable table) {
+        var checksum = new CRC32C();
+        checksum.update(RecordCodec.encodeToArray(TokenTable.class, table));
+        return ((table.version() << Integer.SIZE) | checksum.getValue()) & Long.MAX_VALUE;
+    }
+
     /** Runs {@code callback} only if the node answers. */
-    void pollNode(Address address, long knownVersion, Consumer<TokenTableStatus> callback) {
+    void pollNode(Address address, GetTokenTable request, Consumer<TokenTableStatus> callback) {
         if (polledAddresses.add(address)) {
             channels.computeIfAbsent(address, _ -> new RequestChannel(loop, address, Service.TOKEN_TABLE))
-                    .sendRequest(new GetTokenTable(knownVersion), TIMEOUT_NANOS, result -> {
+                    .sendRequest(request, TIMEOUT_NANOS, result -> {
                         polledAddresses.remove(address);
                         if (result instanceof TokenTableStatus status) {
                             callback.accept(status);

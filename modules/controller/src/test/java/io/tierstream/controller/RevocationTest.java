@@ -7,13 +7,16 @@ import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.Message.Success;
 import io.tierstream.protocol.message.SecurityMessage.Authenticate;
 import io.tierstream.protocol.message.SecurityMessage.CreateToken;
+import io.tierstream.protocol.message.SecurityMessage.ListTokens;
 import io.tierstream.protocol.message.SecurityMessage.RevokeToken;
 import io.tierstream.protocol.message.SecurityMessage.TokenTableCopy;
+import io.tierstream.protocol.message.SecurityMessage.Tokens;
 import io.tierstream.protocol.model.ClusterView.NodeState;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Permission;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.model.Token;
+import io.tierstream.protocol.model.TokenInfo;
 import io.tierstream.protocol.model.TokenTable;
 import io.tierstream.protocol.runtime.Connection;
 import io.tierstream.protocol.runtime.EventLoop;
@@ -27,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -125,7 +129,6 @@ class RevocationTest {
 
     /** A declared loss of Raft logs can leave the controller's table at a lower version than the nodes' copies. */
     @Test
-    @ExpectedFailure(bug = "declared-loss-disables-revocation", message = "nodes that accept the revoked token")
     void noNodeAcceptsARevokedTokenIfSavedCopiesHaveAGreaterVersion() {
         cluster.nodes.get(5).process.kill();
         TokenTableCopy committedCopy = savedCopies.get(5);
@@ -143,6 +146,112 @@ class RevocationTest {
                 .filteredOn(nodeId -> findRefusal(nodeId) == null)
                 .as("nodes that accept the revoked token")
                 .isEmpty();
+    }
+
+    @Test
+    void declaredLossKeepsTheTokenChangesThatTheNodesHaveSaved() {
+        Runnable rollBack = cluster.consensus.backUpStorage();
+        List<Token> laterTokens =
+                Stream.generate(this::createAdminToken).limit(150).toList();
+        cluster.callController(revocation);
+
+        rollBackAndDeclareLoss(rollBack);
+
+        assertThat(cluster.callController(new RevokeToken(laterTokens.getFirst().tokenId())))
+                .isEqualTo(new Success());
+        assertRefusedEverywhere(laterTokens.getFirst());
+        waitUntilAcceptedEverywhere(createAdminToken());
+        waitUntilAcceptedEverywhere(laterTokens.getLast());
+        assertRefusedEverywhere(token);
+        assertThat(listTokenIds()).hasSize(151).doesNotContain(token.tokenId());
+    }
+
+    /** With {@code newTokenCount=3}, both logs have the same number of token changes. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3, 10})
+    void revocationsOfBothLogsApplyOnceTheOnlyNewerCopyReturns(int newTokenCount) {
+        Token sharedToken = createAdminToken();
+        loseChangesExceptOnNode5(() -> {
+            Stream.generate(this::createAdminToken).limit(3).forEach(this::waitUntilAcceptedEverywhere);
+            cluster.callController(revocation);
+        });
+        List<Token> newTokens =
+                Stream.generate(this::createAdminToken).limit(newTokenCount).toList();
+        assertThat(cluster.callController(new RevokeToken(sharedToken.tokenId())))
+                .isEqualTo(new Success());
+
+        startNode(5);
+
+        assertNeverAcceptsToken(5);
+        assertRefusedEverywhere(token);
+        assertRefusedEverywhere(sharedToken);
+        newTokens.forEach(this::waitUntilAcceptedEverywhere);
+        assertThat(listTokenIds()).hasSize(1 + newTokenCount);
+    }
+
+    @Test
+    void copyThatReturnsBeforeTheFirstChangeIsAdoptedCompletely() {
+        var laterToken = new AtomicReference<Token>();
+        loseChangesExceptOnNode5(() -> laterToken.set(replaceAdminTokens()));
+
+        startNode(5);
+
+        waitUntilAcceptedEverywhere(laterToken.get());
+        assertNeverAcceptsToken(1, 2, 3, 4, 5);
+        assertThat(listTokenIds()).containsExactly(laterToken.get().tokenId());
+    }
+
+    @Test
+    void copyThatReturnsAfterTheFirstChangeDoesNotRevokeTheLastAdminToken() {
+        loseChangesExceptOnNode5(this::replaceAdminTokens);
+        cluster.callController(new RevokeToken(TokenTable.INITIAL_TOKEN_ID));
+
+        startNode(5);
+        cluster.world.runFor(SEVERAL_LEASES);
+
+        waitUntilAcceptedEverywhere(token);
+        assertThat(listTokenIds()).containsExactly(token.tokenId());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void awaitsANodeThatWasCutOffBeforeItBecameAMember(boolean reachesStaleVoter) {
+        cluster.consensus.setQuorumBlocked(true);
+        cluster.world.runFor(SEVERAL_LEASES);
+        startNode(6);
+        cluster.runUntil(() -> findRefusal(6) == null);
+        cluster.nodes.get(6).agent.close();
+        List<Integer> isolatedIds = reachesStaleVoter ? List.of(3, 6) : List.of(6);
+        cluster.world.runFor(Duration.ofSeconds(1));
+        cluster.world
+                .getNetwork()
+                .partition(
+                        isolatedIds.stream().map(TestCluster::getAddress).toList(),
+                        NODE_IDS.stream()
+                                .filter(nodeId -> !isolatedIds.contains(nodeId))
+                                .map(TestCluster::getAddress)
+                                .toList());
+        cluster.consensus.setQuorumBlocked(false);
+
+        assertThat(cluster.callController(revocation)).isEqualTo(new Success());
+
+        assertThat(cluster.getView().findMember(6)).isNull();
+        assertNeverAcceptsToken(6);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "empty-voters-trust-stale-tokens", message = "Expecting value to be false")
+    void emptyVotersDoNotAdoptTheTableOfAStaleVoter() {
+        Runnable rollBack = cluster.consensus.backUpStorage();
+        cluster.nodes.get(3).process.kill();
+        assertThat(cluster.callController(revocation)).isEqualTo(new Success());
+        List.of(1, 2, 4, 5).forEach(nodeId -> cluster.nodes.get(nodeId).process.kill());
+        rollBack.run();
+        savedCopies.keySet().removeAll(List.of(1, 2));
+
+        TestCluster.VOTER_IDS.forEach(this::startNode);
+
+        assertNeverAcceptsToken(1, 2, 3);
     }
 
     @Test
@@ -246,6 +355,59 @@ class RevocationTest {
                                         : CompletableFuture.completedFuture(savedCopies.put(nodeId, copy))));
     }
 
+    private Token createAdminToken() {
+        String secret = Token.generateSecret();
+        var created = (Tokens) cluster.callController(
+                new CreateToken("user", List.of(Permission.CLUSTER_ADMIN), Token.hashSecret(secret)));
+        return new Token(created.tokens().getFirst().tokenId(), secret);
+    }
+
+    private Token replaceAdminTokens() {
+        Token replacement = createAdminToken();
+        cluster.callController(revocation);
+        cluster.callController(new RevokeToken(TokenTable.INITIAL_TOKEN_ID));
+        return replacement;
+    }
+
+    private List<Long> listTokenIds() {
+        return ((Tokens) cluster.callController(new ListTokens()))
+                .tokens().stream().map(TokenInfo::tokenId).toList();
+    }
+
+    /** Leaves node 5 stopped, with the only copy that has the effect of {@code changes}. */
+    private void loseChangesExceptOnNode5(Runnable changes) {
+        cluster.world.runFor(Duration.ofSeconds(1));
+        Runnable rollBack = cluster.consensus.backUpStorage();
+        TokenTableCopy oldCopy = savedCopies.get(1);
+        changes.run();
+        List.of(4, 5).forEach(nodeId -> cluster.nodes.get(nodeId).process.kill());
+        rollBackAndDeclareLoss(() -> {
+            rollBack.run();
+            List.of(1, 2, 3, 4).forEach(nodeId -> savedCopies.put(nodeId, oldCopy));
+            startNode(4);
+        });
+    }
+
+    private void rollBackAndDeclareLoss(Runnable rollBack) {
+        TestCluster.VOTER_IDS.forEach(
+                nodeId -> cluster.nodes.get(nodeId).process.kill());
+        rollBack.run();
+        cluster.consensus.setQuorumBlocked(true);
+        TestCluster.VOTER_IDS.forEach(this::startNode);
+        cluster.world.runFor(Duration.ofSeconds(10));
+        var request = new DeclareNodeLost(cluster.createToken(), 1);
+        TestCluster.VOTER_IDS.forEach(voterId -> cluster.callNode(cluster.nodes.get(voterId), request));
+        cluster.consensus.setQuorumBlocked(false);
+    }
+
+    private void waitUntilAcceptedEverywhere(Token validToken) {
+        cluster.runUntil(() -> NODE_IDS.stream().allMatch(nodeId -> findRefusal(nodeId, validToken) == null));
+    }
+
+    private void assertRefusedEverywhere(Token revokedToken) {
+        assertThat(NODE_IDS).map(nodeId -> findRefusal(nodeId, revokedToken)).containsOnly(ErrorCode.UNAUTHENTICATED);
+    }
+
     private void cutOffFromVoters(Integer... nodeIds) {
         cluster.world
                 .getNetwork()
@@ -272,8 +434,12 @@ class RevocationTest {
 
     /** Returns null if the node accepts the token. */
     private ErrorCode findRefusal(int nodeId) {
+        return findRefusal(nodeId, token);
+    }
+
+    private ErrorCode findRefusal(int nodeId, Token presentedToken) {
         try {
-            controls.get(nodeId).verifyToken(token);
+            controls.get(nodeId).verifyToken(presentedToken);
             return null;
         } catch (TierstreamException exception) {
             return exception.getCode();

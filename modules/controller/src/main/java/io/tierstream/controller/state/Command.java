@@ -14,6 +14,7 @@ import io.tierstream.protocol.model.Permission;
 import io.tierstream.protocol.model.Priority;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.StreamConfig;
+import io.tierstream.protocol.model.TokenTable;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -143,6 +144,15 @@ public sealed interface Command {
 
     @TypeId(51)
     record RemoveToken(long tokenId) implements Command {}
+
+    /**
+     * Applies token changes that a lost log has left in the nodes' copies, if the table still has {@code baseVersion}.
+     *
+     * @param addedEntries in id order, with ids above {@code baseVersion} and up to {@code version}
+     */
+    @TypeId(52)
+    record SalvageTokens(long baseVersion, long version, List<Long> revokedIds, List<TokenTable.Entry> addedEntries)
+            implements Command {}
 
     @TypeId(32)
     record EnterGeneration(BeginRestore request) implements Command {}

@@ -26,6 +26,10 @@ public final class LeadershipHistory {
                 : positionsBySequence.lastEntry().getValue();
     }
 
+    public long countDeclaredLosses() {
+        return positionsBySequence.isEmpty() ? 0 : positionsBySequence.lastKey() / LOST_SEQUENCE_COUNT;
+    }
+
     /** Returns whether this state has passed {@code position}. One that is older than the history counts as passed. */
     public boolean containsPosition(StatePosition position) {
         StatePosition own = positionsBySequence.get(position.sequence());

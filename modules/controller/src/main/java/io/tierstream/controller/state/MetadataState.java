@@ -18,8 +18,10 @@ import io.tierstream.protocol.model.Limits;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.model.TokenInfo;
 import io.tierstream.protocol.model.TokenTable;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -145,6 +147,7 @@ public final class MetadataState {
                     return applyOnce(requestToken, inner);
                 }
                 case Command.RemoveToken(long tokenId) -> tokens = tokens.removeToken(tokenId);
+                case Command.SalvageTokens salvage -> salvageTokens(salvage);
                 case Command.AddToken add -> {
                     tokens = tokens.addToken(add.principal(), add.permissions(), add.secretHash());
                     return new Tokens(List.of(Objects.requireNonNull(tokens.findByHash(add.secretHash()))));
@@ -192,6 +195,18 @@ public final class MetadataState {
             streams.skipLostSegmentIds();
             cluster.skipLostEpochs();
         }
+    }
+
+    private void salvageTokens(Command.SalvageTokens command) {
+        if (command.baseVersion() != tokens.version()) {
+            throw Validation.createConflict(
+                    "the token table has version=%d, expected %d".formatted(tokens.version(), command.baseVersion()));
+        }
+        Set<Long> revokedIds = Set.copyOf(command.revokedIds());
+        List<TokenTable.Entry> entries = new ArrayList<>(tokens.entries());
+        entries.removeIf(entry -> revokedIds.contains(entry.info().tokenId()));
+        entries.addAll(command.addedEntries());
+        tokens = new TokenTable(command.version(), List.copyOf(entries));
     }
 
     /** A repeat of a successful command answers from the present state. */

@@ -34,9 +34,18 @@ public sealed interface SecurityMessage extends Message {
         public static final Duration MAX_WAIT = Duration.ofSeconds(10);
     }
 
-    /** Asks a node for its copy of the table. The result is {@link TokenTableStatus}. */
+    /**
+     * Asks a node for its copy of the table. The result is {@link TokenTableStatus}.
+     *
+     * @param leaseHolderId the node whose lease the response can renew, or {@code ClusterView.NO_NODE}
+     * @param knownFingerprint identifies the sender's table, which the response omits; null to omit any table
+     * @param revokedTokenId the token whose revocation the sender awaits, if any
+     */
     @TypeId(245)
-    record GetTokenTable(long knownVersion) implements SecurityMessage {}
+    record GetTokenTable(
+            int leaseHolderId,
+            @Nullable Long knownFingerprint,
+            @Nullable Long revokedTokenId) implements SecurityMessage {}
 
     @TypeId(246)
     record TokenTableCopy(String clusterId, TokenTable table) implements SecurityMessage {}
@@ -45,15 +54,18 @@ public sealed interface SecurityMessage extends Message {
      * The state of one node's copy.
      *
      * @param clusterId empty if the node has no copy
-     * @param savedVersion the version that the node would still enforce after a restart, or -1
-     * @param newerTable null unless the copy is newer than the request's {@code knownVersion}
+     * @param table null unless the copy differs from the request's {@code knownFingerprint}
      * @param leader whether the node leads the controller
+     * @param revocationSaved whether the node refuses the request's {@code revokedTokenId}, also after a restart
+     * @param leaseHolderIds if {@code revocationSaved}, the nodes that may have a lease from this one
      */
     @TypeId(247)
     record TokenTableStatus(
             int nodeId,
             String clusterId,
-            long savedVersion,
-            @Nullable TokenTable newerTable,
-            boolean leader) implements SecurityMessage {}
+            @Nullable TokenTable table,
+            boolean leader,
+            boolean revocationSaved,
+            List<Integer> leaseHolderIds)
+            implements SecurityMessage {}
 }

@@ -1,7 +1,10 @@
 package io.tierstream.protocol.model;
 
 import java.security.MessageDigest;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * The valid tokens of a cluster. The controller replicates the table, and every node keeps a copy.
  *
  * @param version increases with each change. The id of a token is the version that added it, so a node can tell a token
- *     that it has not learned yet from a revoked one.
+ *     that it has not learned yet from a revoked one. The first change after a declared loss skips the lost log's versions.
  * @param entries in id order
  */
 public record TokenTable(long version, List<Entry> entries) {
@@ -45,6 +48,31 @@ public record TokenTable(long version, List<Entry> entries) {
 
     public boolean hasInitialToken() {
         return entries.get(0).info.tokenId() == INITIAL_TOKEN_ID;
+    }
+
+    /** Returns whether {@code tokenId} is absent, and no later change can add it. */
+    public boolean isRevoked(long tokenId) {
+        return tokenId <= version && entries.stream().noneMatch(entry -> entry.info.tokenId() == tokenId);
+    }
+
+    /**
+     * Returns the newer of the two tables, without the tokens that the older one has revoked. There are such tokens only if a
+     * log was lost. If no admin token would remain, those of the newer table stay. At equal versions, the newer is {@code other}.
+     */
+    public TokenTable mergeTable(TokenTable other) {
+        if (version > other.version) {
+            return other.mergeTable(this);
+        } else if (equals(other)) {
+            return other;
+        }
+        Set<Entry> olderEntries = new HashSet<>(entries);
+        Predicate<Entry> isValid = entry -> entry.info.tokenId() > version || olderEntries.contains(entry);
+        boolean adminRemains = other.entries.stream().filter(isValid).anyMatch(entry -> entry.info.isClusterAdmin());
+        return new TokenTable(
+                other.version,
+                other.entries.stream()
+                        .filter(isValid.or(entry -> !adminRemains && entry.info.isClusterAdmin()))
+                        .toList());
     }
 
     public List<TokenInfo> listTokens() {

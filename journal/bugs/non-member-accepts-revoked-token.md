@@ -1,0 +1,17 @@
+# A node that was cut off before it became a member accepted a revoked token
+
+**Found by** a model developer, from reading the fix of [empty-node-renews-stale-lease](empty-node-renews-stale-lease.md), and reproduced in the simulator.
+
+**Symptom.** A new node got its token table while the controller had no quorum, and was then cut off. After a successful revocation, it accepted the token
+until its lease ended, or indefinitely if it still reached the one member that had missed the revocation.
+
+**Cause.** A revocation awaited only members, but any node could get a lease.
+
+**Fix.** A node that confirms a revocation names the nodes that may have a lease from it. If one has not confirmed, the revocation waits for that lease to end.
+Until a node has had the leader's table as a member, it saves no copy, and its lease needs answers from two nodes. With a single voter, it refuses tokens until then.
+
+**What remains.** A node forgets its grants when it restarts. If all grantors restart and a revocation succeeds within one lease of 5 s, the rest of that lease is not awaited.
+
+**Test.** `RevocationTest.awaitsANodeThatWasCutOffBeforeItBecameAMember`.
+
+**Cost.** A revocation takes 6 s if a node that is no member, or is declared lost, has polled in the last 6 s. Without a leader, a node that started without its `tokens` file must reach two nodes instead of one.
