@@ -1,6 +1,4 @@
-# A salvage keeps a stream that only some containers have deleted
-
-**Open.** It needs the loss of the controller's log during a deletion, which was never confirmed.
+# A salvage kept a stream that only some containers had deleted
 
 **Found by** a model tester of the store, in the fix of [salvage-misses-later-streams](salvage-misses-later-streams.md).
 
@@ -8,11 +6,18 @@
 
 **Cause.** `StreamSalvager` removed a known stream only if all its containers had deleted it.
 
-**Partial fix.** One container's deletion suffices, as in a restore. The tester's case still fails: a container forgets a deleted stream once it has purged its slices.
+**First attempt.** One container's deletion suffices, as in a restore. The tester's case still failed: a container forgets a deleted stream once it has purged its slices.
 
-**Considered; not built.** A missing part alone proves no deletion. Its container could have lost it, and deleting the stream would then destroy the other parts.
-Not tried yet: ask that container whether the stream's segment ids are below its `SegmentsCreatedBelow`.
+**Fix.** A deletion also tells a container that all segments below some id were created. If a container lacks the stream although one of its segments is below
+that bound, the first listing removes the stream. If the active segments have a gap, it follows the lineage to the containers that only the lost log knew.
+Deletions and truncations, which raise the bounds, wait until then. A bound from after an earlier declared loss proves nothing about a segment from before it.
 
-**Test.** `RollbackTest.removesAStreamThatOnlySomeContainersHaveDeleted`; `removesAStreamThatOneContainerHasDeletedAndPurged` is expected to fail.
+**Rejected.** A missing part alone proves no deletion. Its container could have lost it, and deleting the stream would then destroy the other parts.
 
-**Cost.** None.
+**What remains.** The stream stays, until it is deleted again, if the purged segments predate an earlier declared loss, or only an unreadable index names them.
+
+**Tests.** `OldControllerLogTest.streamThatOneContainerHasPurgedDoesNotReturn`; in `RollbackTest`, `keepsAStreamThatOneContainerHasLostAlsoInTheNextSalvage`
+and those that begin with `removesAStream`. `removesAStreamThatOneContainerHasDeletedAndPurged` now delivers the deletion to its fake container, without which it modelled a loss.
+
+**Cost.** One field in a listing, and one more request for each stream and container in a salvage. After a declared loss, containers delete and truncate
+nothing until all of them exist and are listed, so a stream that reuses a deleted name appears only then.

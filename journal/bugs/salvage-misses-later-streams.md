@@ -21,7 +21,7 @@ gave a sealed segment other successors, after which that read hung.
 A walk along the lineage needs the index, which the restored cluster [deletes](salvage-needs-deleted-index.md). Adding missing containers unasked could recover them
 as empty before their journal nodes have started.
 
-**What remains.** [salvage-omits-half-created-stream](salvage-omits-half-created-stream.md). A container whose replicas are all on nodes that joined after the copy and do not run is not noticed.
+**What remains.** A container whose replicas are all on nodes that joined after the copy and do not run is not noticed.
 
 **Tests.** `OldControllerLogTest`, `RollbackTest`, `MetadataStateTest.salvageAddsAStreamOnceAlsoAcrossSnapshots`.
 

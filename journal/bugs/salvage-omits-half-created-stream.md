@@ -1,12 +1,20 @@
-# A salvage omits a stream whose creation the lost log had not finished
+# A salvage omitted a stream whose creation the lost log had not finished
 
-**Open.** It needs the loss of the controller's log while only some containers have created a stream's first segments. The creation was never confirmed, but another client
-can have appended to those segments. The leader logs the stream's name, and a read fails with `STREAM_NOT_FOUND`.
+**Found by** a model developer, as what remained of [salvage-misses-later-streams](salvage-misses-later-streams.md).
 
-**Found by** a model developer, as what remains of [salvage-misses-later-streams](salvage-misses-later-streams.md).
+**Symptom.** The controller's log was lost while only some containers had created a stream's first segments. The creation was never confirmed, but another client
+had appended to those segments. A read failed with `STREAM_NOT_FOUND`.
 
-**Cause.** A container's listing is the same if it has not yet created the stream, has already deleted it, or has recovered without its journal nodes.
+**Cause.** A container's listing was the same if it had not yet created the stream, had already deleted it, or had recovered without its journal nodes.
 
-**Considered; not built.** Creating the missing segments would revive a deleted stream in the second case, and make a read silently short in the third.
+**Fix.** The listing includes the [bound below which segments were created](salvage-keeps-half-deleted-stream.md). The salvage creates the missing segments unless a bound,
+a scale or a truncation shows that the creation had finished. Its own deletions wait until then, because a container refuses to create a segment below its bound.
 
-**Test.** `RollbackTest.salvagesAStreamThatOnlySomeContainersHaveCreated` is expected to fail.
+**Rejected.** Always creating the missing segments would revive a deleted stream, or hide a container's loss.
+
+**What remains.** If a container has lost a majority of its journal replicas too, and nothing shows that the creation had finished, its segments return empty.
+
+**Tests.** `OldControllerLogTest.returnsTheEventsOfAStreamThatOnlyOneContainerHasCreated`; in `RollbackTest`, `salvagesAStreamThatOnlySomeContainersHaveCreated`
+and `doesNotRecreateTheLostSegmentsOfAFinishedCreation`.
+
+**Cost.** The stream can lack initial boundaries that no container had received. A partitioned one keeps all its partitions.

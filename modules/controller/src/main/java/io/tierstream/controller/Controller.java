@@ -112,7 +112,7 @@ public final class Controller {
         this.diskMonitor = new LogDiskMonitor(loop.getProblemRegistry());
         this.latestView = state.getView();
         this.containers = new ContainerClient(loop, latestView, prober);
-        this.driver = new OperationDriver(loop, state, containers, this::submitFinishedPhase);
+        this.driver = new OperationDriver(loop, state, containers, this::submitFinishedPhase, this::isExpirySuspended);
         this.log = logFactory.openLog(loop, new LogListener());
         agent.setRaftAddress(log.getAddress());
         this.server = new RequestServer(loop, registry, new RequestHandler());
@@ -291,6 +291,13 @@ public final class Controller {
                 }
             });
         }
+    }
+
+    /** An expiry raises the containers' {@code createdBelowSegmentId}, which a salvage needs as the lost log has left it. */
+    private boolean isExpirySuspended() {
+        return lossAccepted
+                || (state.getStreams().getSalvage().isFirstListingPending()
+                        && (leader == null || !leader.hasResolvedMissingParts()));
     }
 
     private void endLeadership() {

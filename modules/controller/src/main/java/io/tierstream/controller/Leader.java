@@ -241,6 +241,10 @@ final class Leader {
         salvager.reconcileCatalog();
     }
 
+    boolean hasResolvedMissingParts() {
+        return salvager.hasResolvedMissingParts();
+    }
+
     void offerTokenTable(TokenTableCopy copy) {
         tokenSalvager.offerCopy(copy);
     }

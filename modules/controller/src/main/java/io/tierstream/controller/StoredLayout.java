@@ -2,10 +2,12 @@ package io.tierstream.controller;
 
 import io.tierstream.controller.state.Command.ResumeActivation;
 import io.tierstream.protocol.message.RestoreMessage.UnfinishedSegment;
+import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.SegmentInfo;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 
@@ -14,6 +16,23 @@ record StoredLayout(long streamId, List<UnfinishedSegment> segments) {
     /** The result is in key order, and covers the key space unless an activation was interrupted or a container lacks a segment. */
     List<SegmentInfo> listActiveSegments() {
         return selectSegments(UnfinishedSegment::isActive);
+    }
+
+    boolean coversKeySpace() {
+        Bytes expectedStart = Bytes.EMPTY;
+        for (SegmentInfo segment : listActiveSegments()) {
+            if (!segment.range().start().equals(expectedStart)) {
+                return false;
+            }
+            expectedStart = segment.range().end();
+        }
+        return expectedStart == null;
+    }
+
+    Optional<UnfinishedSegment> findSegment(long segmentId) {
+        return segments.stream()
+                .filter(segment -> segment.info().segmentId() == segmentId)
+                .findFirst();
     }
 
     /**

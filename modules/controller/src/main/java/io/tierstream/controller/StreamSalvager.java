@@ -16,12 +16,16 @@ import io.tierstream.protocol.message.RestoreMessage.ManifestStream;
 import io.tierstream.protocol.message.RestoreMessage.ManifestStreams;
 import io.tierstream.protocol.message.RestoreMessage.UnfinishedSegment;
 import io.tierstream.protocol.message.RestoreMessage.UnfinishedSegments;
+import io.tierstream.protocol.message.SegmentMessage.CreateSegments;
+import io.tierstream.protocol.message.SegmentMessage.GetSegmentTails;
+import io.tierstream.protocol.message.SegmentMessage.SegmentTails;
 import io.tierstream.protocol.message.StreamParts;
 import io.tierstream.protocol.model.ClusterView.Member;
 import io.tierstream.protocol.model.ClusterView.NodeState;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.LineageMark;
 import io.tierstream.protocol.model.NodeInfo;
+import io.tierstream.protocol.model.PartialLayouts;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.TierstreamException;
@@ -31,17 +35,20 @@ import io.tierstream.protocol.rpc.RequestChannel;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.Service;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -66,6 +73,7 @@ final class StreamSalvager {
     private final Proposer proposer;
     private final Backoff backoff;
     private boolean running;
+    private boolean missingPartsResolved;
     private boolean closed;
 
     StreamSalvager(EventLoop loop, MetadataState state, ContainerClient containers, Proposer proposer) {
@@ -92,6 +100,10 @@ final class StreamSalvager {
                 .whenComplete((_, error) -> finishPass(error));
     }
 
+    boolean hasResolvedMissingParts() {
+        return missingPartsResolved;
+    }
+
     void close() {
         closed = true;
     }
@@ -107,14 +119,16 @@ final class StreamSalvager {
                 .filter(state.getStreams()::isCreated)
                 .map(StreamState::getInfo)
                 .toList();
-        Map<Long, StreamParts> partsByStream = new TreeMap<>();
-        return runTasks(IntStream.range(0, containerCount).boxed().toList(), id -> listStreams(id, 0, partsByStream))
-                .thenCompose(_ ->
-                        runTasks(createdStreams, info -> removeIfDeleted(info, partsByStream.get(info.streamId()))))
-                .thenCompose(
-                        _ -> runTasks(List.copyOf(partsByStream.values()), parts -> copyStream(parts, containerCount)))
-                .thenCompose(
-                        _ -> runTasks(state.getView().members(), member -> checkContainerCount(member, containerCount)))
+        var listing = new StreamListing();
+        return runTasks(IntStream.range(0, containerCount).boxed().toList(), id -> listStreams(id, 0, listing))
+                .thenCompose(_ -> {
+                    CompletableFuture<Void> resolution = resolveMissingParts(createdStreams, listing, containerCount);
+                    return resolution
+                            .exceptionally(_ -> null) // The other streams become readable all the same.
+                            .thenCompose(
+                                    _ -> runTasks(listing.listStreams(), parts -> copyStream(parts, containerCount)))
+                            .thenCompose(_ -> resolution);
+                })
                 .thenCompose(
                         _ -> verifyLayouts().exceptionally(_ -> null)) // The next pass repeats and reports a failure.
                 .thenCompose(_ -> submitCommand(new Command.FinishStreamListing(containerCount)));
@@ -132,21 +146,127 @@ final class StreamSalvager {
                 .thenAccept(result -> requireContainers(((ContainerCount) result).containerCount(), containerCount));
     }
 
-    private CompletableFuture<Void> listStreams(
-            int containerId, long afterStreamId, Map<Long, StreamParts> partsByStream) {
+    private CompletableFuture<Void> listStreams(int containerId, long afterStreamId, StreamListing listing) {
         return callContainer(containerId, new ListStoredStreams(afterStreamId)).thenCompose(result -> {
-            List<ManifestStream> page = ((ManifestStreams) result).streams();
-            StreamParts.addPage(partsByStream, containerId, page);
-            return page.isEmpty()
+            var page = (ManifestStreams) result;
+            listing.addPage(containerId, page);
+            return page.streams().isEmpty()
                     ? skipStep()
-                    : listStreams(containerId, page.getLast().stream().streamId(), partsByStream);
+                    : listStreams(containerId, page.streams().getLast().stream().streamId(), listing);
         });
     }
 
-    private CompletableFuture<?> removeIfDeleted(StreamInfo info, @Nullable StreamParts parts) {
-        return parts == null || parts.hasDeletedPart()
-                ? submitCommand(new Command.RemoveStream(info.name(), info.streamId()))
-                : skipStep();
+    /** Completes the deletions and creations that have reached only some containers. */
+    private CompletableFuture<Void> resolveMissingParts(
+            List<StreamInfo> createdStreams, StreamListing listing, int containerCount) {
+        return runTasks(createdStreams, info -> removeIfDeleted(info, listing))
+                .thenCompose(
+                        _ -> runTasks(listing.listStreams(), parts -> finishCreation(parts, listing, containerCount)))
+                .thenCompose(
+                        _ -> runTasks(state.getView().members(), member -> checkContainerCount(member, containerCount)))
+                .thenRun(() -> missingPartsResolved = true);
+    }
+
+    private CompletableFuture<?> removeIfDeleted(StreamInfo info, StreamListing listing) {
+        var removal = new Command.RemoveStream(info.name(), info.streamId());
+        StreamParts parts = listing.findParts(info.streamId());
+        StreamState stream = state.getStreams().findStream(info.streamId());
+        if (parts == null || parts.hasDeletedPart()) {
+            return submitCommand(removal);
+        } else if (stream == null || missingPartsResolved || !getSalvage().isFirstListingPending()) {
+            return skipStep();
+        }
+        return findMissingSegments(stream, parts)
+                .thenCompose(segments -> segments.stream().anyMatch(listing::wasCreated)
+                        ? submitCommand(removal).thenRun(() -> {})
+                        : skipStep());
+    }
+
+    /** Returns segments whose containers lack the whole stream. A container forgets a stream only after its deletion. */
+    private CompletableFuture<List<SegmentInfo>> findMissingSegments(StreamState stream, StreamParts parts) {
+        List<SegmentInfo> latestSegments = stream.getLayout(false).segments();
+        LineageMark start = parts.findStart();
+        List<SegmentInfo> roots =
+                start.timeMicros() > stream.getStart().timeMicros() ? start.segments() : latestSegments;
+        Set<SegmentInfo> foundSegments = new LinkedHashSet<>(roots);
+        return fetchLayout(stream.getInfo().streamId(), parts.partsByContainer().keySet())
+                .thenCompose(layout ->
+                        layout.coversKeySpace() ? skipStep() : addDescendants(roots, parts, layout, foundSegments))
+                .thenApply(_ -> Stream.of(foundSegments, latestSegments, start.segments())
+                        .flatMap(Collection::stream)
+                        .filter(segment -> isMissing(segment, parts))
+                        .toList());
+    }
+
+    private CompletableFuture<Void> addDescendants(
+            List<SegmentInfo> parents, StreamParts parts, StoredLayout layout, Set<SegmentInfo> foundSegments) {
+        List<SegmentInfo> successors = new ArrayList<>();
+        return runTasks(
+                        parents.stream()
+                                .filter(parent -> !isMissing(parent, parts))
+                                .toList(),
+                        parent -> fetchSuccessors(parent, layout).thenAccept(successors::addAll))
+                .thenComposeAsync(
+                        _ -> {
+                            successors.removeIf(successor -> !foundSegments.add(successor));
+                            return successors.isEmpty()
+                                    ? skipStep()
+                                    : addDescendants(successors, parts, layout, foundSegments);
+                        },
+                        loop);
+    }
+
+    /** Returns none if they are only in an index that cannot be read, since a salvage must not depend on the bucket. */
+    private CompletableFuture<List<SegmentInfo>> fetchSuccessors(SegmentInfo parent, StoredLayout layout) {
+        return layout.findSegment(parent.segmentId())
+                .map(segment -> CompletableFuture.completedFuture(segment.successors()))
+                .orElseGet(() -> callContainer(parent.containerId(), new GetSegmentTails(List.of(parent.segmentId())))
+                        .thenApply(result ->
+                                ((SegmentTails) result).tails().getFirst().successors())
+                        .exceptionally(_ -> List.of()));
+    }
+
+    /** Does nothing if the creation is known to have finished, because empty segments would then hide a deletion or a loss. */
+    private CompletableFuture<?> finishCreation(StreamParts parts, StreamListing listing, int containerCount) {
+        StreamInfo info = parts.findLatestInfo();
+        if (parts.hasDeletedPart() || !getSalvage().isLostStreamId(info.streamId()) || isNameReused(info)) {
+            return skipStep();
+        }
+        LineageMark start = parts.findStart();
+        Map<Boolean, List<SegmentInfo>> segmentsByAbsence =
+                start.segments().stream().collect(Collectors.partitioningBy(segment -> isMissing(segment, parts)));
+        List<SegmentInfo> missingSegments = segmentsByAbsence.getOrDefault(true, List.of());
+        if (start.timeMicros() != Long.MIN_VALUE
+                || missingSegments.isEmpty()
+                || !missingSegments.stream().allMatch(listing::isCreatable)) {
+            return skipStep();
+        }
+        requireContainers(Collections.max(parts.collectContainerIds(start)) + 1, containerCount);
+        Map<Integer, List<SegmentInfo>> missingParts = PartialLayouts.splitLayout(start.segments());
+        missingParts.keySet().removeAll(parts.partsByContainer().keySet());
+        return fetchLayout(info.streamId(), parts.partsByContainer().keySet())
+                .thenCompose(layout -> layout.segments().stream().allMatch(UnfinishedSegment::isActive)
+                                && layout.listActiveSegments().equals(segmentsByAbsence.get(false))
+                        ? runTasks(
+                                List.copyOf(missingParts.entrySet()),
+                                part -> createPart(parts, part.getKey(), part.getValue()))
+                        : skipStep());
+    }
+
+    private CompletableFuture<?> createPart(StreamParts parts, int containerId, List<SegmentInfo> segments) {
+        var part = new ManifestStream(parts.findLatestInfo(), new LineageMark(Long.MIN_VALUE, segments), false, false);
+        return callContainer(containerId, new CreateSegments(part.stream(), segments, true))
+                .thenRun(() -> parts.partsByContainer().put(containerId, part));
+    }
+
+    private static boolean isMissing(SegmentInfo segment, StreamParts parts) {
+        return !parts.partsByContainer().containsKey(segment.containerId());
+    }
+
+    private boolean isNameReused(StreamInfo info) {
+        StreamState namesake = state.getStreams().findStream(info.name());
+        return getSalvage().isNameDeletedAfter(info.name(), info.streamId())
+                || (namesake != null && namesake.getInfo().streamId() > info.streamId());
     }
 
     private CompletableFuture<?> copyStream(StreamParts parts, int containerCount) {
@@ -161,14 +281,12 @@ final class StreamSalvager {
         }
         Set<Integer> containerIds = parts.collectContainerIds(start);
         requireContainers(Collections.max(containerIds) + 1, containerCount);
-        StreamState namesake = state.getStreams().findStream(info.name());
         if (known == null
                 && (start.segments().isEmpty()
                         || containerIds.size() > parts.partsByContainer().size()
-                        || getSalvage().isNameDeletedAfter(info.name(), info.streamId())
-                        || (namesake != null && namesake.getInfo().streamId() > info.streamId()))) {
+                        || isNameReused(info))) {
             LOG.warn(
-                    "Omitting stream name='{}' with streamId={}: its creation or deletion was interrupted, or a later stream has had its name",
+                    "Omitting stream name='{}' with streamId={}: a container has deleted or lost it, or a later stream has had its name",
                     info.name(),
                     info.streamId());
             return skipStep();
@@ -186,12 +304,16 @@ final class StreamSalvager {
         if (stream == null || state.getStreams().isActivating(streamId)) {
             return skipStep();
         }
+        return fetchLayout(streamId, stream.getContainerIds()).thenCompose(layout -> submitLayout(stream, layout));
+    }
+
+    private CompletableFuture<StoredLayout> fetchLayout(long streamId, Collection<Integer> containerIds) {
         List<UnfinishedSegment> segments = new ArrayList<>();
         return runTasks(
-                        stream.getContainerIds(),
+                        List.copyOf(containerIds),
                         containerId -> callContainer(containerId, new ListUnfinishedSegments(streamId))
                                 .thenAccept(result -> segments.addAll(((UnfinishedSegments) result).segments())))
-                .thenCompose(_ -> submitLayout(stream, new StoredLayout(streamId, segments)));
+                .thenApply(_ -> new StoredLayout(streamId, segments));
     }
 
     private CompletableFuture<Void> submitLayout(StreamState stream, StoredLayout layout) {

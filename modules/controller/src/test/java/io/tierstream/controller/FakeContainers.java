@@ -91,6 +91,8 @@ final class FakeContainers {
     /** The container that lists a stream as deleted. */
     final Map<Long, Integer> deletingContainerIdsByStream = new TreeMap<>();
 
+    final Map<Integer, Long> createdBelowIdsByContainer = new TreeMap<>();
+
     /** The first segments, by stream id and container id. */
     private final Map<Long, Map<Integer, List<SegmentInfo>>> partialLayouts = new TreeMap<>();
 
@@ -171,7 +173,8 @@ final class FakeContainers {
                 streamsByContainer.computeIfPresent(
                         containerId, (_, known) -> stream.configVersion() > known.configVersion() ? stream : known);
             case WriteCheckpoint _ -> checkpointCount++;
-            case ExpireStream _ -> {}
+            case ExpireStream expire ->
+                createdBelowIdsByContainer.merge(containerId, expire.createdBelowSegmentId(), Math::max);
             case GetLoad _ -> {
                 return loadReporter.apply(containerId);
             }
@@ -216,7 +219,8 @@ final class FakeContainers {
                                 deletingContainerIdsByStream.getOrDefault(streamId, -1) == containerId));
             }
         }
-        return new ManifestStreams(null, List.copyOf(page.values()));
+        return new ManifestStreams(
+                null, List.copyOf(page.values()), createdBelowIdsByContainer.getOrDefault(containerId, 0L));
     }
 
     private FakeSegment getSegment(int containerId, long segmentId) {

@@ -16,6 +16,8 @@ import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Success;
 import io.tierstream.protocol.message.RestoreMessage.ListStoredStreams;
 import io.tierstream.protocol.message.RestoreMessage.ListUnfinishedSegments;
+import io.tierstream.protocol.message.RetentionMessage.DeleteStream;
+import io.tierstream.protocol.message.RetentionMessage.ExpireStream;
 import io.tierstream.protocol.message.SegmentMessage.ActivateSegment;
 import io.tierstream.protocol.message.SegmentMessage.CreateSegments;
 import io.tierstream.protocol.message.SegmentMessage.SealSegment;
@@ -219,18 +221,54 @@ class RollbackTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "salvage-keeps-half-deleted-stream", message = "STREAM_NOT_FOUND")
     void removesAStreamThatOneContainerHasDeletedAndPurged() {
         Layout layout = createStreamBeforeTheCopy();
-        layout.segments().stream()
-                .filter(segment -> segment.containerId() == layout.homeContainerId())
-                .forEach(segment -> cluster.containers.segments.remove(segment.segmentId()));
+        cluster.containers.handleRequest(
+                layout.homeContainerId(),
+                new ExpireStream(
+                        layout.stream().streamId(),
+                        null,
+                        layout.segments().getLast().segmentId() + 1));
+        removeHomeSegments(layout);
 
         rollBackAndDeclareLoss();
 
         assertThat(cluster.callController(new GetCurrentLayout("half", false)))
                 .asString()
                 .contains("STREAM_NOT_FOUND");
+    }
+
+    @Test
+    void keepsAStreamThatOneContainerHasLostAlsoInTheNextSalvage() {
+        Layout layout = createStreamBeforeTheCopy();
+        removeHomeSegments(layout);
+        rollBackAndDeclareLoss();
+        Layout other = cluster.createStream("other", "bcdefghijklmnopqrstuvwxyz".split("", 25));
+        assertThat(other.containerIds()).contains(layout.homeContainerId());
+        rollBack = cluster.consensus.backUpStorage();
+        cluster.callController(new DeleteStream("other", other.stream().streamId()));
+        cluster.world.runFor(Duration.ofSeconds(1));
+
+        rollBackAndDeclareLoss();
+
+        assertThat(cluster.getLayout("half").segments()).isEqualTo(layout.segments());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void doesNotRecreateTheLostSegmentsOfAFinishedCreation(boolean scaled) {
+        Layout layout = cluster.createStream("half", "g", "m", "t");
+        cluster.callController(
+                scaled
+                        ? cluster.createScaleRequest("half", TestCluster.toKeys("x"), List.of())
+                        : new DeleteStream(
+                                "payroll", cluster.getLayout("payroll").stream().streamId()));
+        removeHomeSegments(layout);
+
+        rollBackAndDeclareLoss();
+
+        assertThat(cluster.containers.segments)
+                .doesNotContainKey(layout.segments().getFirst().segmentId());
     }
 
     @Test
@@ -252,7 +290,6 @@ class RollbackTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "salvage-omits-half-created-stream", message = "STREAM_NOT_FOUND")
     void salvagesAStreamThatOnlySomeContainersHaveCreated() {
         var creationCount = new AtomicInteger();
         cluster.containers.refusedRequests =
@@ -324,6 +361,12 @@ class RollbackTest {
         cluster.createStream("later");
         cluster.world.runFor(Duration.ofSeconds(1));
         return layout;
+    }
+
+    private void removeHomeSegments(Layout layout) {
+        layout.segments().stream()
+                .filter(segment -> segment.containerId() == layout.homeContainerId())
+                .forEach(segment -> cluster.containers.segments.remove(segment.segmentId()));
     }
 
     private void rollBackAndDeclareLoss() {

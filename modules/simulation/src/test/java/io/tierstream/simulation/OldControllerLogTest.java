@@ -7,20 +7,35 @@ import io.tierstream.client.ReaderOptions;
 import io.tierstream.client.StreamUpdate;
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.reader.UntieredReader;
+import io.tierstream.protocol.message.ControllerMessage.Layout;
+import io.tierstream.protocol.message.Message.Success;
+import io.tierstream.protocol.message.RestoreMessage.ListStoredStreams;
+import io.tierstream.protocol.message.RestoreMessage.ManifestStream;
+import io.tierstream.protocol.message.RestoreMessage.ManifestStreams;
+import io.tierstream.protocol.message.RetentionMessage.DeleteStream;
+import io.tierstream.protocol.model.Address;
+import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.LineageMark;
+import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.StreamInfo;
+import io.tierstream.protocol.runtime.Service;
 import io.tierstream.testkit.SimulatedProcess;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Simulated nodes save no position, so a blocked quorum takes the place of the guard until the loss is declared. */
 class OldControllerLogTest {
     private static final String STREAM_NAME = "fleet";
+    private static final int MAX_CONTAINER_COUNT = 32;
 
     private final RestoreScenario scenario = new RestoreScenario(1, Duration.ofSeconds(5), Duration.ofMinutes(10), 3);
 
@@ -150,6 +165,63 @@ class OldControllerLogTest {
         assertThat(scenario.listStreams()).isEmpty();
     }
 
+    /** With {@code scaledLater}, only the lost log knows that the stream has a segment in that container. */
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false"})
+    void streamThatOneContainerHasPurgedDoesNotReturn(boolean createdLater, boolean scaledLater) {
+        Runnable earlyRollBack = scenario.getCluster().getConsensus().backUpStorage();
+        scenario.createStream(STREAM_NAME, scaledLater ? 1 : 6);
+        scenario.appendEvents(STREAM_NAME);
+        Runnable lateRollBack = scenario.getCluster().getConsensus().backUpStorage();
+        while (getLayout().containerIds().size() == 1) {
+            scenario.scaleStream(STREAM_NAME);
+        }
+        scenario.awaitResult(scenario.getAdmin().flushStream(STREAM_NAME));
+        Layout layout = getLayout();
+        int purgingId = layout.containerIds().stream()
+                .filter(containerId -> containerId != layout.homeContainerId())
+                .findFirst()
+                .orElseThrow();
+        blockContainersExcept(purgingId);
+        var _ = scenario.getClient()
+                .callController(new DeleteStream(STREAM_NAME, layout.stream().streamId()), Success.class);
+        scenario.world.runFor(Duration.ofSeconds(30));
+        assertThat(listStoredStreams(purgingId)).isEmpty();
+
+        restartCluster(createdLater ? earlyRollBack : lateRollBack, true);
+
+        assertThat(scenario.listStreams()).isEmpty();
+    }
+
+    /** The salvage also repeats the deletion of another stream, after which a container refuses to create earlier segments. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void returnsTheEventsOfAStreamThatOnlyOneContainerHasCreated(int creatingId) {
+        scenario.createStream("earlier", 6);
+        Runnable rollBack = scenario.getCluster().getConsensus().backUpStorage();
+        scenario.deleteStream("earlier");
+        blockContainersExcept(creatingId);
+        List<Bytes> keys = Stream.of("abcdefghijklmnopqrstuvwxyz".split("", 26))
+                .map(Bytes::ofUtf8)
+                .toList();
+        var _ = scenario.getAdmin().createStream(STREAM_NAME, StreamConfig.DEFAULT, keys.subList(1, keys.size()));
+        scenario.world.runFor(Duration.ofSeconds(1));
+        List<SegmentInfo> segments = getLayout().segments();
+        List<Bytes> writableKeys = keys.stream()
+                .filter(key -> segments.get(keys.indexOf(key)).containerId() == creatingId)
+                .toList();
+        assertThat(writableKeys).isNotEmpty().hasSizeLessThan(keys.size());
+        scenario.appendEvents(STREAM_NAME, writableKeys);
+
+        restartCluster(rollBack, true);
+
+        assertThat(scenario.listStreams()).containsExactly(STREAM_NAME);
+        assertThat(scenario.readEvents(STREAM_NAME)).hasSameSizeAs(writableKeys);
+        scenario.appendEvents(STREAM_NAME, keys);
+        scenario.scaleStream(STREAM_NAME);
+        assertThat(scenario.readEvents(STREAM_NAME)).hasSize(writableKeys.size() + keys.size());
+    }
+
     @Test
     void keepsTheSettingsOfTheLostLog() {
         scenario.createStream(STREAM_NAME, 1);
@@ -168,6 +240,25 @@ class OldControllerLogTest {
                         expected.config(),
                         expected.configVersion() + (1L << 40), // The salvage skips the versions of the lost log.
                         expected.nonce()));
+    }
+
+    private Layout getLayout() {
+        return scenario.awaitResult(scenario.getAdmin().getLayout(STREAM_NAME));
+    }
+
+    private List<ManifestStream> listStoredStreams(int containerId) {
+        return scenario.awaitResult(scenario.getClient()
+                        .callContainer(containerId, new ListStoredStreams(0), ManifestStreams.class))
+                .streams();
+    }
+
+    private void blockContainersExcept(int reachableId) {
+        for (Address address : scenario.getCluster().getAddresses()) {
+            IntStream.range(0, MAX_CONTAINER_COUNT)
+                    .filter(containerId -> containerId != reachableId)
+                    .forEach(containerId ->
+                            scenario.world.getNetwork().blockService(address, Service.ofContainer(containerId)));
+        }
     }
 
     private void assertUntieredEvents(List<Event> expected) {
@@ -211,6 +302,7 @@ class OldControllerLogTest {
 
     private void restartCluster(Runnable diskChange, boolean lossDeclared) {
         scenario.stopCluster();
+        scenario.world.getNetwork().heal();
         diskChange.run();
         scenario.getCluster().getConsensus().setQuorumBlocked(lossDeclared);
         scenario.startCluster(scenario.getCluster());

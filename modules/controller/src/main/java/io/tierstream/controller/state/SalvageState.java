@@ -93,7 +93,7 @@ public final class SalvageState {
         }
     }
 
-    boolean isFirstListingPending() {
+    public boolean isFirstListingPending() {
         return firstListingPending;
     }
 

@@ -69,9 +69,14 @@ public sealed interface RestoreMessage extends Message {
         }
     }
 
-    /** One page, empty at the end. {@code completeBeforeMicros} is null if the container had no manifest. */
+    /**
+     * One page, empty at the end. {@code completeBeforeMicros} is null if the container had no manifest.
+     *
+     * @param createdBelowSegmentId the greatest one that the container has received in an {@code ExpireStream}
+     */
     @TypeId(214)
-    record ManifestStreams(@Nullable Long completeBeforeMicros, List<ManifestStream> streams)
+    record ManifestStreams(
+            @Nullable Long completeBeforeMicros, List<ManifestStream> streams, long createdBelowSegmentId)
             implements RestoreMessage {}
 
     /**

@@ -178,7 +178,10 @@ public final class RestoreService {
                     stream.getInfo(), start, state.getGroups().hasGroups(streamId), stream.isDropped()));
             layoutBytes += SegmentInfo.estimateBytes(start.segments());
         }
-        return new ManifestStreams(state.getRetention().getRestorePoint().completeBeforeMicros(), page);
+        return new ManifestStreams(
+                state.getRetention().getRestorePoint().completeBeforeMicros(),
+                page,
+                state.getRetention().getCreatedBelowSegmentId());
     }
 
     private UnfinishedSegments listUnfinishedSegments(long streamId) {

@@ -60,6 +60,10 @@ public final class RetentionState {
                         .formatted(segmentId));
     }
 
+    public long getCreatedBelowSegmentId() {
+        return createdBelowSegmentId;
+    }
+
     public RestorePoint getRestorePoint() {
         return restorePoint;
     }

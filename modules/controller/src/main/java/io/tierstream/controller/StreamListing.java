@@ -1,0 +1,51 @@
+package io.tierstream.controller;
+
+import io.tierstream.protocol.message.RestoreMessage.ManifestStreams;
+import io.tierstream.protocol.message.StreamParts;
+import io.tierstream.protocol.model.Generations;
+import io.tierstream.protocol.model.SegmentInfo;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** What all containers have listed in one pass of a salvage. */
+final class StreamListing {
+    private final Map<Long, StreamParts> partsByStream = new TreeMap<>();
+    private final Map<Integer, Long> createdBelowIdsByContainer = new TreeMap<>();
+
+    void addPage(int containerId, ManifestStreams page) {
+        StreamParts.addPage(partsByStream, containerId, page.streams());
+        createdBelowIdsByContainer.put(containerId, page.createdBelowSegmentId());
+    }
+
+    List<StreamParts> listStreams() {
+        return List.copyOf(partsByStream.values());
+    }
+
+    @Nullable
+    StreamParts findParts(long streamId) {
+        return partsByStream.get(streamId);
+    }
+
+    /** Returns whether the container of {@code segment} has been told that it was created. */
+    boolean wasCreated(SegmentInfo segment) {
+        return provesCreation(getCreatedBelowId(segment), segment);
+    }
+
+    /** Returns whether no container has been told that {@code segment} was created, and its own would still create it. */
+    boolean isCreatable(SegmentInfo segment) {
+        return segment.segmentId() >= getCreatedBelowId(segment)
+                && createdBelowIdsByContainer.values().stream().noneMatch(id -> provesCreation(id, segment));
+    }
+
+    private long getCreatedBelowId(SegmentInfo segment) {
+        return createdBelowIdsByContainer.getOrDefault(segment.containerId(), 0L);
+    }
+
+    /** A bound from after a restore or another declared loss also covers the segments that were lost then. */
+    private static boolean provesCreation(long createdBelowId, SegmentInfo segment) {
+        return segment.segmentId() < createdBelowId
+                && segment.segmentId() / Generations.LOST_ID_COUNT == createdBelowId / Generations.LOST_ID_COUNT;
+    }
+}
