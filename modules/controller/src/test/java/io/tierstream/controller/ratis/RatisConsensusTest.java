@@ -179,6 +179,21 @@ class RatisConsensusTest {
     @ExpectedFailure(bug = "minority-loss-after-restart", message = "no leader without the third voter.*declare-lost")
     void restartedMajorityProceedsUnattendedAfterTheLossOfAMinority() throws IOException {
         startCluster("a");
+        assertMajorityRestartsWithoutVoter3();
+    }
+
+    @Test
+    @ExpectedFailure(
+            bug = "declared-voter-awaited-after-restart",
+            message = "no leader without the third voter.*declare-lost")
+    void restartedMajorityRemembersThatAVoterWasDeclaredLost() throws IOException {
+        startCluster("a");
+        cluster.stopVoters(3);
+        List.of(1, 2).forEach(voterId -> cluster.getVoter(voterId).runOnLoop(log -> log.declareVoterLost(3)));
+        assertMajorityRestartsWithoutVoter3();
+    }
+
+    private void assertMajorityRestartsWithoutVoter3() throws IOException {
         cluster.stopAllVoters();
         cluster.startVoters(1, 2);
         cluster.waitUntil(
