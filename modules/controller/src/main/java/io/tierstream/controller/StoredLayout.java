@@ -21,7 +21,7 @@ record StoredLayout(long streamId, List<UnfinishedSegment> segments) {
     boolean coversKeySpace() {
         Bytes expectedStart = Bytes.EMPTY;
         for (SegmentInfo segment : listActiveSegments()) {
-            if (!segment.range().start().equals(expectedStart)) {
+            if (expectedStart == null || !segment.range().start().equals(expectedStart)) {
                 return false;
             }
             expectedStart = segment.range().end();
