@@ -13,6 +13,7 @@ tokens that the lost log had revoked became valid again.
 **Fix.**
 
 - A node merges every table that differs from its copy. A token that either table has revoked stays revoked.
+- A node sends its copy to one that answered with an older table, since a voter without a leader polls only voters.
 - The leader commits what its node's copy has beyond the log (`TokenSalvager`), so the lost log's tokens work and can be listed and revoked.
 - The first token change after a declared loss polls all members for 2 s, and then skips to a multiple of 2^24. A copy that returns later thus has no new token's id.
 - A node confirms a revocation only if its saved table lacks the token.

@@ -4,7 +4,7 @@
 
 **Found by** a model developer, from reading the fix of [empty-node-renews-stale-lease](empty-node-renews-stale-lease.md), and reproduced in the simulator.
 
-**Symptom.** All voters accept the revoked token. That ends once they have a leader whose log has the revocation, or reach a member whose copy has it.
+**Symptom.** All voters accept the revoked token. That ends once they have a leader whose log has the revocation, or any node whose copy has it reaches them.
 If neither exists, revoke the token again.
 
 **Cause.** `TokenSynchronizer.selectInitialCopy` trusts a single copy once all voters have answered.

@@ -58,7 +58,7 @@ final class RevocationWaiter {
         } else if (!unconfirmed.isEmpty() && loop.getNanos() - startNanos >= RevokeToken.MAX_WAIT.toNanos()) {
             sendReply(createFailure(unconfirmed));
         } else {
-            var request = new GetTokenTable(ClusterView.NO_NODE, null, tokenId);
+            var request = new GetTokenTable(ClusterView.NO_NODE, null, tokenId, null);
             unconfirmed.forEach(node -> poller.pollNode(node.address(), request, this::recordStatus));
             loop.schedule(TokenTablePoller.INTERVAL_NANOS, this::pollNodes);
         }

@@ -75,7 +75,8 @@ final class TokenSalvager {
         if (closed || state.getTokens().version() >= computeMinVersion()) {
             return;
         }
-        var request = new GetTokenTable(ClusterView.NO_NODE, TokenTablePoller.computeFingerprint(mergedTable), null);
+        var request =
+                new GetTokenTable(ClusterView.NO_NODE, TokenTablePoller.computeFingerprint(mergedTable), null, null);
         for (NodeInfo node : TokenTablePoller.listNodes(state.getView())) {
             poller.pollNode(node.address(), request, status -> {
                 TokenTable table = status.table();

@@ -16,10 +16,12 @@ import io.tierstream.protocol.runtime.Service;
 import io.tierstream.protocol.runtime.ServiceRegistry;
 import io.tierstream.protocol.security.AccessControl;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -55,6 +57,7 @@ public final class TokenSynchronizer implements ConnectionHandler {
     private final Map<Address, PollResult> initialResults = new LinkedHashMap<>();
     private final Map<Integer, Long> leaseEndNanosByGrantor = new TreeMap<>();
     private final Map<Integer, Long> grantNanosByHolder = new TreeMap<>();
+    private final Set<Address> staleAddresses = new HashSet<>();
     private @Nullable TokenTableCopy copy;
     private @Nullable TokenTableCopy durableCopy;
     private long fingerprint = TokenTablePoller.NO_FINGERPRINT;
@@ -110,6 +113,10 @@ public final class TokenSynchronizer implements ConnectionHandler {
     public void onMessage(Connection connection, Message message) {
         message.release();
         if (message instanceof Request(long requestId, GetTokenTable request)) {
+            TokenTableCopy offeredCopy = request.offeredCopy();
+            if (offeredCopy != null && copy != null && copy.clusterId().equals(offeredCopy.clusterId())) {
+                offerCopy(offeredCopy);
+            }
             boolean leader = false;
             if (controller != null && controller.isLeader()) {
                 offerCopy(controller.getTokenTable());
@@ -178,7 +185,9 @@ public final class TokenSynchronizer implements ConnectionHandler {
         long endNanos = loop.getNanos() + LEASE_NANOS;
         ClusterView view = agent.getView();
         boolean member = view != null && view.findMember(agent.getNodeId()) != null;
-        poller.pollNode(address, new GetTokenTable(agent.getNodeId(), fingerprint, null), status -> {
+        TokenTableCopy offeredCopy = staleAddresses.contains(address) ? copy : null;
+        poller.pollNode(address, new GetTokenTable(agent.getNodeId(), fingerprint, null, offeredCopy), status -> {
+            staleAddresses.remove(address);
             TokenTable table = status.table();
             if (copy == null && usesLeases(getVoters())) {
                 initialResults.put(address, new PollResult(status, endNanos));
@@ -187,6 +196,9 @@ public final class TokenSynchronizer implements ConnectionHandler {
                 offerCopy(new TokenTableCopy(status.clusterId(), table));
             }
             if (copy != null && copy.clusterId().equals(status.clusterId())) {
+                if (table != null && !table.equals(copy.table())) {
+                    staleAddresses.add(address); // A voter without a view does not poll this node.
+                }
                 if (!joined && member && status.leader()) {
                     joined = true;
                     saveCopy();

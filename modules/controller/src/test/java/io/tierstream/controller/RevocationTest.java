@@ -242,6 +242,23 @@ class RevocationTest {
     @Test
     @ExpectedFailure(bug = "empty-voters-trust-stale-tokens", message = "Expecting value to be false")
     void emptyVotersDoNotAdoptTheTableOfAStaleVoter() {
+        restartOnlyVotersWithoutTheRevocation();
+
+        assertNeverAcceptsToken(1, 2, 3);
+    }
+
+    @Test
+    void votersWithoutALeaderLearnTheRevocationFromANodeThatPollsThem() {
+        restartOnlyVotersWithoutTheRevocation();
+        cluster.consensus.setQuorumBlocked(true);
+
+        startNode(4);
+
+        cluster.runUntil(() ->
+                TestCluster.VOTER_IDS.stream().allMatch(nodeId -> findRefusal(nodeId) == ErrorCode.UNAUTHENTICATED));
+    }
+
+    private void restartOnlyVotersWithoutTheRevocation() {
         Runnable rollBack = cluster.consensus.backUpStorage();
         cluster.nodes.get(3).process.kill();
         assertThat(cluster.callController(revocation)).isEqualTo(new Success());
@@ -250,8 +267,6 @@ class RevocationTest {
         savedCopies.keySet().removeAll(List.of(1, 2));
 
         TestCluster.VOTER_IDS.forEach(this::startNode);
-
-        assertNeverAcceptsToken(1, 2, 3);
     }
 
     @Test

@@ -40,12 +40,15 @@ public sealed interface SecurityMessage extends Message {
      * @param leaseHolderId the node whose lease the response can renew, or {@code ClusterView.NO_NODE}
      * @param knownFingerprint identifies the sender's table, which the response omits; null to omit any table
      * @param revokedTokenId the token whose revocation the sender awaits, if any
+     * @param offeredCopy the sender's copy, if the node's last response lacked some of its changes
      */
     @TypeId(245)
     record GetTokenTable(
             int leaseHolderId,
             @Nullable Long knownFingerprint,
-            @Nullable Long revokedTokenId) implements SecurityMessage {}
+            @Nullable Long revokedTokenId,
+            @Nullable TokenTableCopy offeredCopy)
+            implements SecurityMessage {}
 
     @TypeId(246)
     record TokenTableCopy(String clusterId, TokenTable table) implements SecurityMessage {}
