@@ -112,7 +112,7 @@ public final class Controller {
         this.diskMonitor = new LogDiskMonitor(loop.getProblemRegistry());
         this.latestView = state.getView();
         this.containers = new ContainerClient(loop, latestView, prober);
-        this.driver = new OperationDriver(loop, state, containers, this::submitFinishedPhase);
+        this.driver = new OperationDriver(loop, state, containers, this::submitFinishedPhase, this::isExpirySuspended);
         this.log = logFactory.openLog(loop, new LogListener());
         agent.setRaftAddress(log.getAddress());
         this.server = new RequestServer(loop, registry, new RequestHandler());
@@ -127,6 +127,13 @@ public final class Controller {
     /** Returns the table as far as this voter has applied the log. */
     TokenTableCopy getTokenTable() {
         return new TokenTableCopy(state.getView().clusterId(), state.getTokens());
+    }
+
+    /** Lets a leader commit the changes that only this node's {@code copy} has. */
+    void offerTokenTable(TokenTableCopy copy) {
+        if (leader != null) {
+            leader.offerTokenTable(copy);
+        }
     }
 
     public void close() {
@@ -284,6 +291,13 @@ public final class Controller {
                 }
             });
         }
+    }
+
+    /** An expiry raises the containers' {@code createdBelowSegmentId}, which a salvage needs as the lost log has left it. */
+    private boolean isExpirySuspended() {
+        return lossAccepted
+                || (state.getStreams().getSalvage().isFirstListingPending()
+                        && (leader == null || !leader.hasResolvedMissingParts()));
     }
 
     private void endLeadership() {
