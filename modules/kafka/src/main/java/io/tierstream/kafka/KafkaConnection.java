@@ -17,6 +17,7 @@ import io.netty.handler.timeout.IdleStateHandler;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.netty.EdgeBacklog;
 import io.tierstream.protocol.netty.EdgeChangeGuard;
+import io.tierstream.protocol.netty.SendProbe;
 import io.tierstream.protocol.rpc.ChangeGuard;
 import io.tierstream.protocol.security.EdgeSecurity;
 import io.tierstream.protocol.security.EdgeSession;
@@ -103,6 +104,9 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
      */
     private final Deque<ByteBuf> deferredFrames = new ArrayDeque<>();
 
+    /** Copies of Metadata requests that cannot start yet. Requests with {@code acks=0} overtake them. */
+    private final Deque<ByteBuf> deferredMetadataFrames = new ArrayDeque<>(1);
+
     private final Deque<Exchange> exchanges = new ArrayDeque<>();
     private final Runnable advanceTask = this::advanceRequests;
     private final AtomicBoolean advanceQueued = new AtomicBoolean();
@@ -117,7 +121,7 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
     /** This connection's part of {@link ListenerHeap#closedConnections}. */
     private long reservedFrameBytes;
 
-    /** The estimated heap of {@link #deferredFrames}. */
+    /** The estimated heap of {@link #deferredFrames} and {@link #deferredMetadataFrames}. */
     private long deferredBytes;
 
     /** This connection's part of {@link ListenerHeap#deferredRequests}. */
@@ -140,9 +144,12 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
     /** Whether the latest produce request expects a response, without which its client sends the records again. */
     private boolean producerExpectsResponses;
 
+    /** Whether a request had {@code acks=0}, so that the socket may hold records which the client takes for sent. */
+    private boolean hasUnacknowledgedProducer;
+
     private CloseState closeState = CloseState.OPEN;
 
-    /** In each state but {@code OPEN}, new requests are read and discarded. */
+    /** In each state but {@code OPEN}, new requests are read, and discarded unless they have {@code acks=0}. */
     private enum CloseState {
         OPEN,
         ANSWERING_STARTED_REQUESTS,
@@ -183,7 +190,7 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object frame) {
-        if (closeState != CloseState.OPEN) {
+        if (closeState != CloseState.OPEN && !hasZeroAcks((ByteBuf) frame)) {
             ((ByteBuf) frame).release();
             return;
         }
@@ -207,7 +214,7 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
         if (fetchSession != null) {
             fetchSession.close();
         }
-        if (frameBytes > 0 || !deferredFrames.isEmpty()) {
+        if (frameBytes > 0 || hasDeferredFrames()) {
             loop.getEventLoop().schedule(Backend.REQUEST_TIMEOUT.toNanos(), this::reserveFrameMemory);
         }
         queueAdvance();
@@ -215,7 +222,7 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
 
     /** No flow control limits the number of closed connections whose requests wait without a timeout. */
     private void reserveFrameMemory() {
-        if (frames.isEmpty() && !deferredFrames.isEmpty()) {
+        if (frames.isEmpty() && hasDeferredFrames()) {
             // So far, reservedDeferredBytes covers the connection.
             loop.getEventLoop().schedule(Backend.REQUEST_TIMEOUT.toNanos(), this::reserveFrameMemory);
             return;
@@ -234,13 +241,15 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
                     channel.remoteAddress(),
                     heap.describeUsage());
             pipeline.markOverMemoryLimit();
-            discardRequests(heap.describeUsage());
+            frames.forEach(this::releaseFrame);
+            frames.clear();
         }
     }
 
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
-        if (event instanceof IdleStateEvent && exchanges.isEmpty()) {
+        // The event ignores partial writes. EdgeBacklog closes a connection whose output makes no progress.
+        if (event instanceof IdleStateEvent && exchanges.isEmpty() && SendProbe.getUnwrittenBytes(channel) == 0) {
             channel.close();
         }
     }
@@ -265,7 +274,7 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
         advanceQueued.set(false);
         try {
             sendResponses();
-            if (draining && exchanges.isEmpty()) {
+            if (draining && closeState == CloseState.OPEN && exchanges.isEmpty()) {
                 closeAfterResponses("a produce request has timed out, and the client may have a better leader");
             }
             for (ByteBuf frame = pollStartableFrame(); frame != null; frame = pollStartableFrame()) {
@@ -277,15 +286,13 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
                     releaseFrame(frame);
                 }
             }
-            if (closeState == CloseState.ANSWERING_STARTED_REQUESTS && exchanges.isEmpty()) {
+            if (closeState == CloseState.ANSWERING_STARTED_REQUESTS && !hasPendingResponse()) {
                 shutDownOutput();
             }
             channel.config().setAutoRead(frames.isEmpty());
         } catch (RuntimeException exception) {
-            closeChannel(exception.toString());
-            if (!deferredFrames.isEmpty()) {
-                queueAdvance();
-            }
+            closeOutput(exception.toString());
+            queueAdvance();
         }
         updateDeferredMemory();
         updateRetainedConnections();
@@ -293,15 +300,18 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
 
     /** Removes the next request that may start, and defers those with {@code acks=0} that may not. */
     private @Nullable ByteBuf pollStartableFrame() {
-        if (!deferredFrames.isEmpty() && canStart(deferredFrames.element())) {
-            ByteBuf frame = deferredFrames.remove();
+        Deque<ByteBuf> deferred = canStartFirst(deferredMetadataFrames) ? deferredMetadataFrames : deferredFrames;
+        if (canStartFirst(deferred)) {
+            ByteBuf frame = deferred.remove();
             deferredBytes -= DEFERRED_FRAME_OVERHEAD_BYTES + frame.readableBytes();
             frameBytes += frame.readableBytes();
             return frame;
         }
         while (!frames.isEmpty()) {
             ByteBuf frame = frames.element();
-            if ((deferredFrames.isEmpty() || canOvertakeExchanges(frame)) && canStart(frame)) {
+            if (deferredMetadataFrames.isEmpty()
+                    && (deferredFrames.isEmpty() || canOvertakeExchanges(frame))
+                    && canStart(frame)) {
                 return frames.remove();
             }
             if (!tryDeferFirstFrame()) {
@@ -311,25 +321,34 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
         return null;
     }
 
-    /** Lets reading continue, so that a later Metadata request is answered before its timeout. */
+    private boolean canStartFirst(Deque<ByteBuf> queue) {
+        return !queue.isEmpty() && canStart(queue.element());
+    }
+
+    private boolean hasDeferredFrames() {
+        return deferredBytes > 0;
+    }
+
+    /** Lets reading continue, so that a Metadata request is answered before its timeout, or its timeout loses no records. */
     private boolean tryDeferFirstFrame() {
         ByteBuf frame = frames.element();
-        if (!isProduce(frame) || exchanges.isEmpty() || exchanges.getLast().expectsResponse) {
+        if (!(isProduce(frame) || isMetadata(frame)) || exchanges.isEmpty() || exchanges.getLast().expectsResponse) {
             return false;
         }
-        boolean due = !deferredFrames.isEmpty() || loop.getEventLoop().getNanos() - readNanos >= DEFERRAL_DELAY_NANOS;
+        boolean due = hasDeferredFrames() || loop.getEventLoop().getNanos() - readNanos >= DEFERRAL_DELAY_NANOS;
         // A connection leaves the others as much memory as it holds.
         long requiredBytes = reservedDeferredBytes
-                + (deferredFrames.isEmpty() ? CLOSED_CONNECTION_BYTES + frameBytes : frame.readableBytes());
+                + (hasDeferredFrames() ? frame.readableBytes() : CLOSED_CONNECTION_BYTES + frameBytes);
         if (!due || !loop.getHeap().deferredRequests().hasCapacity(requiredBytes)) {
             scheduleDeferral();
             return false;
         }
-        if (!hasZeroAcks(frame)) {
+        if (!isMetadata(frame) && !hasZeroAcks(frame)) {
             return false;
         }
         // A slice would retain its whole input buffer.
-        deferredFrames.add(Unpooled.wrappedBuffer(ByteBufUtil.getBytes(frame)));
+        (isMetadata(frame) ? deferredMetadataFrames : deferredFrames)
+                .add(Unpooled.wrappedBuffer(ByteBufUtil.getBytes(frame)));
         deferredBytes += DEFERRED_FRAME_OVERHEAD_BYTES + frame.readableBytes();
         releaseFrame(frames.remove());
         updateDeferredMemory();
@@ -347,7 +366,7 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
     }
 
     private void updateDeferredMemory() {
-        long byteCount = deferredFrames.isEmpty() ? 0 : CLOSED_CONNECTION_BYTES + deferredBytes + frameBytes;
+        long byteCount = hasDeferredFrames() ? CLOSED_CONNECTION_BYTES + deferredBytes + frameBytes : 0;
         if (byteCount != reservedDeferredBytes) {
             loop.getHeap().deferredRequests().addBytes(byteCount - reservedDeferredBytes);
             reservedDeferredBytes = byteCount;
@@ -355,9 +374,12 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
     }
 
     /** Returns false for a malformed request, which fails when it starts. */
-    private static boolean hasZeroAcks(ByteBuf produceFrame) {
+    private static boolean hasZeroAcks(ByteBuf frame) {
+        if (!isProduce(frame)) {
+            return false;
+        }
         try {
-            ByteBuffer input = produceFrame.nioBuffer();
+            ByteBuffer input = frame.nioBuffer();
             short version = RequestHeader.parse(input).apiVersion();
             return SupportedApis.isSupported(ApiKeys.PRODUCE, version)
                     && new ProduceRequestData(new ByteBufferAccessor(input), version).acks() == 0;
@@ -380,11 +402,11 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
     }
 
     private boolean canStart(ByteBuf frame) {
-        if (draining && channel.isActive()) {
+        if (draining && isOpen()) {
             return false;
         }
         if (exchanges.isEmpty() || canOvertakeExchanges(frame)) {
-            return channel.isWritable() || !channel.isActive();
+            return channel.isWritable() || !isOpen();
         }
         return isProduce(frame)
                 && exchanges.getLast().header.apiKey() == ApiKeys.PRODUCE
@@ -394,9 +416,15 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
 
     /** A producer whose Metadata request times out behind its batches would close the connection, and lose its unsent records. */
     private boolean canOvertakeExchanges(ByteBuf frame) {
-        return frame.getShort(frame.readerIndex()) == ApiKeys.METADATA.id
-                && exchanges.stream().noneMatch(Exchange::expectsResponse)
-                && !isLeaseExpired();
+        return isMetadata(frame) && !hasPendingResponse() && !isLeaseExpired();
+    }
+
+    private boolean hasPendingResponse() {
+        return exchanges.stream().anyMatch(Exchange::expectsResponse);
+    }
+
+    private boolean isOpen() {
+        return closeState == CloseState.OPEN && channel.isActive();
     }
 
     /** Without a lease, a Metadata request would close the connection. */
@@ -416,8 +444,12 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
         return frame.getShort(frame.readerIndex()) == ApiKeys.PRODUCE.id;
     }
 
+    private static boolean isMetadata(ByteBuf frame) {
+        return frame.getShort(frame.readerIndex()) == ApiKeys.METADATA.id;
+    }
+
     private void startRequest(ByteBuf frame) {
-        if (!channel.isActive() && !isProduce(frame)) {
+        if (!isOpen() && !isProduce(frame)) {
             return;
         }
         if (!isProduce(frame) && frame.readableBytes() > MAX_CONTROL_FRAME_BYTES) {
@@ -492,6 +524,7 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
     private CompletableFuture<@Nullable ApiMessage> startProduce(ProduceRequestData request, ByteBuf frame) {
         boolean acksChanged = !exchanges.isEmpty() && producerExpectsResponses != (request.acks() != 0);
         producerExpectsResponses = request.acks() != 0;
+        hasUnacknowledgedProducer |= !producerExpectsResponses;
         // With acks=0, the admission waits for the lease.
         var produce = createProduceRequests(producerExpectsResponses ? getSession() : getAuthenticatedSession());
         ChangeGuard guard = createGuard();
@@ -556,12 +589,17 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
     }
 
     private EdgeSession getAuthenticatedSession() {
-        EdgeSession session = sasl.getSession();
-        if (session == null || session.isRevoked() || sasl.hasFailed()) {
+        EdgeSession session = findAuthenticatedSession();
+        if (session == null) {
             throw Errors.ILLEGAL_SASL_STATE.exception(
                     "the request needs SASL/PLAIN with a valid token as the password");
         }
         return session;
+    }
+
+    private @Nullable EdgeSession findAuthenticatedSession() {
+        EdgeSession session = sasl.getSession();
+        return session == null || session.isRevoked() || sasl.hasFailed() ? null : session;
     }
 
     private Backend getBackend() {
@@ -582,7 +620,7 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
             Exchange exchange = exchanges.remove();
             loop.getHeap().requests().addBytes(-exchange.heapBytes);
             ApiMessage response = exchange.response.join();
-            if (response != null && channel.isActive()) {
+            if (response != null && channel.isActive() && closeState != CloseState.AWAITING_PEER_CLOSE) {
                 channel.write(encodeResponse(exchange.header, response), channel.voidPromise());
                 written = true;
             }
@@ -605,13 +643,22 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
         return frame.writerIndex(Integer.BYTES + length);
     }
 
-    /** Starts no further request, and lets a producer receive the responses of those whose records may be stored. */
+    /** Starts no further request that has a response, and lets a producer receive the responses of those whose records may be stored. */
     private void closeAfterResponses(String reason) {
         if (!producerExpectsResponses) {
+            closeOutput(reason);
+        } else {
+            beginClose(reason);
+        }
+    }
+
+    /** Sends no further response. A producer with {@code acks=0} sees the close, but its records are read until it closes too. */
+    private void closeOutput(String reason) {
+        beginClose(reason);
+        if (!hasUnacknowledgedProducer || findAuthenticatedSession() == null) {
             closeChannel(reason);
-        } else if (closeState == CloseState.OPEN) {
-            closeState = CloseState.ANSWERING_STARTED_REQUESTS;
-            discardRequests(reason);
+        } else if (closeState != CloseState.AWAITING_PEER_CLOSE) {
+            shutDownOutput();
         }
     }
 
@@ -620,23 +667,40 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
         closeState = CloseState.AWAITING_PEER_CLOSE;
         if (channel instanceof DuplexChannel socket && socket.isActive()) {
             socket.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> socket.shutdownOutput());
-            loop.getEventLoop().schedule(LINGER_TIMEOUT_NANOS, socket::close);
+            loop.getEventLoop().schedule(LINGER_TIMEOUT_NANOS, () -> {
+                if (!hasUnacknowledgedProducer) {
+                    socket.close();
+                }
+            });
         } else {
             channel.close();
         }
     }
 
     private void closeChannel(String reason) {
-        discardRequests(reason);
+        beginClose(reason);
+        closeState = CloseState.AWAITING_PEER_CLOSE;
         channel.close();
     }
 
-    private void discardRequests(String reason) {
+    /** Discards the waiting requests, except those with {@code acks=0}, which no client repeats. */
+    private void beginClose(String reason) {
+        if (closeState != CloseState.OPEN) {
+            return;
+        }
+        closeState = CloseState.ANSWERING_STARTED_REQUESTS;
         if (channel.isActive()) {
             LOGGER.warn("Closing the Kafka connection of {}: {}", channel.remoteAddress(), reason);
         }
-        frames.forEach(this::releaseFrame);
-        frames.clear();
+        for (int count = frames.size(); count > 0; count--) {
+            ByteBuf frame = frames.remove();
+            if (hasZeroAcks(frame)) {
+                frames.add(frame);
+                hasUnacknowledgedProducer = true;
+            } else {
+                releaseFrame(frame);
+            }
+        }
     }
 
     /** Cuts the input into requests, and refuses an invalid length before it buffers the request. */

@@ -126,6 +126,26 @@ class KafkaProtocolTest {
         assertThat(isAnswered((16 << 20) + 1, new byte[0])).isFalse();
     }
 
+    /** A reset would discard the records that are still in the two sockets. */
+    @Test
+    void storesRecordsWithZeroAcksUntilTheProducerClosesAfterAnError() throws Exception {
+        admin.createStream("unacknowledged", StreamConfig.DEFAULT.withPartitions(1), List.of());
+        byte[] invalid = encodeRequest(createProduce("missing", 1).setAcks((short) 0));
+        byte[] valid = encodeRequest(createProduce("unacknowledged", 3).setAcks((short) 0));
+        byte[] acknowledged = encodeRequest(createProduce("unacknowledged", 10));
+        try (Socket socket = sendFrame(invalid.length, invalid)) {
+            assertThat(socket.getInputStream().read()).isEqualTo(-1);
+            writeFrame(socket, acknowledged.length, acknowledged);
+            writeFrame(socket, valid.length, valid);
+        }
+
+        long deadlineNanos = System.nanoTime() + Duration.ofSeconds(30).toNanos();
+        while (admin.describeStream("unacknowledged").eventCount() == 0 && System.nanoTime() - deadlineNanos < 0) {
+            Thread.sleep(20);
+        }
+        assertThat(admin.describeStream("unacknowledged").eventCount()).isEqualTo(3);
+    }
+
     /** As in Kafka, the last entry counts. */
     @Test
     void answersOnceForAPartitionThatAFetchListsTwice() throws IOException {
@@ -301,11 +321,15 @@ class KafkaProtocolTest {
     private Socket sendFrame(int length, byte[] frame) throws IOException {
         var socket = new Socket(InetAddress.getLoopbackAddress(), port);
         socket.setSoTimeout(60_000);
+        writeFrame(socket, length, frame);
+        return socket;
+    }
+
+    private static void writeFrame(Socket socket, int length, byte[] frame) throws IOException {
         socket.getOutputStream()
                 .write(ByteBuffer.allocate(Integer.BYTES + frame.length)
                         .putInt(length)
                         .put(frame)
                         .array());
-        return socket;
     }
 }

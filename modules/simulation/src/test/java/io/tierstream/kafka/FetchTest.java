@@ -4,6 +4,9 @@ import static io.tierstream.kafka.SimulatedListeners.TOPIC;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.timeout.IdleStateEvent;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.simulation.cluster.SimulatedNode;
 import io.tierstream.testkit.ExpectedFailure;
@@ -32,6 +35,21 @@ class FetchTest {
         for (int index = 0; index < 20; index++) {
             assertThat(fetchRecords(0).highWatermark()).isZero();
         }
+    }
+
+    @Test
+    void closesAnIdleConnectionOnlyAfterItsResponseIsWritten() {
+        KafkaLoop loop = listeners.loops.getFirst();
+        EmbeddedChannel channel = KafkaChannels.openChannel(loop, new GroupRequests(loop));
+        channel.write(Unpooled.wrappedBuffer(new byte[100]));
+
+        channel.pipeline().fireUserEventTriggered(IdleStateEvent.FIRST_ALL_IDLE_STATE_EVENT);
+        assertThat(channel.isOpen()).isTrue();
+
+        channel.flush();
+        channel.pipeline().fireUserEventTriggered(IdleStateEvent.FIRST_ALL_IDLE_STATE_EVENT);
+        assertThat(channel.isOpen()).isFalse();
+        channel.finishAndReleaseAll();
     }
 
     @Test

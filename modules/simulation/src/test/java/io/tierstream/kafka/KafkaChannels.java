@@ -17,13 +17,17 @@ final class KafkaChannels {
     private KafkaChannels() {}
 
     static EmbeddedChannel openChannel(KafkaLoop loop, GroupRequests groups) {
+        return openChannel(loop, groups, EdgeSecurity.DISABLED);
+    }
+
+    static EmbeddedChannel openChannel(KafkaLoop loop, GroupRequests groups, EdgeSecurity security) {
         var channel = new EmbeddedChannel() {
             @Override
             public SocketAddress remoteAddress() {
                 return new InetSocketAddress(InetAddress.getLoopbackAddress(), 1);
             }
         };
-        channel.pipeline().addLast(new KafkaConnection(loop, channel, EdgeSecurity.DISABLED, groups));
+        channel.pipeline().addLast(new KafkaConnection(loop, channel, security, groups));
         return channel;
     }
 
@@ -36,6 +40,12 @@ final class KafkaChannels {
     static RequestHeader createHeader(ApiMessage request) {
         ApiKeys api = ApiKeys.forId(request.apiKey());
         return new RequestHeader(
-                api, (short) (api == ApiKeys.DELETE_GROUPS ? 1 : api == ApiKeys.JOIN_GROUP ? 5 : 3), "", 1);
+                api,
+                (short)
+                        (api == ApiKeys.DELETE_GROUPS || api == ApiKeys.SASL_AUTHENTICATE
+                                ? 1
+                                : api == ApiKeys.JOIN_GROUP ? 5 : 3),
+                "",
+                1);
     }
 }

@@ -1,10 +1,12 @@
 package io.tierstream.kafka;
 
 import static io.tierstream.kafka.SimulatedListeners.TOPIC;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.tierstream.protocol.model.StreamConfig;
+import io.tierstream.protocol.security.SimulatedToken;
 import io.tierstream.simulation.cluster.SimulatedNode;
 import io.tierstream.testkit.ExpectedFailure;
 import java.time.Duration;
@@ -12,10 +14,12 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import javax.net.ssl.SSLException;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
+import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.AfterEach;
@@ -31,7 +35,7 @@ class UnacknowledgedProduceTest {
 
     private final SimulatedListeners listeners = new SimulatedListeners(1, true, HEAP_BYTES);
     private final KafkaLoop loop = listeners.loops.getFirst();
-    private final EmbeddedChannel channel = KafkaChannels.openChannel(loop, new GroupRequests(loop));
+    private EmbeddedChannel channel = KafkaChannels.openChannel(loop, new GroupRequests(loop));
 
     @AfterEach
     void releaseChannel() {
@@ -238,6 +242,118 @@ class UnacknowledgedProduceTest {
         listeners.world.runFor(Duration.ofSeconds(150));
 
         assertStoredValues(40_000);
+    }
+
+    /** The later requests exceed the memory for deferred ones. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void storesTheRequestsThatWaitBehindAnInvalidOne(boolean partitioned) {
+        recreateTopic(partitioned, 2_000);
+        sendBatches(2, 1_000);
+        ProduceRequestData invalidRequest =
+                listeners.createProduceRequest(-1, -1, -1, List.of(-1)).setAcks((short) 0);
+        invalidRequest
+                .topicData()
+                .iterator()
+                .next()
+                .partitionData()
+                .getFirst()
+                .setRecords(
+                        MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[2_000], new byte[1])));
+        KafkaChannels.writeRequest(channel, invalidRequest);
+        IntStream.range(2_000, 2_500).forEach(value -> sendValues(0, value, 1));
+        listeners.world.runFor(Duration.ofMinutes(2));
+
+        assertThat(channel.isOpen()).isFalse();
+        assertStoredValues(2_500);
+    }
+
+    @Test
+    void storesTheRequestsThatWaitBehindAnAbandonedOneWithAcks() {
+        recreateTopic(true, 0);
+        sendValues(1, -1, 1);
+        sendBatches(3, 1);
+        channel.close();
+        listeners.world.runFor(Duration.ofSeconds(5));
+
+        assertStoredValues(3);
+    }
+
+    @Test
+    void storesTheRequestsBehindAMetadataRequestThatFailsForAnExpiredLease() throws SSLException {
+        SimulatedToken token = reconnectWithToken();
+        KafkaChannels.writeRequest(channel, new MetadataRequestData().setTopics(null)); // The others wait for it.
+        KafkaChannels.writeRequest(channel, new MetadataRequestData());
+        sendBatches(3, 1);
+        token.setLeaseValid(false);
+        listeners.world.runFor(Duration.ofSeconds(40));
+        assertThat(channel.isOpen()).isFalse();
+        assertStoredValues(0);
+        token.setLeaseValid(true);
+        listeners.world.runFor(Duration.ofSeconds(5));
+
+        assertStoredValues(3);
+    }
+
+    /** Unread records would be lost if the producer timed out and closed its socket. */
+    @Test
+    void readsBehindMetadataRequestsThatWaitForTheLease() throws SSLException {
+        SimulatedToken token = reconnectWithToken();
+        token.setLeaseValid(false);
+        sendMetadataAfterValues(0, 10);
+        sendMetadataAfterValues(10, 20);
+        sendValues(0, 20, 1);
+        listeners.world.runFor(Duration.ofSeconds(20));
+        assertThat(channel.config().isAutoRead()).as("autoRead").isTrue();
+        assertThat(channel.outboundMessages()).isEmpty();
+        assertStoredValues(0);
+        token.setLeaseValid(true);
+        listeners.world.runFor(Duration.ofSeconds(5));
+
+        assertThat(channel.outboundMessages()).hasSize(2);
+        assertThat(channel.isOpen()).isTrue();
+        assertStoredValues(21);
+        assertThat(loop.getHeap().deferredRequests().describeUsage()).contains("take 0 bytes");
+    }
+
+    @Test
+    void dropsTheWaitingRequestsOfARevokedToken() throws SSLException {
+        SimulatedToken token = reconnectWithToken();
+        token.setLeaseValid(false);
+        sendBatches(500, 1);
+        listeners.world.runFor(Duration.ofSeconds(20));
+        token.revokeToken();
+        listeners.world.runFor(Duration.ofSeconds(1));
+        token.setLeaseValid(true);
+        listeners.world.runFor(Duration.ofSeconds(20));
+
+        assertThat(channel.isOpen()).isFalse();
+        assertStoredValues(0);
+        assertThat(loop.getHeap().deferredRequests().describeUsage()).contains("take 0 bytes");
+        assertThat(loop.getHeap().closedConnections().describeUsage()).contains("take 0 bytes");
+    }
+
+    @Test
+    void storesBatchesBeyondTheLimitOnOpenProducers() {
+        recreateTopic(false, 0);
+        loop.getHeap().producers().addBytes(HEAP_BYTES);
+        sendBatches(100, 1);
+        listeners.world.runFor(Duration.ofSeconds(5));
+
+        assertStoredValues(100);
+    }
+
+    private SimulatedToken reconnectWithToken() throws SSLException {
+        var token = new SimulatedToken();
+        loop.getBackend(token.createSession()); // The connection finds this backend by its token id.
+        channel.finishAndReleaseAll();
+        channel = KafkaChannels.openChannel(loop, new GroupRequests(loop), token.createSecurity());
+        KafkaChannels.writeRequest(
+                channel,
+                new SaslAuthenticateRequestData().setAuthBytes(("\0\0" + token.getPassword()).getBytes(UTF_8)));
+        listeners.world.runFor(Duration.ofSeconds(1));
+        assertThat(channel.releaseOutbound()).isTrue();
+        return token;
     }
 
     private void sendBatchWithLostAnswers(boolean partitioned, Duration duration) {
