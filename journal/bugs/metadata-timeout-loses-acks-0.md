@@ -10,14 +10,17 @@ The client timed out after 30 s and reconnected. The loss itself is inferred: th
 **Fix.** After 100 ms, `KafkaConnection` copies waiting requests with `acks=0` to a queue and continues to read. Metadata overtakes them, and a request that waits
 for its layout or for memory. Queued requests run even after the connection closes. The tester's script now finds no missing record, but still finds inversions.
 
-**Still open.**
+While the token's lease has expired, Metadata cannot be answered. It now waits in a queue too and reading continues, so its timeout leaves no records in the producer's socket.
+
+**Still open.** No fix with bounded memory is possible for these cases, and none was built.
 
 - A producer that Metadata sends to another leader overtakes the batches that wait in the old one. Its batches have no producer id or sequence, so the new leader
   cannot know of them. Naming the old node as the leader would not help: the client may ask any node, and one that is cut off would collect records that it cannot store.
-- The queues hold 1/16 of the heap, and one connection half of that. Beyond that, or while the token's lease has expired, Metadata waits as before, and its timeout can lose records.
-  To reach it, the node would have to hold or drop the records before it. To withhold the response until the socket is drained would make a busy producer time out too.
+  The new leader receives the same bytes as from a producer with no backlog, so it would have to hold every such batch while any node is unreachable. The old node can only store its batches late, or drop them.
+- The queues hold 1/16 of the heap, and one connection half of that. Beyond that, Metadata waits as before, and its timeout can lose records.
+  To reach it, the node would have to hold or drop the records before it, of which there can be any number. To withhold the response until the socket is drained would make a busy producer time out too.
 
-**Tests.** `UnacknowledgedProduceTest.answersMetadataBehindRequestsThatHaveNotStarted` and `metadataDoesNotOvertakeAWaitingRequestThatHasAResponse`.
-`keepsTheOrderOfAProducerThatMovesToAnotherNode` and `answersMetadataBehindRequestsBeyondTheMemoryLimit` are the expected failures. No test covers the lease.
+**Tests.** `UnacknowledgedProduceTest.answersMetadataBehindRequestsThatHaveNotStarted`, `readsBehindMetadataRequestsThatWaitForTheLease` and `metadataDoesNotOvertakeAWaitingRequestThatHasAResponse`.
+`keepsTheOrderOfAProducerThatMovesToAnotherNode` and `answersMetadataBehindRequestsBeyondTheMemoryLimit` are the expected failures.
 
 **Cost.** Up to 1/16 of the heap, and a copy of each queued request. Backpressure starts later, so a node that stops loses that many more unacknowledged records.

@@ -15,14 +15,21 @@ a deleted topic or a revoked token, ends the wait.
 - A connection that changes its `acks` waits for its earlier batches, which keeps its order. Metadata does not wait for them, since its timeout would close the connection.
 
 **Still open.** The producer takes a batch for sent once its socket has accepted it, so flow control ends when it closes the connection.
+No fix with bounded memory is possible for these cases, and none was built.
 
 - Any number of closed connections can leave requests behind. They may hold 1/16 of the heap. Beyond that, a connection's waiting requests are dropped 15 s after its close, with a warning.
   The [limit on all connections' buffers](../../docs/security.md#limits) applies too.
+  Producers can connect, send and close faster than a quota or an outage lets the node store, so they exceed any buffer, also one on disk.
+  Leaving their sockets unread only moves the buffer to the kernel, which discards a closed socket's unsent data after a timeout.
+  Refusing new connections would deny service to every other client, and cannot stop those that are already open.
 - If a producer exits with an unanswered request, the response makes its kernel reset the connection and discard the unsent records. On a loaded machine,
   3 of 16 `kcat` processes lost records; the two whose logs were read had Metadata requests outstanding. The node cannot see that close, which is queued behind the records.
-- A node that stops loses the batches that wait in it.
+  So it cannot tell this producer from a running one until it has read everything. If it answers earlier, it loses the records of the first. If it waits, a running producer that keeps
+  its socket full times out, reconnects and leaves a closed connection each time, which is the previous case.
+- A node that stops loses the batches that wait in it. A crash can always fall between the socket's acceptance and the first durable write, and the producer never repeats a batch.
+  An orderly stop could wait for them, but an outage has no time limit.
 
-**Tests.** `UnacknowledgedProduceTest`. `storesTheRequestsOfAClosedConnectionBeyondTheMemoryLimit` is the expected failure. No test covers the lease, the revocation or the limit on open producers.
+**Tests.** `UnacknowledgedProduceTest`. `storesTheRequestsOfAClosedConnectionBeyondTheMemoryLimit` is the expected failure.
 
 **Cost.** Such a backlog holds its memory and uses the quota until it is stored. In a partition it can be 5 MiB ahead of other producers' batches, which time out and retry if that takes 15 s.
 In an ordered or hashed stream, a record whose answer was lost for over 3 minutes can be stored twice. A producer that reconnects can overtake its own backlog.

@@ -301,7 +301,8 @@ final class FakeContainers {
                 acceptsSplits,
                 commitLatencyNanos.applyAsLong(containerId),
                 cpuPercent.applyAsInt(containerId),
-                checkpointSpace);
+                checkpointSpace,
+                List.of());
     }
 
     /** Draws independent keys in proportion to their load. */

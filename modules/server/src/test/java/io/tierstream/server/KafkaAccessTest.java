@@ -9,8 +9,10 @@ import io.tierstream.protocol.model.Right;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.Token;
 import io.tierstream.protocol.netty.LoopbackPorts;
+import java.io.DataInputStream;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -29,6 +31,7 @@ import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.GroupAuthorizationException;
 import org.apache.kafka.common.errors.SaslAuthenticationException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
@@ -90,6 +93,19 @@ class KafkaAccessTest {
     }
 
     @Test
+    void storesRecordsWithZeroAcksUntilTheProducerClosesAfterAnError() throws Exception {
+        byte[] authentication = KafkaProtocolTest.encodeRequest(new SaslAuthenticateRequestData()
+                .setAuthBytes(("\0\0" + secured.adminToken.formatWithSecret()).getBytes(StandardCharsets.UTF_8)));
+        try (Socket socket = secured.connectTls(port)) {
+            KafkaProtocolTest.writeFrame(socket, authentication.length, authentication);
+            var input = new DataInputStream(socket.getInputStream());
+            input.skipNBytes(input.readInt());
+            KafkaProtocolTest.assertRecordsAreStoredAfterAnError(
+                    secured.connectAdmin().getAdmin(), socket);
+        }
+    }
+
+    @Test
     void refusesAWrongOrRevokedToken() {
         Token revoked = createToken("revoked", Right.ADMIN, "");
         secured.connectAdmin().getAdmin().revokeToken(revoked.tokenId());
@@ -141,6 +157,15 @@ class KafkaAccessTest {
                 }
             }
         }
+    }
+
+    @Test
+    void reservesAQuotaOnlyWithTheAppendRight() throws Exception {
+        secured.connectAdmin().getAdmin().createStream("limited", StreamConfig.DEFAULT.withQuota(1), List.of());
+        Token reader = createToken("limited", Right.READ, "limited");
+
+        assertThatThrownBy(() -> produce(reader, "limited")).hasStackTraceContaining("AuthorizationException");
+        produce(createToken("limited", Right.APPEND, "limited"), "limited");
     }
 
     @Test

@@ -69,6 +69,7 @@ public final class AccessRules {
             SegmentMessage.UpdateStream.class,
             SegmentMessage.GetLoad.class,
             SegmentMessage.LoadReport.class,
+            SegmentMessage.QuotaReserved.class,
             SegmentMessage.SegmentTails.class,
             SegmentMessage.StreamTotals.class,
             SegmentMessage.SegmentList.class,
@@ -161,6 +162,14 @@ public final class AccessRules {
         allow(AppendMessage.Append.class, (message, access) -> access.checkBatches(message.batches()));
         rewrite(AppendMessage.CompressedAppend.class, AccessRules::authorizeCompressedAppend);
         rewrite(PartitionMessage.AppendToPartitions.class, AccessRules::authorizePartitionAppend);
+        rewrite(SegmentMessage.ReserveQuota.class, (message, access) -> {
+            access.checkStreamId(APPEND, message.streamId());
+            return new SegmentMessage.ReserveQuota(
+                    message.streamId(),
+                    access.qualifySession(message.session()),
+                    message.byteCount(),
+                    message.takesReturnedBytes());
+        });
 
         // Tables.
         rewrite(TableMessage.GetTable.class, TableRules::authorizeGet);

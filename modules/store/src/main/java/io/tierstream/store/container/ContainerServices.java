@@ -263,6 +263,8 @@ final class ContainerServices {
                 case Message body when isReadOnly(body) -> sendWhenConfirmed(sender, executeRequest(body));
                 case Message body
                 when isDeletionStep(body) && isJournalFull() -> sendWhenConfirmed(sender, executeRequest(body));
+                case SegmentMessage.ReserveQuota reservation ->
+                    sender.accept(appendService.getThrottle().reserveQuota(reservation));
                 // This includes GetLoad: without reports, the controller starts no operation that it cannot finish.
                 case Message _ when isJournalFull() -> sender.accept(JOURNAL_FULL);
                 case AppendToPartitions append -> {
@@ -279,7 +281,8 @@ final class ContainerServices {
                             context.budget().hasSpaceForSplits() && !appendService.isPacing(),
                             commitProbe.sampleLatencyNanos(),
                             appendService.getCpuDemandPercent(),
-                            context.budget().getCheckpointSpace()));
+                            context.budget().getCheckpointSpace(),
+                            appendService.getThrottle().takeCreditChanges()));
                 }
                 case AwaitTiered(long endIndex) ->
                     tierer.runWhenTiered(
