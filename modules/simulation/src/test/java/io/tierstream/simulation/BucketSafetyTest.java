@@ -9,6 +9,7 @@ import io.tierstream.client.ReaderOptions;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.Generations;
 import io.tierstream.protocol.model.Problem;
 import io.tierstream.protocol.model.ProblemCode;
 import io.tierstream.protocol.runtime.ObjectStore;
@@ -393,6 +394,33 @@ class BucketSafetyTest {
     }
 
     @Test
+    void restoredClusterRunsAgainAfterItHasWithdrawnItsOpeningManifests() {
+        var scenario = new RestoreScenario(1, Duration.ofMinutes(10), 3);
+        scenario.createStream(STREAM_NAME, 6);
+        extendHistory(scenario);
+        restoreHistory(scenario, scenario.fetchClusterId(), readHistory(scenario));
+
+        checkWithdrawalStopsNoContainer(scenario, 1);
+    }
+
+    @Test
+    void restoredContainerFindsACopyThatLacksTheManifestOfItsRestore() {
+        var scenario = new RestoreScenario(1, Duration.ofMinutes(10), 3);
+        scenario.createStream(STREAM_NAME, 6);
+        extendHistory(scenario);
+        SimulatedObjectStore oldCopy = copyBucket(scenario);
+        restartCluster(scenario);
+        scenario.world.runFor(Duration.ofSeconds(10));
+        restoreHistory(scenario, scenario.fetchClusterId(), readHistory(scenario));
+        scenario.world.runFor(Duration.ofSeconds(10));
+        scenario.stopCluster();
+        SimulatedObjectStore copy = copyBucket(scenario);
+        copy.removeObjects(key -> key.startsWith("manifest/") && oldCopy.findObject(key) == null);
+
+        assertThat(checkStartOnCopyLosesNothing(scenario, copy)).contains("the last manifest");
+    }
+
+    @Test
     void containerContinuesOnceAnOperatorHasReplacedItsDeletedManifest() {
         RestoreScenario scenario = createHistory(1);
         SimulatedObjectStore bucket = scenario.getCluster().getObjectStore();
@@ -687,6 +715,27 @@ class BucketSafetyTest {
         scenario.world.runFor(Duration.ofSeconds(20));
 
         assertThat(refusals).isNotEmpty().allMatch(message -> message.contains("If-None-Match"));
+    }
+
+    /** Makes a node find a foreign manifest of {@code generation}, and then removes it and restarts the cluster. */
+    private static void checkWithdrawalStopsNoContainer(RestoreScenario scenario, long generation) {
+        scenario.world.runFor(Duration.ofSeconds(10));
+        SimulatedObjectStore bucket = scenario.getCluster().getObjectStore();
+        List<String> keys = bucket.getKeys();
+        String foreignKey = "manifest/container-1/%016x-%016x-%016x-1-%016x"
+                .formatted(Generations.getFirstId(generation) + 1, 1000, 1234, 0);
+        scenario.awaitResult(bucket.createClient(scenario.world.startProcess("copy"))
+                .putObject(foreignKey, Unpooled.wrappedBuffer(new byte[1])));
+        findOwnerNode(scenario, 1).restart();
+        scenario.world.runFor(Duration.ofSeconds(20));
+        assertThat(describeProblems(scenario)).contains("BUCKET_DIVERGED");
+        assertThat(keys).anyMatch(key -> bucket.findObject(key) == null);
+
+        bucket.removeObjects(foreignKey::equals);
+        restartCluster(scenario);
+        scenario.world.runFor(Duration.ofSeconds(20));
+
+        assertThat(describeProblems(scenario)).isEmpty();
     }
 
     /** Copies the bucket and extends the history. {@code fault} gets the action that replaces the bucket by the copy. */

@@ -9,9 +9,11 @@ import io.tierstream.store.index.Tasks;
 import io.tierstream.store.state.CatalogState;
 import io.tierstream.store.state.Incarnations;
 import io.tierstream.store.state.StoreRecord.CatalogSnapshot;
+import io.tierstream.store.state.StoreRecord.ManifestConfirmed;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks that the container's log and the bucket are of one history: the log contains the state of every manifest, which it
@@ -27,6 +29,10 @@ final class ManifestVerifier {
     private final OldCopyDetector oldCopyDetector;
     private long newestCompleteBeforeMicros = Long.MAX_VALUE;
     private final List<String> openingKeys = new ArrayList<>();
+
+    /** The newest verified manifest of an earlier owner. */
+    private @Nullable String inheritedKey;
+
     private boolean manifestFound;
     private boolean verified;
     private boolean diverged;
@@ -55,15 +61,21 @@ final class ManifestVerifier {
      */
     CompletableFuture<Void> confirmManifest(String key, CompletableFuture<Void> upload) {
         return oldCopyDetector.confirmManifest(key, upload).thenRun(() -> {
-            if (!openingKeys.contains(key) || context.getCatalogState().getConfirmedManifestKey() == null) {
+            if (!openingKeys.contains(key)) {
                 oldCopyDetector.logLastManifest();
             }
         });
     }
 
-    /** Lets the node withdraw this owner's first manifest, unless it is the container's only one. */
+    /**
+     * Lets the node withdraw this owner's first manifest if the log names another. After an upgrade or restore, it first logs the
+     * inherited one. That cannot be withdrawn, since its owner had none in the log either. The record must commit before the upload.
+     */
     void markOpeningManifest(String key) {
-        if (manifestFound) {
+        if (inheritedKey != null && !isManifestLogged() && context.hasJournalSpace()) {
+            context.container().writer().appendRecord(new ManifestConfirmed(inheritedKey));
+        }
+        if (manifestFound && isManifestLogged()) {
             openingKeys.add(key);
             access.setWithdrawable(key, true);
         }
@@ -82,7 +94,8 @@ final class ManifestVerifier {
 
     /** Fails unless this owner may write a manifest. */
     CompletableFuture<Void> checkBeforeWrite() {
-        CompletableFuture<?> verification = verified
+        // The listing of a failed attempt may have been that of a copy, so its manifest must not be logged.
+        CompletableFuture<?> verification = verified && (inheritedKey == null || isManifestLogged())
                 ? CompletableFuture.completedFuture(null)
                 : claimer.claimIfPending().thenCompose(_ -> verifyManifests());
         return verification
@@ -96,6 +109,10 @@ final class ManifestVerifier {
                 .thenCompose(keys -> oldCopyDetector.checkBucket().thenApply(_ -> keys));
     }
 
+    private boolean isManifestLogged() {
+        return context.getCatalogState().getConfirmedManifestKey() != null;
+    }
+
     /** Fails unless all manifests are of this history. Returns their keys, in order. */
     private CompletableFuture<List<String>> verifyManifests() {
         return listManifests()
@@ -105,6 +122,12 @@ final class ManifestVerifier {
                 .thenApply(manifests -> {
                     verified = true;
                     manifestFound = !manifests.isEmpty();
+                    inheritedKey = manifests.reversed().stream()
+                            .filter(manifest ->
+                                    manifest.ownerEpoch() != context.keys().getOwnerEpoch())
+                            .map(ManifestKey::objectKey)
+                            .findFirst()
+                            .orElse(null);
                     if (!manifests.isEmpty()) {
                         newestCompleteBeforeMicros = manifests.getLast().completeBeforeMicros();
                     }
