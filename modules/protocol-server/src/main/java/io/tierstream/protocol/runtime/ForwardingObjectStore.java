@@ -14,6 +14,16 @@ public abstract class ForwardingObjectStore implements ObjectStore {
     }
 
     @Override
+    public final int getBucketCount() {
+        return delegate.getBucketCount();
+    }
+
+    @Override
+    public final void avoidBucket(int index, long durationNanos) {
+        delegate.avoidBucket(index, durationNanos);
+    }
+
+    @Override
     public final int getBucketIndex(String key) {
         return delegate.getBucketIndex(key);
     }

@@ -41,6 +41,13 @@ public interface ObjectStore {
         return Integer.MAX_VALUE;
     }
 
+    default int getBucketCount() {
+        return 1;
+    }
+
+    /** Makes {@link #chooseChunkKey} avoid the bucket {@code index} for {@code durationNanos}, unless it avoids all others. */
+    default void avoidBucket(int index, long durationNanos) {}
+
     /** Returns which of the store's buckets has {@code key}. */
     default int getBucketIndex(String key) {
         return 0;

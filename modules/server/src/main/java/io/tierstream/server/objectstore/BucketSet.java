@@ -154,7 +154,8 @@ public final class BucketSet implements ObjectStore {
         return candidate;
     }
 
-    int getBucketCount() {
+    @Override
+    public int getBucketCount() {
         return buckets.size();
     }
 
@@ -171,8 +172,8 @@ public final class BucketSet implements ObjectStore {
                         : CompletableFuture.completedFuture(null));
     }
 
-    /** See {@link SlowBucketDetector#avoidBucket}. */
-    void avoidBucket(int index, long durationNanos) {
+    @Override
+    public void avoidBucket(int index, long durationNanos) {
         detector.avoidBucket(index, durationNanos);
     }
 

@@ -106,7 +106,7 @@ public final class ObjectStoreMonitor extends ForwardingObjectStore {
         super(delegate);
         this.loop = loop;
         this.reporter = loop.getProblemRegistry().createReporter(ProblemCode.OBJECT_STORE_FAILING);
-        this.buckets = IntStream.range(0, delegate instanceof BucketSet bucketSet ? bucketSet.getBucketCount() : 1)
+        this.buckets = IntStream.range(0, delegate.getBucketCount())
                 .mapToObj(Bucket::new)
                 .toList();
         loop.execute(this::runTick);

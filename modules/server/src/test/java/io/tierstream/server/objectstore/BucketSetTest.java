@@ -9,7 +9,6 @@ import io.tierstream.protocol.codec.Checksums;
 import io.tierstream.protocol.model.ProblemCode;
 import io.tierstream.protocol.runtime.ObjectRange;
 import io.tierstream.protocol.runtime.ObjectStore;
-import io.tierstream.testkit.ExpectedFailure;
 import io.tierstream.testkit.Latency;
 import io.tierstream.testkit.SimulatedObjectStore;
 import io.tierstream.testkit.SimulatedProcess;
@@ -256,19 +255,6 @@ class BucketSetTest {
 
         assertThatThrownBy(() -> putObject(store, findExtraBucketKey(store)))
                 .hasMessageContaining("expected 'version=1 index=1");
-    }
-
-    @Test
-    @ExpectedFailure(bug = "idle-container-uses-old-bucket-copy", message = "Expecting code to raise a throwable")
-    void failsAnUploadToAnOldCopyOfAnExtraBucket() {
-        ObjectStore store = claimBuckets(0, 1);
-        List<String> keys = CHUNK_KEYS.stream()
-                .filter(key -> store.getBucketIndex(key) == 1)
-                .toList();
-        putObject(store, keys.getFirst());
-        buckets.get(1).removeObjects(keys::contains);
-
-        assertThatThrownBy(() -> putObject(store, keys.getLast())).hasMessageContaining(keys.getFirst());
     }
 
     @Test

@@ -4,6 +4,7 @@ import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.NodeInfo;
 import io.tierstream.protocol.model.NodeInfo.Role;
 import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.runtime.ObjectStore;
 import io.tierstream.server.NodeAssembly;
 import io.tierstream.server.NodeResources;
 import io.tierstream.server.NodeSpec;
@@ -18,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A server machine: its disk, and the successive processes that run the production {@link NodeAssembly} on it. */
@@ -28,7 +30,7 @@ public final class SimulatedNode {
     private final int nodeId;
     private final ClusterConfig config;
     private final SimulatedConsensus consensus;
-    private final SimulatedObjectStore objectStore;
+    private Function<SimulatedProcess, ObjectStore> objectStoreFactory;
     private String restoredClusterId;
     private final SimulatedDisk disk;
     private @Nullable Incarnation incarnation;
@@ -52,7 +54,7 @@ public final class SimulatedNode {
         this.nodeId = nodeId;
         this.config = config;
         this.consensus = consensus;
-        this.objectStore = objectStore;
+        this.objectStoreFactory = objectStore::createClient;
         this.restoredClusterId = restoredClusterId;
         this.disk = new SimulatedDisk(world);
     }
@@ -88,6 +90,11 @@ public final class SimulatedNode {
         restoredClusterId = clusterId;
     }
 
+    /** Sets how later processes reach the object store. By default, they use the cluster's single bucket. */
+    public void setObjectStoreFactory(Function<SimulatedProcess, ObjectStore> factory) {
+        objectStoreFactory = factory;
+    }
+
     /** Sets the callback that runs before a refused process exits. By default, a refusal fails the run. */
     public void setRefusalHandler(Consumer<TierstreamException> handler) {
         refusalHandler = handler;
@@ -121,7 +128,7 @@ public final class SimulatedNode {
                 _ -> process.createEventLoop(),
                 process.getServiceRegistry(),
                 disk.attach(process),
-                objectStore.createClient(process),
+                objectStoreFactory.apply(process),
                 isVoter() ? consensus.createFactory(nodeId, process) : null,
                 process.getWorkers());
         incarnation = new Incarnation(process, new NodeAssembly(spec, resources, new AssemblyListener()));

@@ -19,6 +19,7 @@ import io.tierstream.store.index.Tasks;
 import io.tierstream.store.log.ContainerContext;
 import io.tierstream.store.state.ContainerState;
 import io.tierstream.store.state.Segment;
+import io.tierstream.store.state.StoreRecord.WindowTiered;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -31,6 +32,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collector;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -81,14 +83,18 @@ public final class Catalog {
                 bucket,
                 pages,
                 new IndexReader(container.state().getCatalog(), pages));
-        oldCopyDetector = new OldCopyDetector(context, key -> objectStore.getBucketIndex(key) == 0);
+        oldCopyDetector = new OldCopyDetector(context, objectStore);
         updater = new IndexUpdater(context, oldCopyDetector);
         var compactor = new Compactor(context, updater);
         var dropper = new SliceDropper(context, updater, compactor);
         verifier = new ManifestVerifier(context, access, oldCopyDetector);
-        garbageCollector = new GarbageCollector(context, verifier, objectStore::getBucketIndex);
-        var orphanCollector =
-                new OrphanCollector(context, updater, verifier, new IncarnationManager(context, garbageCollector));
+        garbageCollector = new GarbageCollector(context, verifier, oldCopyDetector, objectStore::getBucketIndex);
+        var orphanCollector = new OrphanCollector(
+                context,
+                updater,
+                verifier,
+                oldCopyDetector.getExtraVerifiers(),
+                new IncarnationManager(context, garbageCollector));
         lister = new ChunkLister(context, compactor, this::loadSegment, objectStore::getUrl);
         changeLogService = new ChangeLogService(context, garbageCollector, compactor, this::loadSegment);
         var merger = new ChunkMerger(context, updater, compactor, objectStore);
@@ -107,6 +113,11 @@ public final class Catalog {
             return garbageCollector.collectGarbage().thenApply(_ -> intervalNanos);
         });
         startTask("orphan collection", () -> runAfterRetention(orphanCollector::advanceCollection));
+        for (ExtraBucketVerifier extraVerifier : oldCopyDetector.getExtraVerifiers()) {
+            startTask(
+                    "check of an extra bucket",
+                    () -> extraVerifier.refreshLastObject().thenApply(_ -> intervalNanos));
+        }
         openBucket();
     }
 
@@ -234,6 +245,17 @@ public final class Catalog {
         oldCopyDetector.recordStoredChunk(key);
     }
 
+    /** Makes later owners require the last chunks that {@code record}, which has just been logged, has in extra buckets. */
+    public void logExtraChunks(WindowTiered record) {
+        if (!oldCopyDetector.getExtraVerifiers().isEmpty()) {
+            oldCopyDetector.logExtraChunks(
+                    record.slices().stream()
+                            .map(tiered -> tiered.slice().objectKey())
+                            .collect(Collectors.toSet()),
+                    List.of());
+        }
+    }
+
     /** Returns whether the first comparison of the log with the bucket may yet stop the node's containers. */
     public boolean isFirstCheckPending() {
         return verifier.isDiverged() || !(checkAttempted || verifier.isVerified());
@@ -278,11 +300,14 @@ public final class Catalog {
 
     /** Verifies the bucket and stores a manifest with this owner's incarnation, retrying without limit. */
     private void openBucket() {
-        Tasks.handleOutcome(
-                context.getLoop(), garbageCollector.awaitCurrentManifest(), _ -> opened.complete(null), _ -> {
-                    checkAttempted = true;
-                    var _ = context.bucket().awaitDelay(OPEN_RETRY_DELAY_NANOS).thenRun(this::openBucket);
-                });
+        CompletableFuture<Void> opening = garbageCollector.awaitCurrentManifest();
+        for (ExtraBucketVerifier extraVerifier : oldCopyDetector.getExtraVerifiers()) {
+            opening = opening.thenCompose(_ -> extraVerifier.initializeLastObject());
+        }
+        Tasks.handleOutcome(context.getLoop(), opening, _ -> opened.complete(null), _ -> {
+            checkAttempted = true;
+            var _ = context.bucket().awaitDelay(OPEN_RETRY_DELAY_NANOS).thenRun(this::openBucket);
+        });
     }
 
     private CompletableFuture<Void> flushIfDue() {

@@ -1,5 +1,8 @@
 package io.tierstream.store.catalog;
 
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.runtime.Completions;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.store.config.CatalogConfig;
 import io.tierstream.store.index.BucketClient;
@@ -9,6 +12,7 @@ import io.tierstream.store.log.ContainerContext;
 import io.tierstream.store.state.CatalogState;
 import io.tierstream.store.state.ContainerState;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** What the parts of one container's catalog share. All of it is confined to the container's loop. */
 record CatalogContext(
@@ -41,6 +45,25 @@ record CatalogContext(
         var confirmed = new CompletableFuture<Void>();
         container.writer().runAfterCommit(() -> container.log().confirmOwnership(() -> confirmed.complete(null)));
         return confirmed;
+    }
+
+    CompletableFuture<Boolean> isStored(String key) {
+        return bucket.readRange(key, 0, 1, Function.identity())
+                .thenApply(_ -> true)
+                .exceptionallyCompose(failure -> Completions.hasCode(failure, ErrorCode.OBJECT_NOT_FOUND)
+                        ? CompletableFuture.completedFuture(false)
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    /** Must follow the check of the earlier objects: the endpoint may have left a copy between the write and that check. */
+    CompletableFuture<String> requireWrittenObject(String key) {
+        return isStored(key).thenApply(stored -> {
+            if (!stored) {
+                throw new TierstreamException(
+                        ErrorCode.UNAVAILABLE, "the bucket lacks key='%s' right after its upload".formatted(key));
+            }
+            return key;
+        });
     }
 
     /** Returns whether background work may add records, which must not use the journal's final reserve. */

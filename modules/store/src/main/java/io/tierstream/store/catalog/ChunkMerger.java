@@ -185,9 +185,10 @@ final class ChunkMerger {
             String objectKey = createChunkKey(group);
             updater.getPendingChunkKeys().add(objectKey);
             return bucket.runOnWorker(() -> planMerge(stream, objectKey, sources))
-                    .thenCompose(plan -> bucket.sendRequest(
-                                    () -> objectStore.composeObject(objectKey, plan.ranges, plan.footer))
-                            .thenCompose(_ -> updater.runExclusively(() -> commitIfLive(sources, plan.changes))))
+                    .thenCompose(plan -> bucket.sendRequest(() -> updater.runChunkUpload(
+                                    objectKey, () -> objectStore.composeObject(objectKey, plan.ranges, plan.footer)))
+                            .thenCompose(
+                                    _ -> updater.runChunkCommit(objectKey, () -> commitIfLive(sources, plan.changes))))
                     .whenComplete((_, _) -> updater.getPendingChunkKeys().remove(objectKey));
         });
     }

@@ -351,14 +351,20 @@ final class Compactor {
                         sources.getFirst().streamId(),
                         mergeSlices(streamName, sliceBytes, sources, contents)))
                 .thenCompose(chunk -> context.bucket()
-                        .writeChunk(objectKey, chunk.content, key -> {
-                            writtenKeys.add(key);
-                            updater.getPendingChunkKeys().add(key);
-                        })
-                        .thenCompose(storedKey -> updater.runExclusively(() -> areLive(sources)
-                                .thenCompose(live -> live
-                                        ? commitChunk(stream, sources, chunk, storedKey)
-                                        : CompletableFuture.<Void>completedFuture(null)))))
+                        .writeChunk(
+                                objectKey,
+                                chunk.content,
+                                key -> {
+                                    writtenKeys.add(key);
+                                    updater.getPendingChunkKeys().add(key);
+                                },
+                                updater::runChunkUpload)
+                        .thenCompose(storedKey -> updater.runChunkCommit(
+                                storedKey,
+                                () -> areLive(sources)
+                                        .thenCompose(live -> live
+                                                ? commitChunk(stream, sources, chunk, storedKey)
+                                                : CompletableFuture.<Void>completedFuture(null)))))
                 .whenComplete((_, _) -> writtenKeys.forEach(updater.getPendingChunkKeys()::remove));
     }
 

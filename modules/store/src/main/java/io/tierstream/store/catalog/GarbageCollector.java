@@ -33,6 +33,7 @@ final class GarbageCollector {
 
     private final CatalogContext context;
     private final ManifestVerifier verifier;
+    private final OldCopyDetector oldCopyDetector;
     private final Function<String, Integer> bucketIndexResolver;
 
     /** The buckets in which a deletion is running. */
@@ -47,9 +48,14 @@ final class GarbageCollector {
     /** The state's record count in the last manifest that this owner stored, or -1. */
     private long storedRecordCount = -1;
 
-    GarbageCollector(CatalogContext context, ManifestVerifier verifier, Function<String, Integer> bucketIndexResolver) {
+    GarbageCollector(
+            CatalogContext context,
+            ManifestVerifier verifier,
+            OldCopyDetector oldCopyDetector,
+            Function<String, Integer> bucketIndexResolver) {
         this.context = context;
         this.verifier = verifier;
+        this.oldCopyDetector = oldCopyDetector;
         this.bucketIndexResolver = bucketIndexResolver;
     }
 
@@ -96,6 +102,9 @@ final class GarbageCollector {
         Checkpoint checkpoint =
                 context.getState().createCheckpoint(context.getLoop().getNanos());
         var manifest = new CatalogManifest(context.keys().getContainerId(), completeBeforeMicros, checkpoint);
+        // A container that is restored from this manifest requires these objects.
+        Set<String> lastExtraKeys =
+                Set.copyOf(context.getCatalogState().getLastExtraKeys().values());
         LogWriter writer = context.container().writer();
         if (context.hasJournalSpace()) {
             writer.runAfterOwnershipCheck(() -> {}); // Adds an entry, so that an idle container detects a rollback too.
@@ -119,6 +128,7 @@ final class GarbageCollector {
                     checkpoint.catalog().garbageKeys().stream()
                             // A deletion may have finished during the write.
                             .filter(context.getCatalogState().getGarbageKeys()::contains)
+                            .filter(garbageKey -> !lastExtraKeys.contains(garbageKey))
                             .forEach(garbageKey -> releaseNanosByKey.putIfAbsent(garbageKey, nowNanos));
                     storedRecordCount = recordCount;
                 });
@@ -153,8 +163,11 @@ final class GarbageCollector {
                 .iterator();
         Tasks.handleOutcome(
                 context.getLoop(),
-                Tasks.repeatWhileTrue(() ->
-                        batches.hasNext() ? deleteBatch(batches.next()) : CompletableFuture.completedFuture(false)),
+                oldCopyDetector
+                        .checkExtraBucket(keys.getFirst())
+                        .thenCompose(_ -> Tasks.repeatWhileTrue(() -> batches.hasNext()
+                                ? deleteBatch(batches.next())
+                                : CompletableFuture.completedFuture(false))),
                 _ -> busyBucketIndexes.remove(bucketIndex),
                 error -> {
                     busyBucketIndexes.remove(bucketIndex);

@@ -63,6 +63,20 @@ final class IndexUpdater {
         return pendingChunkKeys;
     }
 
+    /** Uploads a pending chunk. See {@link OldCopyDetector#runExtraUpload}. */
+    CompletableFuture<Void> runChunkUpload(String key, Supplier<CompletableFuture<Void>> upload) {
+        return oldCopyDetector.runExtraUpload(key, upload);
+    }
+
+    /** Like {@link #runExclusively}, for a {@code task} that commits or abandons the chunk {@code key}, which has just been stored. */
+    CompletableFuture<Void> runChunkCommit(String key, Supplier<CompletableFuture<Void>> task) {
+        oldCopyDetector.recordExtraChunk(key);
+        return runExclusively(task)
+                .whenComplete((_, _) -> oldCopyDetector
+                        .getExtraVerifiers()
+                        .forEach(verifier -> verifier.discardUncommittedObject(key)));
+    }
+
     /** Returns whether a pack is damaged, or enough entries are recent. More streams spread those over more pages. */
     boolean isFlushDue() {
         return context.pages().hasDamagedPacks()
@@ -142,6 +156,7 @@ final class IndexUpdater {
                         garbageKeys,
                         changes.createStreamChanges(),
                         changes.createChunkChanges(Set.copyOf(garbageKeys))));
+        oldCopyDetector.logExtraChunks(changes.getAddedChunkKeys(), garbageKeys);
         return context.awaitCommit();
     }
 

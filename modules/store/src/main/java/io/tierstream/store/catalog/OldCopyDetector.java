@@ -4,18 +4,21 @@ import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.ProblemCode;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.runtime.Completions;
+import io.tierstream.protocol.runtime.ObjectStore;
 import io.tierstream.protocol.runtime.ProblemRegistry;
 import io.tierstream.store.index.IndexEntry.SliceEntry;
 import io.tierstream.store.index.PageReference;
 import io.tierstream.store.index.Tasks;
 import io.tierstream.store.state.CatalogState;
 import io.tierstream.store.state.StoreRecord.ManifestConfirmed;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,13 +26,15 @@ import org.slf4j.LoggerFactory;
 /**
  * Finds that the bucket lacks what a container has stored, as an old or incomplete copy does. An object that is written there
  * is lost when the real bucket returns, and a manifest would replace the only one that can be restored. Confined to the
- * container's loop.
+ * container's loop. It passes the objects of each extra bucket to an {@link ExtraBucketVerifier}.
  */
 final class OldCopyDetector {
     private static final Logger LOGGER = LoggerFactory.getLogger(OldCopyDetector.class);
 
     private final CatalogContext context;
+    private final ObjectStore objectStore;
     private final Predicate<String> isInFirstBucket;
+    private final List<ExtraBucketVerifier> extraVerifiers;
     private final ProblemRegistry.Reporter reporter;
     private @Nullable String lastManifestKey;
 
@@ -41,9 +46,13 @@ final class OldCopyDetector {
 
     private boolean objectMissing;
 
-    OldCopyDetector(CatalogContext context, Predicate<String> isInFirstBucket) {
+    OldCopyDetector(CatalogContext context, ObjectStore objectStore) {
         this.context = context;
-        this.isInFirstBucket = isInFirstBucket;
+        this.objectStore = objectStore;
+        this.isInFirstBucket = key -> objectStore.getBucketIndex(key) == 0;
+        this.extraVerifiers = IntStream.range(1, objectStore.getBucketCount())
+                .mapToObj(index -> new ExtraBucketVerifier(context, objectStore, index))
+                .toList();
         this.reporter = context.getLoop().getProblemRegistry().createReporter(ProblemCode.BUCKET_INCOMPLETE);
     }
 
@@ -77,7 +86,7 @@ final class OldCopyDetector {
     CompletableFuture<Void> checkWrittenObjects(List<String> keys) {
         return checkBucket()
                 .thenCompose(_ -> Tasks.mapInParallel(
-                        keys.stream().filter(isInFirstBucket).toList(), this::requireWrittenObject))
+                        keys.stream().filter(isInFirstBucket).toList(), context::requireWrittenObject))
                 .thenAccept(_ -> {});
     }
 
@@ -98,12 +107,12 @@ final class OldCopyDetector {
      */
     CompletableFuture<Void> runCheckedUpload(String key, Supplier<CompletableFuture<Void>> upload) {
         if (!isInFirstBucket.test(key)) {
-            return upload.get(); // It must not wait for the first bucket.
+            return runExtraUpload(key, upload); // It must not wait for the first bucket.
         }
         return (objectMissing ? checkBucket() : CompletableFuture.<Void>completedFuture(null))
                 .thenCompose(_ -> upload.get())
                 .thenComposeAsync(_ -> objectMissing ? checkBucket() : checkLastObject(), context.getLoop())
-                .thenCompose(_ -> requireWrittenObject(key))
+                .thenCompose(_ -> context.requireWrittenObject(key))
                 .thenAccept(_ -> {});
     }
 
@@ -112,10 +121,49 @@ final class OldCopyDetector {
         if (isInFirstBucket.test(key)) {
             lastChunkKey = key;
         }
+        recordExtraChunk(key);
+    }
+
+    List<ExtraBucketVerifier> getExtraVerifiers() {
+        return extraVerifiers;
+    }
+
+    /** Runs {@code upload}, and checks it only if {@code key} is in an extra bucket, which {@link #checkWrittenObjects} omits. */
+    CompletableFuture<Void> runExtraUpload(String key, Supplier<CompletableFuture<Void>> upload) {
+        return findExtraVerifier(key)
+                .map(verifier -> verifier.runCheckedUpload(key, upload))
+                .orElseGet(upload);
+    }
+
+    /** Fails if {@code key} is in an extra bucket that lacks the container's last object. */
+    CompletableFuture<Void> checkExtraBucket(String key) {
+        return findExtraVerifier(key)
+                .map(ExtraBucketVerifier::checkLastObject)
+                .orElseGet(() -> CompletableFuture.completedFuture(null));
+    }
+
+    /** See {@link ExtraBucketVerifier#recordStoredObject}. */
+    void recordExtraChunk(String key) {
+        findExtraVerifier(key).ifPresent(verifier -> verifier.recordStoredObject(key));
+    }
+
+    /** Must follow the record that refers to the new {@code chunkKeys}, and makes {@code garbageKeys} garbage. */
+    void logExtraChunks(Collection<String> chunkKeys, Collection<String> garbageKeys) {
+        for (ExtraBucketVerifier verifier : extraVerifiers) {
+            verifier.discardObjects(garbageKeys);
+            verifier.logCommittedObjects(chunkKeys);
+        }
     }
 
     void close() {
         reporter.clearProblem();
+        extraVerifiers.forEach(ExtraBucketVerifier::close);
+    }
+
+    private Optional<ExtraBucketVerifier> findExtraVerifier(String key) {
+        return extraVerifiers.isEmpty() || isInFirstBucket.test(key)
+                ? Optional.empty()
+                : Optional.of(extraVerifiers.get(objectStore.getBucketIndex(key) - 1));
     }
 
     /** Deletes only if {@code failure} reports a missing object. The result always fails. */
@@ -132,23 +180,12 @@ final class OldCopyDetector {
         });
     }
 
-    /** Must follow the check of the earlier objects: the endpoint may have left a copy between the write and that check. */
-    private CompletableFuture<String> requireWrittenObject(String key) {
-        return isStored(key).thenApply(stored -> {
-            if (!stored) {
-                throw new TierstreamException(
-                        ErrorCode.UNAVAILABLE, "the bucket lacks key='%s' right after its upload".formatted(key));
-            }
-            return key;
-        });
-    }
-
     private CompletableFuture<Void> checkIndexRoot() {
         PageReference root = context.getCatalogState().getRoot();
         if (root == null) {
             return CompletableFuture.completedFuture(null);
         }
-        return isStored(root.objectKey()).thenCompose(stored -> {
+        return context.isStored(root.objectKey()).thenCompose(stored -> {
             if (stored) {
                 return CompletableFuture.completedFuture(null);
             }
@@ -170,7 +207,7 @@ final class OldCopyDetector {
     /** Checks again if a later manifest has allowed the deletion of {@code key} during the request. */
     private CompletableFuture<Void> requireLastObject(String key, String description) {
         String manifestKey = lastManifestKey;
-        return isStored(key).thenCompose(stored -> {
+        return context.isStored(key).thenCompose(stored -> {
             if (stored) {
                 return CompletableFuture.completedFuture(null);
             }
@@ -194,7 +231,7 @@ final class OldCopyDetector {
                 .map(entry -> ((SliceEntry) entry).slice().objectKey())
                 .filter(isInFirstBucket)
                 .findFirst()
-                .map(key -> isStored(key)
+                .map(key -> context.isStored(key)
                         .thenCompose(
                                 stored -> stored ? CompletableFuture.completedFuture(true) : hasManifestOf(windowCount))
                         .thenCompose(current -> current
@@ -229,15 +266,6 @@ final class OldCopyDetector {
                                         manifest.ownerEpoch() != context.keys().getOwnerEpoch())
                                 .isPresent())
                         .toList());
-    }
-
-    private CompletableFuture<Boolean> isStored(String key) {
-        return context.bucket()
-                .readRange(key, 0, 1, Function.identity())
-                .thenApply(_ -> true)
-                .exceptionallyCompose(failure -> Completions.hasCode(failure, ErrorCode.OBJECT_NOT_FOUND)
-                        ? CompletableFuture.completedFuture(false)
-                        : CompletableFuture.failedFuture(failure));
     }
 
     /** A later owner may have deleted the object, but then this one cannot confirm its ownership. */

@@ -32,6 +32,7 @@ final class OrphanCollector {
     private final CatalogContext context;
     private final IndexUpdater updater;
     private final ManifestVerifier verifier;
+    private final List<ExtraBucketVerifier> extraVerifiers;
     private final IncarnationManager incarnations;
     private @Nullable Pass pass;
     private List<String> listedKeys = List.of();
@@ -42,10 +43,15 @@ final class OrphanCollector {
     private record Pass(ObjectScan scan, int incarnationCount) {}
 
     OrphanCollector(
-            CatalogContext context, IndexUpdater updater, ManifestVerifier verifier, IncarnationManager incarnations) {
+            CatalogContext context,
+            IndexUpdater updater,
+            ManifestVerifier verifier,
+            List<ExtraBucketVerifier> extraVerifiers,
+            IncarnationManager incarnations) {
         this.context = context;
         this.updater = updater;
         this.verifier = verifier;
+        this.extraVerifiers = extraVerifiers;
         this.incarnations = incarnations;
     }
 
@@ -115,6 +121,8 @@ final class OrphanCollector {
                 .thenCompose(keys -> keys.isEmpty()
                         ? CompletableFuture.completedFuture(keys)
                         : verifier.checkBeforeDeletion()
+                                .thenCompose(
+                                        _ -> Tasks.mapInParallel(extraVerifiers, ExtraBucketVerifier::checkLastObject))
                                 .thenCompose(_ -> context.bucket().deleteObjects(keys)))
                 .thenAccept(remainingKeys -> {
                     deletionRefused |= !remainingKeys.isEmpty();
@@ -126,6 +134,7 @@ final class OrphanCollector {
         CatalogState state = context.getCatalogState();
         Set<String> knownKeys = new HashSet<>(state.getGarbageKeys());
         knownKeys.addAll(updater.getPendingChunkKeys());
+        knownKeys.addAll(state.getLastExtraKeys().values());
         state.getPackChanges().stream().map(ObjectEntry::objectKey).forEach(knownKeys::add);
         for (var entry : state.getRecentEntries().values()) {
             if (entry instanceof SliceEntry slice) {

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -59,16 +60,23 @@ public final class BucketClient {
      * first write that succeeds. Any other object is an orphan.
      *
      * @param keyObserver receives each key before its write starts
+     * @param uploadRunner runs each attempt, given its key, and may fail it
      */
-    public CompletableFuture<String> writeChunk(String key, byte[] content, Consumer<String> keyObserver) {
+    public CompletableFuture<String> writeChunk(
+            String key,
+            byte[] content,
+            Consumer<String> keyObserver,
+            BiFunction<String, Supplier<CompletableFuture<Void>>, CompletableFuture<Void>> uploadRunner) {
         var result = new CompletableFuture<String>();
-        writeWithNewKey(key, content, keyObserver, new HashSet<>(), result);
+        Function<String, CompletableFuture<Void>> upload = chosenKey ->
+                uploadRunner.apply(chosenKey, () -> objectStore.putObject(chosenKey, Unpooled.wrappedBuffer(content)));
+        writeWithNewKey(key, upload, keyObserver, new HashSet<>(), result);
         return result;
     }
 
     private void writeWithNewKey(
             String key,
-            byte[] content,
+            Function<String, CompletableFuture<Void>> upload,
             Consumer<String> keyObserver,
             Set<String> pendingKeys,
             CompletableFuture<String> result) {
@@ -78,9 +86,8 @@ public final class BucketClient {
         String chosenKey = objectStore.chooseChunkKey(key);
         if (pendingKeys.add(chosenKey)) {
             keyObserver.accept(chosenKey);
-            var _ = sendRequest(() -> result.isDone()
-                            ? CompletableFuture.<Void>completedFuture(null)
-                            : objectStore.putObject(chosenKey, Unpooled.wrappedBuffer(content)))
+            var _ = sendRequest(() ->
+                            result.isDone() ? CompletableFuture.<Void>completedFuture(null) : upload.apply(chosenKey))
                     .whenComplete((_, failure) -> {
                         pendingKeys.remove(chosenKey);
                         if (failure == null) {
@@ -92,7 +99,7 @@ public final class BucketClient {
         }
         loop.schedule(
                 ObjectStore.KEY_CHECK_INTERVAL_NANOS,
-                () -> writeWithNewKey(key, content, keyObserver, pendingKeys, result));
+                () -> writeWithNewKey(key, upload, keyObserver, pendingKeys, result));
     }
 
     /** Returns whether one of the chunks {@code keys} is in a bucket that uploads now avoid. */

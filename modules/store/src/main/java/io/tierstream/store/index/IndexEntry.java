@@ -61,6 +61,15 @@ public sealed interface IndexEntry {
         }
     }
 
+    /** The last object in an extra bucket. It occurs only among the recent entries of a checkpoint, and never in the index. */
+    @TypeId(5)
+    record LastExtraObject(int bucketIndex, String objectKey) implements IndexEntry {
+        @Override
+        public IndexKey getKey() {
+            return IndexKey.ofObject(objectKey);
+        }
+    }
+
     /**
      * The number of live slices in a chunk or of live pages in a pack, or a change to that number.
      *

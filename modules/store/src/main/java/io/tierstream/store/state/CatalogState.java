@@ -1,6 +1,7 @@
 package io.tierstream.store.state;
 
 import io.tierstream.store.index.IndexEntry;
+import io.tierstream.store.index.IndexEntry.LastExtraObject;
 import io.tierstream.store.index.IndexEntry.ObjectEntry;
 import io.tierstream.store.index.IndexEntry.SliceEntry;
 import io.tierstream.store.index.IndexKey;
@@ -11,6 +12,7 @@ import io.tierstream.store.state.StoreRecord.IndexUpdated;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SequencedSet;
 import java.util.TreeMap;
@@ -26,6 +28,7 @@ public final class CatalogState implements IndexReader.Source {
     private final SequencedSet<String> garbageKeys = new LinkedHashSet<>();
     private final Incarnations incarnations = new Incarnations();
     private final List<List<SliceEntry>> finalChunks = new ArrayList<>();
+    private final Map<Integer, String> lastExtraKeys = new TreeMap<>();
     private List<ObjectEntry> packChanges = List.of();
     private @Nullable PageReference root;
     private long windowCount;
@@ -104,6 +107,18 @@ public final class CatalogState implements IndexReader.Source {
         confirmedManifestKey = key;
     }
 
+    /** Returns the keys of {@link StoreRecord.ExtraObjectConfirmed} by bucket index. The caller must not modify them. */
+    public Map<Integer, String> getLastExtraKeys() {
+        return lastExtraKeys;
+    }
+
+    void setLastExtraKey(int bucketIndex, String key) {
+        String previousKey = lastExtraKeys.put(bucketIndex, key);
+        if (previousKey != null && previousKey.endsWith(StoreRecord.ExtraObjectConfirmed.PLACEHOLDER_SUFFIX)) {
+            garbageKeys.add(previousKey);
+        }
+    }
+
     long getMaxArchivedSegmentId() {
         return maxArchivedSegmentId;
     }
@@ -142,9 +157,11 @@ public final class CatalogState implements IndexReader.Source {
     }
 
     CatalogSnapshot createSnapshot(List<ChunkChangeLog.StreamLog> changeLogs) {
+        List<IndexEntry> entries = new ArrayList<>(recentEntries);
+        lastExtraKeys.forEach((bucketIndex, key) -> entries.add(new LastExtraObject(bucketIndex, key)));
         return new CatalogSnapshot(
                 root,
-                copyRecentEntries(),
+                entries,
                 packChanges,
                 List.copyOf(garbageKeys),
                 windowCount,
@@ -161,7 +178,13 @@ public final class CatalogState implements IndexReader.Source {
         bucketClaimPending = snapshot.bucketClaimPending();
         confirmedManifestKey = snapshot.confirmedManifestKey();
         incarnations.restoreSnapshot(snapshot);
-        snapshot.recentEntries().forEach(this::addEntry);
+        for (IndexEntry entry : snapshot.recentEntries()) {
+            if (entry instanceof LastExtraObject(int bucketIndex, String key)) {
+                lastExtraKeys.put(bucketIndex, key);
+            } else {
+                addEntry(entry);
+            }
+        }
         packChanges = snapshot.packChanges();
         garbageKeys.addAll(snapshot.garbageKeys());
         windowCount = snapshot.windowCount();

@@ -354,6 +354,8 @@ public final class ContainerState {
                 catalog.getIncarnations().removeOldest(count, manifestKey);
             case StoreRecord.BucketClaimChanged(boolean pending) -> catalog.setBucketClaimPending(pending);
             case StoreRecord.ManifestConfirmed(String key) -> catalog.setConfirmedManifestKey(key);
+            case StoreRecord.ExtraObjectConfirmed(int bucketIndex, String key) ->
+                catalog.setLastExtraKey(bucketIndex, key);
             case StoreRecord.ChangesAcknowledged(AcknowledgeChanges acknowledgement) -> {
                 StoredStream stream = streams.get(acknowledgement.streamId());
                 changeLog.applyAcknowledgement(acknowledgement, stream == null ? null : stream.getInfo());

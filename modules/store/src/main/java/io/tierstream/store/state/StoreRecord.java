@@ -144,6 +144,15 @@ public sealed interface StoreRecord {
     @TypeId(23)
     record ManifestConfirmed(String objectKey) implements StoreRecord {}
 
+    /**
+     * The container's last object in the extra bucket {@code bucketIndex}. It is not deleted until a stored manifest names another.
+     * A placeholder that it replaces becomes garbage.
+     */
+    @TypeId(24)
+    record ExtraObjectConfirmed(int bucketIndex, String objectKey) implements StoreRecord {
+        public static final String PLACEHOLDER_SUFFIX = ".placeholder";
+    }
+
     @TypeId(30)
     record GroupChanged(GroupKey group, GroupRecord change) implements StoreRecord {}
 

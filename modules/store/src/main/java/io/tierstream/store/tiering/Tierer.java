@@ -4,6 +4,7 @@ import io.tierstream.protocol.runtime.Timer;
 import io.tierstream.store.catalog.Catalog;
 import io.tierstream.store.log.ContainerContext;
 import io.tierstream.store.state.StoreRecord.WindowClosed;
+import io.tierstream.store.state.StoreRecord.WindowTiered;
 import io.tierstream.store.state.Window;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -224,7 +225,9 @@ public final class Tierer {
         while (!uploads.isEmpty() && uploads.getFirst().isComplete()) {
             WindowUpload upload = uploads.removeFirst();
             uploadingRunCount -= upload.getRunCount();
-            context.writer().appendRecord(upload.createRecord());
+            WindowTiered record = upload.createRecord();
+            context.writer().appendRecord(record);
+            catalog.logExtraChunks(record);
         }
         repeatOvertakenUpload();
         runSatisfiedWaiters();
