@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -361,9 +362,15 @@ class BucketSafetyTest {
         scenario.appendEvents(STREAM_NAME, List.of(Bytes.ofUtf8("a")));
         scenario.world.runFor(Duration.ofSeconds(10));
         assertThat(scenario.getCluster().getObjectStore().getKeys()).isNotEqualTo(oldCopy.getKeys());
+        List<Event> events = new ArrayList<>(scenario.readEvents(STREAM_NAME));
+        ReaderOptions laterEvents = ReaderOptions.DEFAULT.withFromTime(scenario.getWallTime());
         scenario.stopCluster();
 
-        checkStartOnCopyLosesNothing(scenario, oldCopy);
+        // The copy cannot serve the first event.
+        checkStartOnCopyLosesNothing(scenario, oldCopy, () -> {
+            events.addAll(scenario.readEvents(STREAM_NAME, laterEvents));
+            return RestoreScenario.groupByKey(events);
+        });
     }
 
     @Test
@@ -762,13 +769,19 @@ class BucketSafetyTest {
 
     /** Runs the stopped cluster on {@code copy} and then on the real bucket. Returns the problems on the copy. */
     private static String checkStartOnCopyLosesNothing(RestoreScenario scenario, SimulatedObjectStore copy) {
+        return checkStartOnCopyLosesNothing(scenario, copy, () -> readHistory(scenario));
+    }
+
+    /** {@code historyReader} runs on the copy, after the appends. */
+    private static String checkStartOnCopyLosesNothing(
+            RestoreScenario scenario, SimulatedObjectStore copy, Supplier<Map<String, List<Long>>> historyReader) {
         SimulatedObjectStore bucket = scenario.getCluster().getObjectStore();
         Runnable putBack = bucket.removeObjects(_ -> true);
         bucket.copyObjects(copy);
         scenario.startCluster(scenario.getCluster());
         scenario.waitUntilReady();
         scenario.appendEvents(STREAM_NAME);
-        Map<String, List<Long>> expected = readHistory(scenario);
+        Map<String, List<Long>> expected = historyReader.get();
         scenario.world.runFor(OBSERVATION_TIME);
         String problems = describeProblems(scenario);
 
