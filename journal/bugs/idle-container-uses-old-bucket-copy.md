@@ -7,7 +7,7 @@
 **Cause.** A container compares the bucket with what it has stored, but its log did not record manifests, which are all that an idle container stores.
 
 **Fix.** The record `ManifestConfirmed` logs each manifest, and a new owner requires exactly that object. Earlier manifests are deleted only after the record's commit.
-An owner's first manifest may be [withdrawn](newer-directories-diverge.md), so it replaces the logged one only at a flush. A restore clears the key.
+An owner's first manifest may be [withdrawn](newer-directories-diverge.md), so it replaces the logged one only at a flush. After an upgrade or restore, the owner [logs the inherited one](withdrawn-manifest-stops-tiering.md).
 
 **Tests.** In `BucketSafetyTest`: `uploadOfAnIdleContainerToAnOldCopyDoesNotCount`, `clusterRunsAgainAfterItHasWithdrawnItsOpeningManifests` and
 `containerContinuesOnceAnOperatorHasReplacedItsDeletedManifest`.
@@ -17,16 +17,21 @@ manifests, since that bucket equals an incomplete copy: the operator replaces th
 
 ## Open
 
-Each case has a test that is expected to fail. In the first two, status reports `bucket_incomplete` when the real bucket returns, and the manual has the operator add the copy's new objects.
+Each case has a test that is expected to fail. Status reports `bucket_incomplete` when the real bucket returns, and the manual has the operator add the copy's new objects.
 
 **An identical copy** (`BucketSafetyTest.uploadToAnIdenticalCopyDoesNotCount`). No fix exists. Take two runs with equal disks and equal objects, one on the bucket and one on the copy.
 Every request gets the same reply in both, so the cluster acts alike in both. It must release tiered events from its finite journal in the first, and so does in the second.
 
 **A copy that has this container's last logged objects, but lacks another's** (`uploadToACopyThatLacksOnlyAChunkOfAnotherContainerDoesNotCount`). The copy is then younger than the
-container's last periodic manifest, or the container has logged none since its creation, upgrade or restore. This is detectable in principle. Two designs were rejected without an implementation:
+container's last periodic manifest. For an [extra bucket](old-copy-of-extra-bucket.md), it is younger than the container's last object there, or the container has none.
+Such a copy equals a real bucket that has lost that one object, so whatever closes this case also lets one lost object stop every container.
 
-- A container that finds a copy stops the others. Their uploads race with that message, and one lost object would stop all tiering.
-- Each upload waits until every other container has checked the bucket. That closes it, but takes a request to each container for each chunk, and one unavailable container would stop all tiering.
+A prototype had each container check the bucket every second, and store a veto object if it failed. Every upload looked for that object. It was reverted after these simulations, with 10 seeds each:
 
-**An old copy of an extra bucket** (`BucketSetTest.failsAnUploadToAnOldCopyOfAnExtraBucket`). Not attempted. Such a bucket has only its marker and chunks, which compaction and retention
-delete, so a fix needs a periodic object of each container in each bucket.
+| Scenario | Without it | With it |
+| --- | --- | --- |
+| The cluster restarts on the copy | 10 lose events | None does |
+| The endpoint changes to the copy just before an append | 10 lose events | 10 do, since the upload precedes the veto |
+| The real bucket has lost one container's last chunk | Another container flushes in all 10 | In none |
+
+Making each upload wait until every other container has checked the bucket would end that race. It was not built: it takes a request to each container for each chunk, and one unavailable container would stop all tiering.

@@ -15,7 +15,7 @@ A model tester of the first version found two faults. It checked only the manife
 (`first-bucket-stops-tiering`, shown by `SlowBucketTest.tiersToTheOtherBucketWhileTheFirstFails`).
 
 A container that has stored nothing since the copy, neither a chunk nor a manifest of its present owner, has no evidence, and uploads there. The real bucket then lacks its last object, so status reports that, and the
-manual has the operator add the copy's new objects. Old copies of extra buckets are not detected.
+manual has the operator add the copy's new objects. Extra buckets needed [another fix](old-copy-of-extra-bucket.md).
 
 **Test.** `BucketSafetyTest.uploadToAnOldCopyOfTheBucketDoesNotCount`, for running and restarted clusters, with and without an index root, and `uploadToACopyThatLacksOnlyTheLastChunkDoesNotCount`.
 `TieringTest.historyServiceReadsASliceOnceUntilItIsEvicted` counts only the GETs of its reads.
