@@ -9,6 +9,7 @@ import io.tierstream.client.ReaderOptions;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.Generations;
 import io.tierstream.protocol.model.Problem;
 import io.tierstream.protocol.model.ProblemCode;
 import io.tierstream.protocol.runtime.ObjectStore;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -360,9 +362,15 @@ class BucketSafetyTest {
         scenario.appendEvents(STREAM_NAME, List.of(Bytes.ofUtf8("a")));
         scenario.world.runFor(Duration.ofSeconds(10));
         assertThat(scenario.getCluster().getObjectStore().getKeys()).isNotEqualTo(oldCopy.getKeys());
+        List<Event> events = new ArrayList<>(scenario.readEvents(STREAM_NAME));
+        ReaderOptions laterEvents = ReaderOptions.DEFAULT.withFromTime(scenario.getWallTime());
         scenario.stopCluster();
 
-        checkStartOnCopyLosesNothing(scenario, oldCopy);
+        // The copy cannot serve the first event.
+        checkStartOnCopyLosesNothing(scenario, oldCopy, () -> {
+            events.addAll(scenario.readEvents(STREAM_NAME, laterEvents));
+            return RestoreScenario.groupByKey(events);
+        });
     }
 
     @Test
@@ -390,6 +398,33 @@ class BucketSafetyTest {
         scenario.world.runFor(Duration.ofSeconds(20));
 
         assertThat(describeProblems(scenario)).isEmpty();
+    }
+
+    @Test
+    void restoredClusterRunsAgainAfterItHasWithdrawnItsOpeningManifests() {
+        var scenario = new RestoreScenario(1, Duration.ofMinutes(10), 3);
+        scenario.createStream(STREAM_NAME, 6);
+        extendHistory(scenario);
+        restoreHistory(scenario, scenario.fetchClusterId(), readHistory(scenario));
+
+        checkWithdrawalStopsNoContainer(scenario, 1);
+    }
+
+    @Test
+    void restoredContainerFindsACopyThatLacksTheManifestOfItsRestore() {
+        var scenario = new RestoreScenario(1, Duration.ofMinutes(10), 3);
+        scenario.createStream(STREAM_NAME, 6);
+        extendHistory(scenario);
+        SimulatedObjectStore oldCopy = copyBucket(scenario);
+        restartCluster(scenario);
+        scenario.world.runFor(Duration.ofSeconds(10));
+        restoreHistory(scenario, scenario.fetchClusterId(), readHistory(scenario));
+        scenario.world.runFor(Duration.ofSeconds(10));
+        scenario.stopCluster();
+        SimulatedObjectStore copy = copyBucket(scenario);
+        copy.removeObjects(key -> key.startsWith("manifest/") && oldCopy.findObject(key) == null);
+
+        assertThat(checkStartOnCopyLosesNothing(scenario, copy)).contains("the last manifest");
     }
 
     @Test
@@ -689,6 +724,27 @@ class BucketSafetyTest {
         assertThat(refusals).isNotEmpty().allMatch(message -> message.contains("If-None-Match"));
     }
 
+    /** Makes a node find a foreign manifest of {@code generation}, and then removes it and restarts the cluster. */
+    private static void checkWithdrawalStopsNoContainer(RestoreScenario scenario, long generation) {
+        scenario.world.runFor(Duration.ofSeconds(10));
+        SimulatedObjectStore bucket = scenario.getCluster().getObjectStore();
+        List<String> keys = bucket.getKeys();
+        String foreignKey = "manifest/container-1/%016x-%016x-%016x-1-%016x"
+                .formatted(Generations.getFirstId(generation) + 1, 1000, 1234, 0);
+        scenario.awaitResult(bucket.createClient(scenario.world.startProcess("copy"))
+                .putObject(foreignKey, Unpooled.wrappedBuffer(new byte[1])));
+        findOwnerNode(scenario, 1).restart();
+        scenario.world.runFor(Duration.ofSeconds(20));
+        assertThat(describeProblems(scenario)).contains("BUCKET_DIVERGED");
+        assertThat(keys).anyMatch(key -> bucket.findObject(key) == null);
+
+        bucket.removeObjects(foreignKey::equals);
+        restartCluster(scenario);
+        scenario.world.runFor(Duration.ofSeconds(20));
+
+        assertThat(describeProblems(scenario)).isEmpty();
+    }
+
     /** Copies the bucket and extends the history. {@code fault} gets the action that replaces the bucket by the copy. */
     private static void checkOldCopyIsKept(RestoreScenario scenario, Consumer<Runnable> fault) {
         SimulatedObjectStore bucket = scenario.getCluster().getObjectStore();
@@ -713,13 +769,19 @@ class BucketSafetyTest {
 
     /** Runs the stopped cluster on {@code copy} and then on the real bucket. Returns the problems on the copy. */
     private static String checkStartOnCopyLosesNothing(RestoreScenario scenario, SimulatedObjectStore copy) {
+        return checkStartOnCopyLosesNothing(scenario, copy, () -> readHistory(scenario));
+    }
+
+    /** {@code historyReader} runs on the copy, after the appends. */
+    private static String checkStartOnCopyLosesNothing(
+            RestoreScenario scenario, SimulatedObjectStore copy, Supplier<Map<String, List<Long>>> historyReader) {
         SimulatedObjectStore bucket = scenario.getCluster().getObjectStore();
         Runnable putBack = bucket.removeObjects(_ -> true);
         bucket.copyObjects(copy);
         scenario.startCluster(scenario.getCluster());
         scenario.waitUntilReady();
         scenario.appendEvents(STREAM_NAME);
-        Map<String, List<Long>> expected = readHistory(scenario);
+        Map<String, List<Long>> expected = historyReader.get();
         scenario.world.runFor(OBSERVATION_TIME);
         String problems = describeProblems(scenario);
 
