@@ -25,6 +25,7 @@ import io.tierstream.protocol.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -69,7 +70,7 @@ final class MemberAssignment implements SegmentReader.Listener {
     /** By segment id, the queued {@link SkipEntry} that no event of its segment follows, and that takes its later positions. */
     private final LongObjectMap<SkipEntry> trailingSkips = new LongObjectHashMap<>();
 
-    /** The ends of {@code uncommittedRanges} at the last expiry, until the next event is polled. */
+    /** The ends of the events left uncommitted by the expiries since the last polled event. Replaced, never modified. */
     private Map<Long, Long> expiredEndOffsets = Map.of();
 
     private long nextEntryNumber;
@@ -162,7 +163,11 @@ final class MemberAssignment implements SegmentReader.Listener {
     boolean removeAllSegments() {
         List<AssignedSegment> lostSegments = List.copyOf(segments.values());
         lostSegments.forEach(uncommittedRanges::recordExpiry);
-        expiredEndOffsets = uncommittedRanges.copyEndOffsets();
+        Map<Long, Long> endOffsets = new HashMap<>(expiredEndOffsets);
+        lostSegments.stream()
+                .filter(segment -> segment.savedOffset < segment.polledEventsEndOffset)
+                .forEach(segment -> endOffsets.merge(segment.segmentId, segment.polledEventsEndOffset, Math::max));
+        expiredEndOffsets = endOffsets;
         lostSegments.forEach(this::endAssignment);
         return lostSegments.stream().anyMatch(segment -> segment.polledOffset > segment.savedOffset);
     }

@@ -29,13 +29,6 @@ final class UncommittedRanges {
                         : new OffsetRange(Math.max(range.firstOffset(), offset), range.endOffset()));
     }
 
-    /** Returns a copy of the offset that follows each range, by segment id. */
-    Map<Long, Long> copyEndOffsets() {
-        Map<Long, Long> endOffsets = new HashMap<>();
-        rangesBySegmentId.forEach((segmentId, range) -> endOffsets.put(segmentId, range.endOffset()));
-        return endOffsets;
-    }
-
     boolean containsOffset(long segmentId, long offset) {
         OffsetRange range = rangesBySegmentId.get(segmentId);
         return range != null && offset >= range.firstOffset() && offset < range.endOffset();

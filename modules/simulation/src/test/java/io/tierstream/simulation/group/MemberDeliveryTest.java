@@ -162,6 +162,31 @@ class MemberDeliveryTest extends GroupFixture {
     }
 
     @Test
+    void secondExpiryWithoutUncommittedEventsFailsNoCommit() {
+        createStream(List.of("b"));
+        storeKeys(List.of("a", "b"));
+        var expired = new Member(EXPIRING);
+        assertThat(expired.pollOnce()).hasSize(2);
+        new Member(GroupOptions.DEFAULT);
+        world.runFor(EXPIRY_DELAY);
+        assertMemberExpired(expired.member.commit());
+        List<Event> events = List.of();
+        for (int pollCount = 0; pollCount < 30 && events.isEmpty(); pollCount++) {
+            events = expired.pollOnce();
+        }
+        assertThat(events).hasSize(1);
+        awaitResult(expired.member.commit());
+        long memberId = expired.member.getMemberId();
+
+        storeKeys(List.of("a", "b"));
+        world.runFor(EXPIRY_DELAY);
+
+        awaitResult(expired.member.commit());
+        assertThat(expired.member.getMemberId()).isNotEqualTo(memberId);
+        awaitResult(expired.member.commitAndClose());
+    }
+
+    @Test
     void commitsAPartOfTheRedeliveryAfterAnExpiry() {
         createStream(List.of());
         storeKeys(List.of("a", "a"));
