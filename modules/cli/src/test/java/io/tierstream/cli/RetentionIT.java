@@ -150,7 +150,10 @@ class RetentionIT {
                         TIMEOUT))
                 .isTrue();
         assertThat(history.listObjects(streamId))
-                .filteredOn(key -> key.startsWith("lineage/"))
+                .filteredOn(key -> key.startsWith("lineage/") && !key.contains("/ends-"))
+                .hasSizeLessThan(2);
+        assertThat(history.listObjects(streamId))
+                .filteredOn(key -> key.contains("/ends-"))
                 .hasSizeLessThan(2);
         assertThat(commands.runFailingCommand(2, "stream truncate cut --before 2999-01-01"))
                 .contains("must not be after the cluster's time");

@@ -98,6 +98,8 @@ class AccessMatrixTest {
             "DeleteGroup",
             "LeaveGroup",
             "SkipExpiredSegments",
+            "SkipCaughtUpSegments",
+            "FindAncestorEnds",
             "DescribeGroup",
             "AttachMember");
     private static final Set<String> STREAM_ADMIN = Set.of(

@@ -27,6 +27,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A filtered position must expire with a selected event that follows it, and should not expire with an excluded one. */
@@ -44,11 +45,16 @@ class FilteredPositionTest {
     private final ClusterClient client =
             new ClusterClient(process.createEventLoop(), scenario.getCluster().getAddresses(), Duration.ofSeconds(30));
 
+    private GroupStart.Cut cut;
+
     @BeforeEach
     void createCaughtUpGroup() {
         scenario.createStream(STREAM_NAME, 2);
         appendEvent("a", SELECTED_TIME_SECONDS);
         scenario.moveGroupToTail(STREAM_NAME);
+        cut = scenario.awaitResult(
+                        new GroupOperations(client, process.getWorkers()).describeGroup(STREAM_NAME, GROUP_NAME))
+                .getCut();
     }
 
     @Test
@@ -80,18 +86,55 @@ class FilteredPositionTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "filtered-position-expires", message = "segmentId=\\d+ has expired")
     void cutInASealedSegmentContinuesAfterAnEventOfAnotherKeyRangeHasExpired() {
-        List<Bytes> boundaries = List.of(Bytes.ofUtf8("am"));
-        for (int count = 0; count < LineageMark.INTERVAL_EPOCHS; count++) {
-            scenario.awaitResult(scenario.getAdmin().scaleStream(STREAM_NAME, boundaries, List.of()));
-            scenario.awaitResult(scenario.getAdmin().scaleStream(STREAM_NAME, List.of(), boundaries));
-            scenario.world.runFor(Duration.ofMillis(500));
-        }
+        createLineageMarks();
         appendEvent("z", 0);
         truncateAndAppendSelectedEvent();
 
         assertThat(readFromCut(KEY_FILTER)).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void keyFilterContinuesAfterEachTruncationOfAnotherKeyRange(int truncationCount) {
+        assertThat(pollGroup(KEY_FILTER)).isEmpty();
+        for (int count = 0; count < truncationCount; count++) {
+            expireAnotherKeyRange();
+        }
+        appendEvent("a", SELECTED_TIME_SECONDS);
+
+        assertThatThrownBy(() -> readFromCut(ReaderOptions.DEFAULT)).satisfies(FilteredPositionTest::checkExpiryCode);
+        assertThatThrownBy(() -> readFromCut(ReaderOptions.DEFAULT.withKey("z")))
+                .satisfies(FilteredPositionTest::checkExpiryCode);
+        assertThat(readFromCut(KEY_FILTER)).hasSize(1);
+        assertThat(pollGroup(KEY_FILTER)).hasSize(1);
+    }
+
+    /** The unread event is in the position's segment, in a removed descendant, or after the last mark. */
+    @ParameterizedTest
+    @CsvSource({"false, 1", "false, 2", "true, 0", "true, 1", "true, 2"})
+    void keyFilterFailsIfARemovedPositionPrecedesASelectedEvent(boolean inDescendant, int laterTruncationCount) {
+        assertThat(pollGroup(KEY_FILTER)).isEmpty();
+        if (inDescendant) {
+            createLineageMarks();
+        }
+        appendEvent("a", SELECTED_TIME_SECONDS);
+        for (int count = 0; count < laterTruncationCount; count++) {
+            expireAnotherKeyRange();
+        }
+        truncateAndAppendSelectedEvent();
+
+        assertCutAndGroupExpired(KEY_FILTER);
+    }
+
+    @Test
+    void memberWithAKeyFilterDoesNotMoveAnUnfilteredGroup() {
+        assertThat(pollGroup(ReaderOptions.DEFAULT)).isEmpty();
+        expireAnotherKeyRange();
+
+        assertThatThrownBy(() -> pollGroup(KEY_FILTER)).hasMessageContaining("key='a'");
+
+        assertThatThrownBy(() -> scenario.fetchGroupLag(STREAM_NAME)).satisfies(FilteredPositionTest::checkExpiryCode);
     }
 
     @ParameterizedTest
@@ -111,6 +154,25 @@ class FilteredPositionTest {
         appendEvent("a", SELECTED_TIME_SECONDS);
         truncateAndAppendSelectedEvent();
 
+        assertCutAndGroupExpired(filter);
+    }
+
+    private void createLineageMarks() {
+        List<Bytes> boundaries = List.of(Bytes.ofUtf8("am"));
+        for (int count = 0; count < LineageMark.INTERVAL_EPOCHS; count++) {
+            scenario.awaitResult(scenario.getAdmin().scaleStream(STREAM_NAME, boundaries, List.of()));
+            scenario.awaitResult(scenario.getAdmin().scaleStream(STREAM_NAME, List.of(), boundaries));
+            scenario.world.runFor(Duration.ofMillis(500));
+        }
+    }
+
+    private void expireAnotherKeyRange() {
+        createLineageMarks();
+        appendEvent("z", 0);
+        truncateStream();
+    }
+
+    private void assertCutAndGroupExpired(ReaderOptions filter) {
         assertThatThrownBy(() -> readFromCut(filter)).satisfies(FilteredPositionTest::checkExpiryCode);
         assertThatThrownBy(() -> pollGroup(filter)).satisfies(FilteredPositionTest::checkExpiryCode);
     }
@@ -133,16 +195,17 @@ class FilteredPositionTest {
     }
 
     private void truncateAndAppendSelectedEvent() {
-        scenario.world.runFor(Duration.ofSeconds(1));
-        scenario.truncateStream(STREAM_NAME);
-        scenario.world.runFor(Duration.ofSeconds(10));
+        truncateStream();
         appendEvent("a", SELECTED_TIME_SECONDS);
     }
 
+    private void truncateStream() {
+        scenario.world.runFor(Duration.ofSeconds(1));
+        scenario.truncateStream(STREAM_NAME);
+        scenario.world.runFor(Duration.ofSeconds(10));
+    }
+
     private List<Event> readFromCut(ReaderOptions filter) {
-        GroupStart.Cut cut = scenario.awaitResult(
-                        new GroupOperations(client, process.getWorkers()).describeGroup(STREAM_NAME, GROUP_NAME))
-                .getCut();
         return scenario.readEvents(STREAM_NAME, filter.withFromCut(cut));
     }
 

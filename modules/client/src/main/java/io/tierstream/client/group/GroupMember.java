@@ -112,6 +112,12 @@ public final class GroupMember {
             ClusterClient cluster, Executor workers, String streamName, String groupName, GroupOptions options) {
         return new GroupOperations(cluster, workers)
                 .ensureGroup(streamName, groupName, options.start())
+                .thenCompose(stream -> stream.skipCaughtUpSegments(
+                                groupName,
+                                new EventFilter(
+                                        options.selection(),
+                                        stream.getStream().config().routing()))
+                        .thenApply(ignored -> stream))
                 .thenCompose(stream -> options.follow()
                         ? startMember(stream, workers, groupName, options, null)
                         : stream.resolveTail()

@@ -3,6 +3,8 @@ package io.tierstream.client.group;
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.cluster.Failures;
 import io.tierstream.client.cluster.StreamStarts;
+import io.tierstream.client.reader.CutVerifier;
+import io.tierstream.client.reader.EventFilter;
 import io.tierstream.client.reader.StreamCut;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.message.GroupMessage.DescribeGroup;
@@ -11,8 +13,11 @@ import io.tierstream.protocol.message.GroupMessage.GroupRequest;
 import io.tierstream.protocol.message.GroupMessage.GroupSnapshot;
 import io.tierstream.protocol.message.GroupMessage.Groups;
 import io.tierstream.protocol.message.GroupMessage.ListGroups;
+import io.tierstream.protocol.message.GroupMessage.SkipCaughtUpSegments;
 import io.tierstream.protocol.message.Message.Success;
 import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.KeyRange;
+import io.tierstream.protocol.model.SegmentFrontier;
 import io.tierstream.protocol.model.StreamInfo;
 import java.util.concurrent.CompletableFuture;
 
@@ -70,6 +75,25 @@ record StreamGroups(ClusterClient cluster, Layout initialLayout) {
 
     CompletableFuture<GroupSnapshot> fetchSnapshot(String groupName) {
         return cluster.callContainer(getContainerId(), new DescribeGroup(createKey(groupName)), GroupSnapshot.class);
+    }
+
+    /** Moves a group with the keys of {@code filter} past the segments that were removed for events of other key ranges. */
+    CompletableFuture<Void> skipCaughtUpSegments(String groupName, EventFilter filter) {
+        KeyRange range = filter.getRoutingRange();
+        if (range.equals(KeyRange.ALL) || initialLayout.startTimeMicros() == Long.MIN_VALUE) {
+            return CompletableFuture.completedFuture(null);
+        }
+        var start = new SegmentFrontier(KeyRange.ALL, initialLayout.segments());
+        return fetchSnapshot(groupName).thenCompose(group -> {
+            if (group.segments().stream()
+                    .map(state -> state.position().segment())
+                    .noneMatch(segment -> segment.range().overlaps(range) && start.hasFinished(segment))) {
+                return CompletableFuture.completedFuture(null);
+            }
+            return CutVerifier.fetchAncestorEnds(cluster, initialLayout)
+                    .thenCompose(ends -> sendCommand(new SkipCaughtUpSegments(
+                            createKey(groupName), filter.createGroupFilter(), initialLayout.segments(), range, ends)));
+        });
     }
 
     CompletableFuture<Void> sendCommand(GroupRequest request) {

@@ -5,7 +5,11 @@ import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.cluster.Failures;
 import io.tierstream.client.cluster.SegmentMap;
 import io.tierstream.client.cluster.StreamStarts;
+import io.tierstream.protocol.message.ControllerMessage.Layout;
+import io.tierstream.protocol.message.RetentionMessage.FindAncestorEnds;
+import io.tierstream.protocol.message.RetentionMessage.FoundAncestorEnds;
 import io.tierstream.protocol.message.SegmentMessage.SegmentTail;
+import io.tierstream.protocol.model.AncestorEnds;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Generations;
 import io.tierstream.protocol.model.KeyRange;
@@ -19,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 
 /** Checks a cut that an application has supplied against the stream. */
 public final class CutVerifier {
@@ -51,17 +56,50 @@ public final class CutVerifier {
                         throw error;
                     }
                     return StreamStarts.findMarkBefore(cluster, stream, cut.fromMicros())
-                            .thenApply(mark -> skipAncestors(cut, mark.orElseThrow(() -> error), range))
+                            .thenApply(mark -> skipAncestors(
+                                    cut, mark.orElseThrow(() -> error), range, (position, segments) -> true))
                             .thenCompose(advanced -> checkOffsets(cluster, advanced, range));
-                });
+                })
+                .exceptionallyCompose(
+                        failure -> skipCaughtUpSegments(cluster, stream, cut, range, Failures.unwrapError(failure)));
+    }
+
+    /** Returns the ends of the segments that precede {@code start}, the layout at a stream's start. */
+    public static CompletableFuture<AncestorEnds> fetchAncestorEnds(ClusterClient cluster, Layout start) {
+        var request = new FindAncestorEnds(
+                start.stream().streamId(),
+                new LineageMark(start.startTimeMicros(), start.segments()).getSegmentIdLimit());
+        return cluster.callContainer(start.homeContainerId(), request, FoundAncestorEnds.class)
+                .thenApply(FoundAncestorEnds::ends);
+    }
+
+    /** Moves {@code cut} past the segments that were removed for events outside {@code range}, if they caused {@code error}. */
+    private static CompletableFuture<GroupStart.Cut> skipCaughtUpSegments(
+            ClusterClient cluster, StreamInfo stream, GroupStart.Cut cut, KeyRange range, TierstreamException error) {
+        if (error.getCode() != ErrorCode.DATA_EXPIRED || range.equals(KeyRange.ALL)) {
+            throw error;
+        }
+        return cluster.fetchCurrentLayout(stream.name(), true)
+                .thenCompose(start -> fetchAncestorEnds(cluster, StreamStarts.checkSameStream(stream, start))
+                        .thenApply(ends -> skipAncestors(
+                                cut,
+                                new LineageMark(start.startTimeMicros(), start.segments()),
+                                range,
+                                ends::isCaughtUp)))
+                .thenCompose(advanced -> checkOffsets(cluster, advanced, range));
     }
 
     /**
      * Replaces the ancestors of {@code mark} in {@code range} by the segments of the mark that overlap them, which the cut
      * cannot have started. A segment of an earlier generation stays, since a restore may have lost it and its events.
      * So does a first segment that a restored mark omits or widens, which is not older than all that overlap it.
+     * So does a position that {@code canSkip} rejects, given its replacements.
      */
-    private static GroupStart.Cut skipAncestors(GroupStart.Cut cut, LineageMark mark, KeyRange range) {
+    private static GroupStart.Cut skipAncestors(
+            GroupStart.Cut cut,
+            LineageMark mark,
+            KeyRange range,
+            BiPredicate<SegmentPosition, List<SegmentInfo>> canSkip) {
         long idLimit = mark.getSegmentIdLimit();
         long firstId = Generations.getFirstId(Generations.getGeneration(idLimit - 1));
         SegmentMap marked = SegmentMap.of(mark.segments());
@@ -72,7 +110,8 @@ public final class CutVerifier {
             if (keys != null
                     && segment.segmentId() >= firstId
                     && segment.segmentId() < idLimit
-                    && marked.findSegments(keys).stream().allMatch(later -> later.segmentId() > segment.segmentId())) {
+                    && marked.findSegments(keys).stream().allMatch(later -> later.segmentId() > segment.segmentId())
+                    && canSkip.test(position, marked.findSegments(keys))) {
                 marked.findSegments(keys).forEach(descendant -> positions.add(new SegmentPosition(descendant, 0)));
             } else {
                 positions.add(position);

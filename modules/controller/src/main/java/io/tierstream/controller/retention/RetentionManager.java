@@ -59,6 +59,7 @@ public final class RetentionManager {
     /** For the measurement before a requested truncation, which takes effect without the object store too. */
     private static final long REQUEST_MEASURE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    private static final long REQUEST_SCAN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
     private static final long BACKGROUND_MEASURE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
     private static final int STREAMS_PER_ROUND = 1000;
 
@@ -339,8 +340,18 @@ public final class RetentionManager {
                 stream,
                 timeMicros,
                 configVersion == null ? REQUEST_MEASURE_TIMEOUT_NANOS : BACKGROUND_MEASURE_TIMEOUT_NANOS,
-                mark -> proposer.submitCommand(
-                        new Command.AdvanceStart(streamId, timeMicros, mark, configVersion), callback));
+                mark -> {
+                    Runnable submitAction = () -> proposer.submitCommand(
+                            new Command.AdvanceStart(streamId, timeMicros, mark, configVersion), callback);
+                    if (mark == null
+                            || mark.getSegmentIdLimit() <= stream.getStart().getSegmentIdLimit()) {
+                        submitAction.run();
+                        return;
+                    }
+                    long timeoutNanos =
+                            configVersion == null ? REQUEST_SCAN_TIMEOUT_NANOS : BACKGROUND_MEASURE_TIMEOUT_NANOS;
+                    new AncestorScan(loop, containers, stream, mark, timeoutNanos, submitAction).startScan();
+                });
     }
 
     /**

@@ -92,6 +92,8 @@ public final class AccessRules {
             RestoreMessage.UnfinishedSegments.class,
             RestoreMessage.ManifestStreams.class,
             RestoreMessage.SegmentIds.class,
+            RetentionMessage.SaveAncestorEnds.class,
+            RetentionMessage.FoundAncestorEnds.class,
             RetentionMessage.SaveLineageMark.class,
             RetentionMessage.FoundLineageMark.class,
             RetentionMessage.DeleteLineageMarks.class,
@@ -226,6 +228,17 @@ public final class AccessRules {
                 GroupMessage.AttachMember.class,
                 (message, access) -> new GroupMessage.AttachMember(
                         access.qualifyGroup(message.group()), message.member(), message.join(), message.filter()));
+        allow(
+                RetentionMessage.FindAncestorEnds.class,
+                (message, access) -> access.checkKnownStreamId(READ, message.streamId()));
+        rewrite(
+                GroupMessage.SkipCaughtUpSegments.class,
+                (message, access) -> new GroupMessage.SkipCaughtUpSegments(
+                        access.qualifyGroup(message.group()),
+                        message.filter(),
+                        message.startSegments(),
+                        message.selectedRange(),
+                        message.ends()));
         rewrite(
                 GroupMessage.SkipExpiredSegments.class,
                 (message, access) -> new GroupMessage.SkipExpiredSegments(

@@ -2,6 +2,7 @@ package io.tierstream.protocol.message;
 
 import io.tierstream.protocol.codec.Since;
 import io.tierstream.protocol.codec.TypeId;
+import io.tierstream.protocol.model.AncestorEnds;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.EventTimeRanges;
@@ -108,6 +109,20 @@ public sealed interface GroupMessage extends Message {
      */
     @TypeId(168)
     record SkipExpiredSegments(GroupKey group, long memberId, List<SegmentInfo> startSegments, KeyRange selectedRange)
+            implements GroupRequest {}
+
+    /**
+     * Like {@link SkipExpiredSegments}, but before a join, and also for segments in {@code selectedRange} whose positions have
+     * reached {@code ends}. It has no effect if one has not, or unless the group has stored the keys of {@code filter}. The result
+     * is {@code Success}.
+     */
+    @TypeId(723)
+    record SkipCaughtUpSegments(
+            GroupKey group,
+            GroupFilter filter,
+            List<SegmentInfo> startSegments,
+            KeyRange selectedRange,
+            AncestorEnds ends)
             implements GroupRequest {}
 
     /** The result is {@link Groups}. */

@@ -1,6 +1,7 @@
 package io.tierstream.protocol.message;
 
 import io.tierstream.protocol.codec.TypeId;
+import io.tierstream.protocol.model.AncestorEnds;
 import io.tierstream.protocol.model.LineageMark;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -102,6 +103,18 @@ public sealed interface RetentionMessage extends Message {
     /** {@code mark} is null if there is none, or the object store did not answer promptly. Any earlier mark is correct. */
     @TypeId(207)
     record FoundLineageMark(@Nullable LineageMark mark) implements RetentionMessage {}
+
+    /** Asks a container of the stream to store {@code ends} in the bucket, until their mark is deleted. Result: {@code Success}. */
+    @TypeId(720)
+    record SaveAncestorEnds(long streamId, AncestorEnds ends) implements RetentionMessage {}
+
+    /** Asks any container for the ends of the mark with {@code segmentIdLimit}. The result is {@link FoundAncestorEnds}. */
+    @TypeId(721)
+    record FindAncestorEnds(long streamId, long segmentIdLimit) implements RetentionMessage {}
+
+    /** {@code ends} has no entries if none are stored. */
+    @TypeId(722)
+    record FoundAncestorEnds(AncestorEnds ends) implements RetentionMessage {}
 
     /** Asks any container to delete the marks with a segment id limit in a half-open range. Result: {@code Success}. */
     @TypeId(208)

@@ -9,10 +9,13 @@ import io.tierstream.protocol.message.GroupMessage.Progress;
 import io.tierstream.protocol.message.GroupMessage.ProgressResult;
 import io.tierstream.protocol.message.GroupMessage.ReportProgress;
 import io.tierstream.protocol.message.GroupMessage.SegmentState;
+import io.tierstream.protocol.message.GroupMessage.SkipCaughtUpSegments;
 import io.tierstream.protocol.message.GroupMessage.SkipExpiredSegments;
 import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.Limits;
+import io.tierstream.protocol.model.SegmentFrontier;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.SegmentPosition;
 import io.tierstream.protocol.model.TierstreamException;
@@ -230,7 +233,36 @@ final class GroupCoordinator {
                 throw RetentionState.createRemovedException(segment.segmentId());
             }
         }
-        long growthBytes = getGroup().estimateSkipHeapGrowth(request.startSegments());
+        replaceExpiredSegments(expiredSegments, request.startSegments());
+    }
+
+    /** Moves the group past expired segments if none had an unread event in the key range of its filter. */
+    void skipCaughtUpSegments(SkipCaughtUpSegments request) {
+        GroupFilter filter = getGroup().getFilter();
+        List<SegmentInfo> expiredSegments = getGroup().findExpiredSegments(request.startSegments());
+        if (expiredSegments.isEmpty()
+                || filter == null
+                || filter.exactKey() != request.filter().exactKey()
+                || !filter.keyPrefix().equals(request.filter().keyPrefix())) {
+            return;
+        }
+        var start = new SegmentFrontier(KeyRange.ALL, request.startSegments());
+        for (SegmentState state : getGroup().createSnapshot().segments()) {
+            SegmentInfo segment = state.position().segment();
+            KeyRange keys = segment.range().intersect(request.selectedRange());
+            // The replacements have no fromMicros, so they would deliver the events before it.
+            if (keys != null
+                    && start.hasFinished(segment)
+                    && (state.fromMicros() != null
+                            || !request.ends().isCaughtUp(state.position(), start.findSegments(keys)))) {
+                return;
+            }
+        }
+        replaceExpiredSegments(expiredSegments, request.startSegments());
+    }
+
+    private void replaceExpiredSegments(List<SegmentInfo> expiredSegments, List<SegmentInfo> startSegments) {
+        long growthBytes = getGroup().estimateSkipHeapGrowth(startSegments);
         heapGrowthCheck.accept(growthBytes);
         if (growthBytes > 0 && !log.hasCheckpointSpace()) {
             throw new TierstreamException(
@@ -239,7 +271,7 @@ final class GroupCoordinator {
                             .formatted(key.name()));
         }
         log.checkSpace();
-        log.appendRecord(key, new ExpiredSegmentsSkipped(request.startSegments()));
+        log.appendRecord(key, new ExpiredSegmentsSkipped(startSegments));
         rates.clear();
         expiredSegments.forEach(segment -> moveTargets.remove(segment.segmentId()));
         sessions.values().forEach(this::sendCompleteAssignment);

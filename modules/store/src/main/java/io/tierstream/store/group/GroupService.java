@@ -16,6 +16,7 @@ import io.tierstream.protocol.message.GroupMessage.MemberMessage;
 import io.tierstream.protocol.message.GroupMessage.ReportProgress;
 import io.tierstream.protocol.message.GroupMessage.ResetGroup;
 import io.tierstream.protocol.message.GroupMessage.SegmentState;
+import io.tierstream.protocol.message.GroupMessage.SkipCaughtUpSegments;
 import io.tierstream.protocol.message.GroupMessage.SkipExpiredSegments;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Failure;
@@ -89,6 +90,7 @@ public final class GroupService {
                 case ResetGroup reset -> resetGroup(reset);
                 case DeleteGroup delete -> deleteGroup(delete);
                 case LeaveGroup leave -> leaveGroup(leave);
+                case SkipCaughtUpSegments skip -> getCoordinator(skip.group()).skipCaughtUpSegments(skip);
                 case SkipExpiredSegments skip -> getCoordinator(skip.group()).skipExpiredSegments(skip);
             }
             return new Success();

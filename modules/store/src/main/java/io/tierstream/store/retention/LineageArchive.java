@@ -5,6 +5,7 @@ import io.netty.buffer.Unpooled;
 import io.tierstream.protocol.message.RetentionMessage.DeleteLineageMarks;
 import io.tierstream.protocol.message.RetentionMessage.FoundLineageMark;
 import io.tierstream.protocol.message.RetentionMessage.MarkedStreams;
+import io.tierstream.protocol.model.AncestorEnds;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.KeyRange;
@@ -30,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 public record LineageArchive(ObjectStore objectStore) {
     public static final String PREFIX = "lineage/";
 
+    /** The key of {@link AncestorEnds} sorts after all marks and ends like that of its own, so {@link #deleteMarks} selects both. */
+    private static final String ENDS_NAME_PREFIX = "ends-";
+
     private static final int MARKS_PER_CHECK = 16;
 
     CompletableFuture<Void> saveMark(long streamId, LineageMark mark) {
@@ -38,11 +42,28 @@ public record LineageArchive(ObjectStore objectStore) {
                 getTimePrefix(streamId, mark.timeMicros()) + formatInverse(mark.getSegmentIdLimit()), content);
     }
 
+    CompletableFuture<Void> saveEnds(long streamId, AncestorEnds ends) {
+        ByteBuf content = Unpooled.wrappedBuffer(FrameCodec.encodeFrame(AncestorEnds.class, ends));
+        return objectStore.putObject(getEndsKey(streamId, ends.segmentIdLimit()), content);
+    }
+
+    /** The result has no entries if the mark with {@code segmentIdLimit} has no stored ends. */
+    CompletableFuture<AncestorEnds> findEnds(long streamId, long segmentIdLimit) {
+        String key = getEndsKey(streamId, segmentIdLimit);
+        return objectStore
+                .listKeys(key, "")
+                .thenCompose(keys -> keys.isEmpty()
+                        ? CompletableFuture.completedFuture(new AncestorEnds(segmentIdLimit, List.of()))
+                        : objectStore
+                                .getObject(key)
+                                .thenApply(content -> decodeObject(AncestorEnds.class, key, content)));
+    }
+
     /** Returns the latest mark at or before {@code timeMicros}. */
     CompletableFuture<FoundLineageMark> findMark(long streamId, long timeMicros) {
         return objectStore
                 .listKeys(getStreamPrefix(streamId), getTimePrefix(streamId, Math.max(timeMicros, 0)))
-                .thenCompose(keys -> keys.isEmpty()
+                .thenCompose(keys -> keys.isEmpty() || !isMarkKey(keys.getFirst())
                         ? CompletableFuture.completedFuture(new FoundLineageMark(null))
                         : objectStore
                                 .getObject(keys.getFirst())
@@ -86,7 +107,10 @@ public record LineageArchive(ObjectStore objectStore) {
         return objectStore
                 .listKeys(getStreamPrefix(streamId), "")
                 .thenCompose(page -> Tasks.mapInParallel(
-                        page.stream().limit(MARKS_PER_CHECK).toList(),
+                        page.stream()
+                                .filter(LineageArchive::isMarkKey)
+                                .limit(MARKS_PER_CHECK)
+                                .toList(),
                         key -> objectStore
                                 .getObject(key)
                                 .thenApply(content -> Optional.of(key)
@@ -124,11 +148,23 @@ public record LineageArchive(ObjectStore objectStore) {
     }
 
     private static LineageMark decodeMark(String key, ByteBuf content) {
+        return decodeObject(LineageMark.class, key, content);
+    }
+
+    private static <T> T decodeObject(Class<T> type, String key, ByteBuf content) {
         try {
-            return FrameCodec.decodeFrame(LineageMark.class, content, "the lineage mark with objectKey=" + key);
+            return FrameCodec.decodeFrame(type, content, "the lineage mark with objectKey=" + key);
         } finally {
             content.release();
         }
+    }
+
+    private static String getEndsKey(long streamId, long segmentIdLimit) {
+        return getStreamPrefix(streamId) + ENDS_NAME_PREFIX + formatInverse(segmentIdLimit);
+    }
+
+    private static boolean isMarkKey(String key) {
+        return !key.contains(ENDS_NAME_PREFIX);
     }
 
     private static String getStreamPrefix(long streamId) {

@@ -5,16 +5,20 @@ import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.Message.Success;
 import io.tierstream.protocol.message.RetentionMessage.DeleteLineageMarks;
 import io.tierstream.protocol.message.RetentionMessage.ExpireStream;
+import io.tierstream.protocol.message.RetentionMessage.FindAncestorEnds;
 import io.tierstream.protocol.message.RetentionMessage.FindLineageMark;
+import io.tierstream.protocol.message.RetentionMessage.FoundAncestorEnds;
 import io.tierstream.protocol.message.RetentionMessage.FoundLineageMark;
 import io.tierstream.protocol.message.RetentionMessage.GetRetentionReport;
 import io.tierstream.protocol.message.RetentionMessage.ListMarkedStreams;
 import io.tierstream.protocol.message.RetentionMessage.MeasureStream;
 import io.tierstream.protocol.message.RetentionMessage.RetentionReport;
+import io.tierstream.protocol.message.RetentionMessage.SaveAncestorEnds;
 import io.tierstream.protocol.message.RetentionMessage.SaveLineageMark;
 import io.tierstream.protocol.message.RetentionMessage.StoredInterval;
 import io.tierstream.protocol.message.RetentionMessage.StreamMeasurement;
 import io.tierstream.protocol.message.RetentionMessage.StreamUsage;
+import io.tierstream.protocol.model.AncestorEnds;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Generations;
 import io.tierstream.protocol.model.LineageMark;
@@ -75,6 +79,8 @@ public final class RetentionService {
         return request instanceof SaveLineageMark
                 || request instanceof FindLineageMark
                 || request instanceof MeasureStream
+                || request instanceof SaveAncestorEnds
+                || request instanceof FindAncestorEnds
                 || request instanceof DeleteLineageMarks
                 || request instanceof ListMarkedStreams;
     }
@@ -91,6 +97,19 @@ public final class RetentionService {
                         catalog.awaitWritable()
                                 .thenCompose(_ -> archive.saveMark(streamId, mark))
                                 .thenApply(_ -> new Success()),
+                        sender);
+            case SaveAncestorEnds(long streamId, AncestorEnds ends)
+            when context.state().findLiveStream(streamId) != null ->
+                sendOutcome(
+                        catalog.awaitWritable()
+                                .thenCompose(_ -> archive.saveEnds(streamId, ends))
+                                .thenApply(_ -> new Success()),
+                        sender);
+            case FindAncestorEnds(long streamId, long segmentIdLimit) ->
+                sendOutcome(
+                        catalog.awaitWritable()
+                                .thenCompose(_ -> archive.findEnds(streamId, segmentIdLimit))
+                                .thenApply(FoundAncestorEnds::new),
                         sender);
             case DeleteLineageMarks delete ->
                 sendOutcome(

@@ -1,0 +1,159 @@
+package io.tierstream.controller.retention;
+
+import io.tierstream.controller.state.StreamState;
+import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.message.Message.Success;
+import io.tierstream.protocol.message.RetentionMessage.FindAncestorEnds;
+import io.tierstream.protocol.message.RetentionMessage.FoundAncestorEnds;
+import io.tierstream.protocol.message.RetentionMessage.SaveAncestorEnds;
+import io.tierstream.protocol.message.SegmentMessage.GetSegmentTails;
+import io.tierstream.protocol.message.SegmentMessage.SegmentTail;
+import io.tierstream.protocol.message.SegmentMessage.SegmentTails;
+import io.tierstream.protocol.model.AncestorEnds;
+import io.tierstream.protocol.model.KeyRange;
+import io.tierstream.protocol.model.LineageMark;
+import io.tierstream.protocol.model.SegmentFrontier;
+import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.rpc.ContainerClient;
+import io.tierstream.protocol.runtime.EventLoop;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Visits the segments between a stream's start and a later mark, and saves the mark's {@link AncestorEnds}. After a failure or
+ * timeout it saves nothing, so that every position in those segments expires. Confined to its event loop.
+ */
+final class AncestorScan {
+    private static final Logger LOGGER = LoggerFactory.getLogger(AncestorScan.class);
+    private static final int MAX_SEGMENTS_PER_REQUEST = 1024;
+
+    private final EventLoop loop;
+    private final ContainerClient containers;
+    private final StreamState stream;
+    private final long segmentIdLimit;
+    private final SegmentFrontier markFrontier;
+    private final long deadlineNanos;
+    private final Runnable callback;
+    private final NavigableMap<Long, SegmentInfo> pendingSegments = new TreeMap<>();
+    private final Set<Long> discoveredIds = new HashSet<>();
+    private final Map<Long, AncestorEnds.Entry> entries = new TreeMap<>();
+
+    /** {@code callback} runs once, whatever the outcome. */
+    AncestorScan(
+            EventLoop loop,
+            ContainerClient containers,
+            StreamState stream,
+            LineageMark mark,
+            long timeoutNanos,
+            Runnable callback) {
+        this.loop = loop;
+        this.containers = containers;
+        this.stream = stream;
+        this.segmentIdLimit = mark.getSegmentIdLimit();
+        this.markFrontier = new SegmentFrontier(KeyRange.ALL, mark.segments());
+        this.deadlineNanos = loop.getNanos() + timeoutNanos;
+        this.callback = callback;
+        mark.segments().forEach(segment -> discoveredIds.add(segment.segmentId()));
+    }
+
+    void startScan() {
+        LineageMark start = stream.getStart();
+        var request = new FindAncestorEnds(stream.getInfo().streamId(), start.getSegmentIdLimit());
+        sendRequest(stream.getHomeContainerId(), request, FoundAncestorEnds.class, found -> {
+            Map<Long, AncestorEnds.Entry> startEntries = new TreeMap<>();
+            found.ends().entries().forEach(entry -> startEntries.put(entry.segmentId(), entry));
+            for (SegmentInfo segment : start.segments()) {
+                long segmentId = segment.segmentId();
+                AncestorEnds.Entry entry =
+                        startEntries.getOrDefault(segmentId, new AncestorEnds.Entry(segmentId, segmentId, 0));
+                recordEnd(segment.range(), entry.ancestorId(), entry.endOffset());
+                addSegment(segment);
+            }
+            scanNextSegments();
+        });
+    }
+
+    private void addSegment(SegmentInfo segment) {
+        if (discoveredIds.add(segment.segmentId())) {
+            pendingSegments.put(segment.segmentId(), segment);
+        }
+    }
+
+    private void scanNextSegments() {
+        if (pendingSegments.isEmpty()) {
+            var ends = new AncestorEnds(segmentIdLimit, List.copyOf(entries.values()));
+            sendRequest(
+                    stream.getHomeContainerId(),
+                    new SaveAncestorEnds(stream.getInfo().streamId(), ends),
+                    Success.class,
+                    _ -> callback.run());
+            return;
+        }
+        int containerId = pendingSegments.firstEntry().getValue().containerId();
+        List<Long> segmentIds = pendingSegments.values().stream()
+                .filter(segment -> segment.containerId() == containerId)
+                .limit(MAX_SEGMENTS_PER_REQUEST)
+                .map(SegmentInfo::segmentId)
+                .toList();
+        sendRequest(containerId, new GetSegmentTails(segmentIds), SegmentTails.class, this::handleTails);
+    }
+
+    private void handleTails(SegmentTails answer) {
+        for (SegmentTail tail : answer.tails()) {
+            if (tail.successors().isEmpty()) {
+                abortScan("segmentId=%d is not sealed".formatted(tail.segmentId()));
+                return;
+            }
+            SegmentInfo segment = Objects.requireNonNull(pendingSegments.remove(tail.segmentId()));
+            if (tail.endOffset() > 0) {
+                recordEnd(segment.range(), tail.segmentId(), tail.endOffset());
+            }
+            tail.successors().forEach(this::addSegment);
+        }
+        scanNextSegments();
+    }
+
+    private void recordEnd(KeyRange range, long ancestorId, long endOffset) {
+        for (SegmentInfo segment : markFrontier.findSegments(range)) {
+            entries.merge(
+                    segment.segmentId(),
+                    new AncestorEnds.Entry(segment.segmentId(), ancestorId, endOffset),
+                    BinaryOperator.maxBy(Comparator.comparingLong(AncestorEnds.Entry::ancestorId)
+                            .thenComparingLong(AncestorEnds.Entry::endOffset)));
+        }
+    }
+
+    private <T extends Message> void sendRequest(
+            int containerId, Message request, Class<T> resultType, Consumer<T> handler) {
+        long timeoutNanos = deadlineNanos - loop.getNanos();
+        if (timeoutNanos <= 0) {
+            abortScan("the scan timed out");
+            return;
+        }
+        containers.sendRequest(containerId, request, timeoutNanos, result -> {
+            if (resultType.isInstance(result)) {
+                handler.accept(resultType.cast(result));
+            } else {
+                abortScan(result.toString());
+            }
+        });
+    }
+
+    private void abortScan(String reason) {
+        LOGGER.warn(
+                "All positions in the removed segments of stream='{}' expire, also those with a key filter: {}",
+                stream.getInfo().name(),
+                reason);
+        callback.run();
+    }
+}
