@@ -8,7 +8,7 @@
 precedes this event, unless it has a key filter. No position is moved, so no event can be skipped, and existing cuts benefit. If the
 measurement times out, an earlier mark is taken, which only keeps more lineage.
 
-A reader with a key filter still fails if its segment is removed because events of other keys have expired. See `filtered-position-expires`.
+For a key filter whose segment is removed because events of other keys have expired, see [other-range-expires-position](other-range-expires-position.md).
 
 **Test.** `CaughtUpPositionTest`; the seeded simulation accepts `DATA_EXPIRED` only from a read with an unread event that can have expired.
 `RestoreTest.keepsAStreamThatWasTruncatedToASegmentNewerThanItsManifest` needed an event after its mark, for the start to pass it.

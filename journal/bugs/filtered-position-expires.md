@@ -17,18 +17,29 @@ the filter would have selected one, and the container must assume so. A running 
 
 Any bounded summary therefore has false positives, and only makes the failure less frequent.
 
-The proof does not cover a group that has had a member, since its coordinator stores the filter. The cluster could read every expiring slice
-for each idle filtered group, and advance the group before the deletion. That is not built: every deletion would wait for those reads and for each
-group's coordinator.
+Events of another segment's key range no longer expire a position: see [other-range-expires-position](other-range-expires-position.md).
+
+**Groups.** The proof covers a group that has had no member since its creation, or since a reset without members: its next member can bring any
+filter. It does not cover other groups, since the coordinator stores the filter and refuses another one.
+
+**Failed attempt for groups.** Before each new start, the controller's node joined every idle filtered group as a member, with the stored filter,
+manual commits and the new start as its end time. It polled once, for up to 5 s, and left, which saved the positions after the excluded events.
+`groupContinuesAfterAnExcludedEventTimeHasExpired` and the guards against a skip passed. It was reverted for two failures:
+
+- A truncation must take effect without the object store, so the read timed out and the group expired as before
+  (`groupContinuesAfterAnExcludedKeyHasExpiredDuringAnObjectStoreOutage`). Any read that outlasts the timeout would end the same way.
+- A reset of an idle group during the truncation kept the filter, because of that member, and the next unfiltered member was refused.
+
+A request of its own in place of the membership would avoid the second. The first needs reads of expired slices after the truncation, and deletions
+that wait for every filtered group. That is possible, and not built.
 
 **Rejected, on paper.**
 
 - Continuing at the stream's start skips the selected event of the first history.
 - Reading expired slices before their deletion postpones the failure by `catalog.deletion-delay`.
-- Two summaries would be safe, and are not built. The union of the expired event-time ranges would help a filter outside all of them. A start for each
-  key range would help a position whose segment is removed for an event of another range. Both need new stored state in checkpoints and manifests, and
-  a reader that accepts a gap. Neither helps if an excluded key shares the segment, or an expired event that was already read matches the event times.
+- The union of the expired event-time ranges would be safe, and help a filter outside all of them. It needs new state in checkpoints and manifests, and
+  a reader that accepts a gap. It does not help a key filter, or if an expired event that was already read matches the event times.
 - Keeping sealed segments until an event of every key range has expired would keep them forever in a stream with one idle range.
 
-**Tests.** `FilteredPositionTest` has an expected failure for an excluded key, an excluded event time and another key range.
+**Tests.** `FilteredPositionTest` has expected failures for an excluded key and an excluded event time, each with a cut and with a group.
 `cutAndGroupFailAfterASelectedEventHasExpired` is the first history, which any fix must still pass.

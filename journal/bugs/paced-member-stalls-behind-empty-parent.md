@@ -15,3 +15,6 @@ The channel grants twice as much whenever the last push has been released, and s
 **Cost.** Up to two more windows, within the documented three buffers of a paced reader. A successor still waits if delayed events fill those too,
 as the expected failure `PacedMemberTest.readsTheDescendantOfManyEmptyParentsAfterDelayedEventsFillTheCatchUpWindows` shows.
 A successor also waits in an HTTP read, whose memory is the node's.
+
+Such a wait does not reorder a key, since the group assigns a successor only after its parents are processed, and the pacer has one queue for each
+segment. Later events of other segments can come first, which the approximate interleaving of `--speed` permits.

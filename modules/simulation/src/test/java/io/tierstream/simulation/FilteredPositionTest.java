@@ -86,6 +86,35 @@ class FilteredPositionTest {
     }
 
     @Test
+    @ExpectedFailure(bug = "filtered-position-expires", message = EXPIRY_PATTERN)
+    void groupContinuesAfterAnExcludedKeyHasExpiredDuringAnObjectStoreOutage() {
+        assertThat(pollGroup(KEY_FILTER)).isEmpty();
+        appendEvent("aa", 0);
+        scenario.awaitResult(scenario.getAdmin().flushStream(STREAM_NAME));
+        scenario.world.runFor(Duration.ofMinutes(2));
+        scenario.setObjectStoreOutage(true);
+        truncateStream();
+        scenario.setObjectStoreOutage(false);
+        appendEvent("a", SELECTED_TIME_SECONDS);
+
+        assertThat(pollGroup(KEY_FILTER)).hasSize(1);
+    }
+
+    @Test
+    void keepsOnlyTheAncestorEndsOfTheStart() {
+        expireAnotherKeyRange();
+        expireAnotherKeyRange();
+        assertThat(scenario.getCluster().getObjectStore().getKeys())
+                .filteredOn(key -> key.contains("/ends-"))
+                .hasSize(1);
+
+        scenario.deleteStream(STREAM_NAME);
+        scenario.world.runFor(Duration.ofSeconds(10));
+
+        assertThat(scenario.getCluster().getObjectStore().getKeys()).noneMatch(key -> key.contains("/ends-"));
+    }
+
+    @Test
     void cutInASealedSegmentContinuesAfterAnEventOfAnotherKeyRangeHasExpired() {
         createLineageMarks();
         appendEvent("z", 0);

@@ -1,0 +1,23 @@
+# A key-filtered cut or group expired with an event of another key range
+
+**Found by** a model tester of clients, as a part of [filtered-position-expires](filtered-position-expires.md).
+
+**Symptom.** A position had read every event of its key range. The stream scaled, an event of another range expired, and the position got `DATA_EXPIRED`.
+
+**Cause.** A new start removes the ancestors of its lineage mark in all key ranges. With them went the proof that the position was at its segment's
+end, and that the segments after it were empty.
+
+**Fix.** Before the start takes a later mark, `AncestorScan` asks for the tails of the segments to be removed. For each segment of the mark it saves
+the greatest segment id and end offset of the events in overlapping ancestors, merged with those of the previous start (`AncestorEnds`).
+A position at or after them, for all segments of its keys, moves to offset 0 of these, where the containers check expiry as usual.
+`CutVerifier` moves a cut. For a group, a member asks the coordinator before it joins, which requires that the group has stored the same keys.
+
+The position still expires without that proof: if the scan failed or timed out, an earlier release removed the segment, or the start has passed a restore
+that followed the position. So does a group that has not found its start time. `group describe` fails until a member has joined.
+
+**Tests.** In `FilteredPositionTest`, `cutInASealedSegmentContinuesAfterAnEventOfAnotherKeyRangeHasExpired`, `keyFilterContinuesAfterEachTruncationOfAnotherKeyRange`
+and `keepsOnlyTheAncestorEndsOfTheStart`. `keyFilterFailsIfARemovedPositionPrecedesASelectedEvent` and `memberWithAKeyFilterDoesNotMoveAnUnfilteredGroup`
+guard against a skip. `RetentionIT` counts the new object apart from the marks.
+
+**Cost.** Four new messages, and one object under `lineage/` for each stream whose start has passed a mark. The scan delays such a truncation by
+at most 5 s, or 30 s for retention. A key-filtered position in a removed segment needs the object store, and ends with `TIMEOUT` without it.
