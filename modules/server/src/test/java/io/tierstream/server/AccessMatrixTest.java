@@ -91,6 +91,7 @@ class AccessMatrixTest {
             "ListChunks",
             "GetTableVersion",
             "FindLineageMark",
+            "CheckLineageMark",
             "GetDiscardedSegments",
             "ListGroups",
             "CreateGroup",

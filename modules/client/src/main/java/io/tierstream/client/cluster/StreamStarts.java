@@ -1,22 +1,28 @@
 package io.tierstream.client.cluster;
 
 import io.tierstream.protocol.message.ControllerMessage.Layout;
-import io.tierstream.protocol.message.RetentionMessage.FindLineageMark;
 import io.tierstream.protocol.message.RetentionMessage.FoundLineageMark;
+import io.tierstream.protocol.message.RetentionMessage.LineageMarkChecked;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.LineageMark;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.rpc.LineageMarkSearch;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** Finds where the retained events of a stream begin, and explains why a reader has lost its position. */
 public final class StreamStarts {
+    /** After this, a seek continues without a mark, since its keys may not need the container that does not answer. */
+    private static final long SEEK_CHECK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
     private StreamStarts() {}
 
     /**
@@ -46,7 +52,15 @@ public final class StreamStarts {
 
     private static CompletableFuture<List<SegmentInfo>> findMarkedSegments(
             ClusterClient cluster, Layout start, long fromMicros) {
-        return findStoredMark(cluster, start, fromMicros)
+        long startNanos = cluster.getLoop().getNanos();
+        return findStoredMark(
+                        cluster,
+                        start,
+                        fromMicros,
+                        () -> cluster.getLoop().getNanos() - startNanos > SEEK_CHECK_TIMEOUT_NANOS)
+                .exceptionallyCompose(failure -> Failures.unwrapError(failure).getCode() == ErrorCode.UNAVAILABLE
+                        ? CompletableFuture.completedFuture(Optional.empty())
+                        : CompletableFuture.failedFuture(failure))
                 .thenApply(found ->
                         createStartMark(start).selectLater(found.orElse(null)).segments());
     }
@@ -58,7 +72,7 @@ public final class StreamStarts {
                 .thenApply(start -> checkSameStream(stream, start))
                 .thenCompose(start -> start.startTimeMicros() <= fromMicros
                         ? CompletableFuture.completedFuture(Optional.of(createStartMark(start)))
-                        : findStoredMark(cluster, start, fromMicros));
+                        : findStoredMark(cluster, start, fromMicros, () -> false));
     }
 
     private static LineageMark createStartMark(Layout start) {
@@ -66,13 +80,15 @@ public final class StreamStarts {
     }
 
     private static CompletableFuture<Optional<LineageMark>> findStoredMark(
-            ClusterClient cluster, Layout start, long fromMicros) {
+            ClusterClient cluster, Layout start, long fromMicros, BooleanSupplier checksWithdrawn) {
         if (start.epoch() < LineageMark.INTERVAL_EPOCHS) {
             return CompletableFuture.completedFuture(Optional.empty());
         }
-        var request = new FindLineageMark(start.stream().streamId(), fromMicros);
-        return cluster.callContainer(start.homeContainerId(), request, FoundLineageMark.class)
-                .thenApply(found -> Optional.ofNullable(found.mark()));
+        return new LineageMarkSearch(
+                        start,
+                        (id, request) -> cluster.callContainer(id, request, FoundLineageMark.class),
+                        (id, request) -> cluster.callContainer(id, request, LineageMarkChecked.class, checksWithdrawn))
+                .findMark(fromMicros);
     }
 
     /**

@@ -9,9 +9,9 @@ import io.tierstream.controller.state.StreamState;
 import io.tierstream.controller.state.Validation;
 import io.tierstream.protocol.message.ClockMessage;
 import io.tierstream.protocol.message.Message;
-import io.tierstream.protocol.message.RetentionMessage.FindLineageMark;
 import io.tierstream.protocol.message.RetentionMessage.FoundLineageMark;
 import io.tierstream.protocol.message.RetentionMessage.GetRetentionReport;
+import io.tierstream.protocol.message.RetentionMessage.LineageMarkChecked;
 import io.tierstream.protocol.message.RetentionMessage.RetentionReport;
 import io.tierstream.protocol.message.RetentionMessage.StoredInterval;
 import io.tierstream.protocol.message.RetentionMessage.StreamUsage;
@@ -23,6 +23,7 @@ import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.rpc.ContainerClient;
+import io.tierstream.protocol.rpc.LineageMarkSearch;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.ProblemRegistry;
 import java.time.Instant;
@@ -34,8 +35,10 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -359,22 +362,32 @@ public final class RetentionManager {
                 callback.accept(null);
                 return;
             }
-            containers.sendRequest(
-                    stream.getHomeContainerId(),
-                    new FindLineageMark(stream.getInfo().streamId(), lastExpiredMicros),
-                    MARK_TIMEOUT_NANOS,
-                    found -> callback.accept(
-                            found instanceof FoundLineageMark(LineageMark mark)
-                                            && mark != null
-                                            && isOfLineage(stream, mark)
-                                    ? mark
-                                    : null));
+            // A mark with segments that the stream has not had by now could skip one that is created during its check.
+            long maxLimit = new LineageMark(0, stream.getLayout(false).segments()).getSegmentIdLimit();
+            var search = new LineageMarkSearch(
+                    stream.getLayout(true),
+                    (id, request) -> callContainer(id, request, MARK_TIMEOUT_NANOS, FoundLineageMark.class),
+                    (id, request) -> callContainer(id, request, measureTimeoutNanos, LineageMarkChecked.class));
+            var _ = search.findMark(lastExpiredMicros)
+                    .exceptionally(_ -> Optional.empty())
+                    .thenAccept(found -> loop.execute(() -> {
+                        if (!closed) {
+                            callback.accept(found.filter(mark -> mark.getSegmentIdLimit() <= maxLimit)
+                                    .orElse(null));
+                        }
+                    }));
         });
     }
 
-    /** A mark with segments that the stream has never had would remove all its segments. */
-    private static boolean isOfLineage(StreamState stream, LineageMark mark) {
-        return stream.getSegments().stream()
-                .anyMatch(segment -> segment.info().segmentId() >= mark.getSegmentIdLimit() - 1);
+    private <T extends Message> CompletableFuture<T> callContainer(
+            int containerId, Message request, long timeoutNanos, Class<T> resultType) {
+        var response = new CompletableFuture<Message>();
+        containers.sendRequest(containerId, request, timeoutNanos, response::complete);
+        return response.thenApply(result -> {
+            if (result instanceof Message.Failure failure) {
+                throw new TierstreamException(failure.code(), failure.message());
+            }
+            return resultType.cast(result);
+        });
     }
 }

@@ -94,6 +94,7 @@ public final class AccessRules {
             RestoreMessage.SegmentIds.class,
             RetentionMessage.SaveLineageMark.class,
             RetentionMessage.FoundLineageMark.class,
+            RetentionMessage.LineageMarkChecked.class,
             RetentionMessage.DeleteLineageMarks.class,
             GroupMessage.Groups.class,
             GroupMessage.GroupSnapshot.class,
@@ -193,6 +194,9 @@ public final class AccessRules {
         allow(
                 RetentionMessage.FindLineageMark.class,
                 (message, access) -> access.checkKnownStreamId(READ, message.streamId()));
+        allow(
+                RetentionMessage.CheckLineageMark.class,
+                (message, access) -> access.checkStreamId(READ, message.streamId()));
         allow(SegmentMessage.ListChunks.class, (message, access) -> access.checkStreamId(READ, message.streamId()));
 
         // Iceberg tables.

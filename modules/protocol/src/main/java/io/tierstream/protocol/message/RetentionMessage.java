@@ -2,6 +2,7 @@ package io.tierstream.protocol.message;
 
 import io.tierstream.protocol.codec.TypeId;
 import io.tierstream.protocol.model.LineageMark;
+import io.tierstream.protocol.model.SegmentInfo;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -99,9 +100,24 @@ public sealed interface RetentionMessage extends Message {
     @TypeId(206)
     record FindLineageMark(long streamId, long timeMicros) implements RetentionMessage {}
 
-    /** {@code mark} is null if there is none, or the object store did not answer promptly. Any earlier mark is correct. */
+    /**
+     * {@code mark} is null if there is none, or the object store did not answer promptly. Any earlier mark is correct. It can be of
+     * another history, and must pass {@link CheckLineageMark} before any use.
+     */
     @TypeId(207)
     record FoundLineageMark(@Nullable LineageMark mark) implements RetentionMessage {}
+
+    /**
+     * Asks a container whether its part of a stream agrees with a stored mark. The result is {@link LineageMarkChecked}.
+     *
+     * @param segments those of the mark's segments that it places in this container
+     */
+    @TypeId(700)
+    record CheckLineageMark(long streamId, long timeMicros, long segmentIdLimit, List<SegmentInfo> segments)
+            implements RetentionMessage {}
+
+    @TypeId(701)
+    record LineageMarkChecked(boolean valid) implements RetentionMessage {}
 
     /** Asks any container to delete the marks with a segment id limit in a half-open range. Result: {@code Success}. */
     @TypeId(208)

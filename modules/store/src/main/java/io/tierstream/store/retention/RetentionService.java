@@ -3,11 +3,13 @@ package io.tierstream.store.retention;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.Message.Success;
+import io.tierstream.protocol.message.RetentionMessage.CheckLineageMark;
 import io.tierstream.protocol.message.RetentionMessage.DeleteLineageMarks;
 import io.tierstream.protocol.message.RetentionMessage.ExpireStream;
 import io.tierstream.protocol.message.RetentionMessage.FindLineageMark;
 import io.tierstream.protocol.message.RetentionMessage.FoundLineageMark;
 import io.tierstream.protocol.message.RetentionMessage.GetRetentionReport;
+import io.tierstream.protocol.message.RetentionMessage.LineageMarkChecked;
 import io.tierstream.protocol.message.RetentionMessage.ListMarkedStreams;
 import io.tierstream.protocol.message.RetentionMessage.MeasureStream;
 import io.tierstream.protocol.message.RetentionMessage.RetentionReport;
@@ -51,6 +53,7 @@ public final class RetentionService {
     private final GroupService groupService;
     private final ReadService readService;
     private final LineageArchive archive;
+    private final LineageMarkChecker markChecker;
     private final Catalog catalog;
     private final long generation;
     private final RetentionState retention;
@@ -67,6 +70,7 @@ public final class RetentionService {
         this.groupService = groupService;
         this.readService = readService;
         this.archive = new LineageArchive(target.objectStore());
+        this.markChecker = new LineageMarkChecker(context, catalog);
         this.retention = context.state().getRetention();
     }
 
@@ -74,6 +78,7 @@ public final class RetentionService {
     public static boolean isMarkRequest(Message request) {
         return request instanceof SaveLineageMark
                 || request instanceof FindLineageMark
+                || request instanceof CheckLineageMark
                 || request instanceof MeasureStream
                 || request instanceof DeleteLineageMarks
                 || request instanceof ListMarkedStreams;
@@ -82,6 +87,7 @@ public final class RetentionService {
     public void handleMarkRequest(Message request, Consumer<Message> sender) {
         switch (request) {
             case FindLineageMark(long streamId, long timeMicros) -> findMark(streamId, timeMicros, sender);
+            case CheckLineageMark check -> sendOutcome(checkMark(check), sender);
             case MeasureStream(long streamId, long timeMicros) ->
                 sendOutcome(measureStream(streamId, timeMicros), sender);
             case SaveLineageMark(long streamId, LineageMark mark)
@@ -222,6 +228,13 @@ public final class RetentionService {
                     result.complete(
                             error == null && !isOfLaterGeneration(found.mark()) ? found : new FoundLineageMark(null));
                 }));
+    }
+
+    /** Confirms the ownership, since a replaced owner may lack the segment that contradicts the mark. */
+    private CompletableFuture<LineageMarkChecked> checkMark(CheckLineageMark request) {
+        var confirmed = new CompletableFuture<Void>();
+        context.log().confirmOwnership(() -> confirmed.complete(null));
+        return markChecker.checkMark(request).thenCombine(confirmed, (valid, _) -> new LineageMarkChecked(valid));
     }
 
     /** A running node learns of a restore only at its next reading of the owner record. */
