@@ -8,7 +8,12 @@ import io.tierstream.client.cluster.Futures;
 import io.tierstream.client.cluster.StreamStarts;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.message.IcebergMessage.ChunkChanges;
+import io.tierstream.protocol.message.IcebergMessage.CompareProgress;
 import io.tierstream.protocol.message.IcebergMessage.GetChunkChanges;
+import io.tierstream.protocol.message.IcebergMessage.GetLogPosition;
+import io.tierstream.protocol.message.IcebergMessage.LogPosition;
+import io.tierstream.protocol.message.IcebergMessage.ProgressCompared;
+import io.tierstream.protocol.message.IcebergMessage.ProgressStatus;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.RestoreMessage.GetDiscardedSegments;
 import io.tierstream.protocol.message.RestoreMessage.SegmentIds;
@@ -21,6 +26,7 @@ import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.TierstreamException;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -85,6 +91,28 @@ class ClusterSource {
         return runOnLoop(() -> TieredCut.resolveUnsharedEndOffsets(cluster, layout));
     }
 
+    /** {@code progress} must have this cluster's id, and must have been read before {@code layout}. */
+    ProgressStatus compareProgress(Layout layout, TableProgress progress) {
+        Map<Integer, LogPosition> positions = progress.logPositions();
+        if (progress.startMicros() > layout.startTimeMicros()
+                || !layout.containerIds().containsAll(positions.keySet())) {
+            return ProgressStatus.FOREIGN;
+        }
+        return callContainers(
+                        positions.keySet(),
+                        id -> new CompareProgress(Objects.requireNonNull(positions.get(id))),
+                        ProgressCompared.class)
+                .values()
+                .stream()
+                .map(ProgressCompared::status)
+                .max(Comparator.naturalOrder())
+                .orElse(ProgressStatus.UNKNOWN);
+    }
+
+    Map<Integer, LogPosition> fetchLogPositions(Layout layout) {
+        return callContainers(layout.containerIds(), _ -> new GetLogPosition(), LogPosition.class);
+    }
+
     /**
      * Returns the changes since {@code progress}. The cut is resolved first, so that its events are in the chunks, and the
      * start last, so that it covers every slice that the containers have dropped. It lists the chunks if the logs do not
@@ -127,7 +155,14 @@ class ClusterSource {
                 StreamStarts.checkSameStream(stream, fetchLayout(stream.name())).startTimeMicros();
         var selection = new RowSelection(startMicros, cut.endOffsets(), new TreeSet<>(discardedIds));
         return new StreamChanges(
-                clusterId, selection, complete, addedKeys, removedChunks, getEndSequences(logs), cut.laterTails());
+                clusterId,
+                selection,
+                complete,
+                addedKeys,
+                removedChunks,
+                getEndSequences(logs),
+                fetchLogPositions(layout),
+                cut.laterTails());
     }
 
     /** A log that does not fit in {@code memory} is returned like one that its container cannot continue. */

@@ -1,5 +1,6 @@
 package io.tierstream.iceberg;
 
+import io.tierstream.protocol.message.IcebergMessage.LogPosition;
 import io.tierstream.protocol.message.SegmentMessage.SegmentTail;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,7 @@ import java.util.Set;
  * @param complete whether {@code addedKeys} are all chunks of the stream, of which the table may have some already
  * @param removedChunks the keys of the removed chunks, each with one of its append times
  * @param sequences for each container, the end of the changes that are included
+ * @param logPositions see {@link TableProgress}
  * @param laterTails the tails of the segments with events that follow the cut
  */
 record StreamChanges(
@@ -20,6 +22,7 @@ record StreamChanges(
         Set<String> addedKeys,
         Map<String, Long> removedChunks,
         Map<Integer, Long> sequences,
+        Map<Integer, LogPosition> logPositions,
         List<SegmentTail> laterTails) {
     /** Returns whether the next version may show other rows than the one with {@code progress}. */
     boolean mayChangeRows(TableProgress progress) {

@@ -64,9 +64,10 @@ final class TableCleaner {
         observations = listed;
     }
 
-    /** Deletes the tombstone last, so that an interrupted deletion is repeated. */
+    /** Deletes the tombstone last, so that an interrupted deletion is repeated. The writer may have deleted that of a copied cluster. */
     private boolean deleteTable(TableKeys keys) {
-        return deleteFiles(keys, key -> !key.equals(keys.getTombstoneKey()))
+        return bucket.listKeys(keys.getTombstoneKey(), "").findAny().isPresent()
+                && deleteFiles(keys, key -> !key.equals(keys.getTombstoneKey()))
                 && bucket.deleteObjects(List.of(keys.getTombstoneKey()));
     }
 

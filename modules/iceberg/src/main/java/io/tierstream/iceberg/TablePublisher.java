@@ -7,6 +7,7 @@ import io.tierstream.protocol.message.IcebergMessage.ChangedStreams;
 import io.tierstream.protocol.message.IcebergMessage.ListChangedStreams;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Success;
+import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.ProblemCode;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.runtime.CoalescingRunner;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -25,7 +27,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.IntSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -58,6 +62,9 @@ final class TablePublisher {
     private final ExecutorService compactionExecutor = Executors.newThreadPerTaskExecutor(
             Thread.ofVirtual().name("table-compaction-", 0).factory());
 
+    /** Null until the tables have been listed. Confined to the thread of {@link #verifyTables}. */
+    private @Nullable Set<TableKeys> unverifiedTables;
+
     private boolean closed;
 
     private record TaskFailure(int count, String message) {}
@@ -76,6 +83,7 @@ final class TablePublisher {
         this.writer = new TableWriter(cluster, clusterId, bucket, locks, fileExecutor);
         this.cleaner = new TableCleaner(bucket, locks);
         repeatTask(config.interval(), this::startChangedStreams);
+        repeatTask(config.interval(), () -> runTask("listing the tables", () -> verifyTables(bucket)));
         repeatTask(Collections.max(List.of(config.interval(), config.deletionDelay())), this::deleteOldFiles);
     }
 
@@ -140,6 +148,25 @@ final class TablePublisher {
         updateProblem();
     }
 
+    /** Verifies each stored table once, since the procedures for copied clusters and buckets end with a restart. */
+    private void verifyTables(BlockingBucket bucket) {
+        if (unverifiedTables == null) {
+            Blocking.awaitResult(listChangedStreams(IcebergMessage.PUBLISHER_CONTAINER_ID));
+            unverifiedTables = bucket.listKeys(TableKeys.ROOT_PREFIX, "")
+                    .flatMap(key -> TableKeys.findTable(key).stream())
+                    .collect(Collectors.toCollection(LinkedHashSet::new));
+        }
+        unverifiedTables.removeIf(keys -> runTask("verifying " + keys.getLocationKey(), () -> {
+            try {
+                writer.verifyTable(keys);
+            } catch (TierstreamException exception) {
+                if (exception.getCode() != ErrorCode.STREAM_NOT_FOUND) {
+                    throw exception;
+                }
+            }
+        }));
+    }
+
     /** A container answers only while this cluster may change the bucket. */
     private void deleteOldFiles() {
         runTask("deleting old table files", () -> {
@@ -166,11 +193,12 @@ final class TablePublisher {
         }
     }
 
-    /** No failure of a table may stop the node, so every exception is only reported. */
-    private void runTask(String name, Runnable task) {
+    /** No failure of a table may stop the node, so every exception is only reported. Returns whether there was none. */
+    private boolean runTask(String name, Runnable task) {
         try {
             task.run();
             failuresByTask.remove(name);
+            return true;
         } catch (RuntimeException exception) {
             var failure =
                     new TaskFailure(1, "%s failed and will be repeated: %s".formatted(name, exception.getMessage()));
@@ -179,6 +207,7 @@ final class TablePublisher {
             if (!timers.isShutdown()) {
                 LOGGER.warn("{}", failure.message, exception instanceof TierstreamException ? null : exception);
             }
+            return false;
         }
     }
 

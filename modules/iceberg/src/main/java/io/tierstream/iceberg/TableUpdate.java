@@ -112,7 +112,12 @@ final class TableUpdate {
         }
         return base.commitSnapshot(
                 snapshot,
-                new TableProgress(changes.clusterId(), selection.startMicros(), changes.sequences(), pendingChunks));
+                new TableProgress(
+                        changes.clusterId(),
+                        selection.startMicros(),
+                        changes.sequences(),
+                        changes.logPositions(),
+                        pendingChunks));
     }
 
     private Snapshot createSnapshot() {

@@ -6,14 +6,17 @@ import io.tierstream.protocol.message.IcebergMessage.AcknowledgeChanges;
 import io.tierstream.protocol.message.IcebergMessage.ChunkChanges;
 import io.tierstream.protocol.message.IcebergMessage.CompactSharedSlices;
 import io.tierstream.protocol.message.IcebergMessage.GetChunkChanges;
+import io.tierstream.protocol.message.IcebergMessage.ProgressStatus;
 import io.tierstream.protocol.message.IcebergMessage.TableVersion;
 import io.tierstream.protocol.message.Message.Success;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -23,7 +26,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Brings single tables up to date. A version is stored before its changes are acknowledged, and a container deletes no
- * removed chunk before that. Its only state is the {@link CutTarget}s, without which any node can continue.
+ * removed chunk before that. Its only state is the {@link CutTarget}s and the verified tables, without which any node can continue.
  * Thread-safe and blocking.
  */
 final class TableWriter {
@@ -37,6 +40,7 @@ final class TableWriter {
     private final ExecutorService fileExecutor;
     private final TableMemory tableMemory = new TableMemory(Runtime.getRuntime().maxMemory());
     private final Map<Long, CutTarget> targetsByStreamId = new ConcurrentHashMap<>();
+    private final Set<TableKeys> verifiedTables = ConcurrentHashMap.newKeySet();
 
     TableWriter(
             ClusterSource cluster,
@@ -54,8 +58,38 @@ final class TableWriter {
     /** Returns the newest version of a stream's table, after creating the first if there is none. */
     TableVersion loadTable(String streamName) {
         TableKeys keys = getKeys(cluster.fetchLayout(streamName));
+        verifyTable(keys);
         StoredTable table = StoredTable.loadNewest(bucket, keys);
         return (table.hasSnapshot() ? table : updateTable(keys, true, false)).describeVersion();
+    }
+
+    /**
+     * Replaces a version of another history, which would otherwise stay until the stream's next change. Does nothing if this writer
+     * has verified or updated the table. Fails with {@code STREAM_NOT_FOUND} if the controller does not have the stream.
+     */
+    void verifyTable(TableKeys keys) {
+        if (verifiedTables.contains(keys)) {
+            return;
+        }
+        boolean updateNeeded = locks.runExclusively(keys, () -> {
+            StoredTable table = StoredTable.loadNewest(bucket, keys);
+            return compareTable(table, fetchLayout(keys)) == ProgressStatus.FOREIGN;
+        });
+        if (updateNeeded) {
+            updateTable(keys, true, false);
+        }
+        verifiedTables.add(keys);
+    }
+
+    /** Only {@link #dropTable} stores a version without progress, and never for a stream that has a layout. */
+    private ProgressStatus compareTable(StoredTable table, Layout layout) {
+        TableProgress progress = table.getProgress();
+        if (progress.clusterId().equals(clusterId)) {
+            return cluster.compareProgress(layout, progress);
+        }
+        return table.hasSnapshot() && progress.equals(TableProgress.NONE)
+                ? ProgressStatus.FOREIGN
+                : ProgressStatus.UNKNOWN;
     }
 
     /**
@@ -140,6 +174,7 @@ final class TableWriter {
                 bucket.writeObject(keys.getTombstoneKey(), new byte[0]);
             }
             targetsByStreamId.remove(keys.streamId());
+            verifiedTables.remove(keys);
             return table;
         });
         cluster.callContainers(
@@ -162,17 +197,36 @@ final class TableWriter {
         });
     }
 
-    private StoredTable commitChanges(TableKeys keys, StoredTable base, boolean required, boolean compactionRequested) {
+    private Layout fetchLayout(TableKeys keys) {
         Layout layout = cluster.fetchLayout(keys.streamName());
         if (!getKeys(layout).equals(keys)) {
             throw new TierstreamException(
                     ErrorCode.STREAM_NOT_FOUND,
                     "stream='%s' with streamId=%d has been deleted".formatted(keys.streamName(), keys.streamId()));
         }
+        return layout;
+    }
+
+    private StoredTable commitChanges(TableKeys keys, StoredTable base, boolean required, boolean compactionRequested) {
+        Layout layout = fetchLayout(keys);
+        ProgressStatus status = compareTable(base, layout);
+        if (status == ProgressStatus.FOREIGN) {
+            LOGGER.warn(
+                    "Writing the table of stream='{}' anew: version={} is of another history",
+                    keys.streamName(),
+                    base.getVersion());
+            if (!bucket.deleteObjects(List.of(keys.getTombstoneKey()))) {
+                throw new TierstreamException(
+                        ErrorCode.UNAVAILABLE, "key='%s' was not deleted".formatted(keys.getTombstoneKey()));
+            }
+            targetsByStreamId.putIfAbsent(keys.streamId(), CutTarget.UNKNOWN);
+            return commitChanges(keys, base.withoutSnapshot(), true, compactionRequested);
+        }
+        TableProgress progress = status == ProgressStatus.VERIFIED ? base.getProgress() : TableProgress.NONE;
         StreamChanges changes;
         StoredTable table;
         try (TableMemory.Reservation memory = tableMemory.openReservation()) {
-            changes = cluster.fetchChanges(layout, clusterId, base.getProgress(), memory);
+            changes = cluster.fetchChanges(layout, clusterId, progress, memory);
             CutTarget target = targetsByStreamId
                     .getOrDefault(keys.streamId(), base.hasSnapshot() ? CutTarget.UNKNOWN : CutTarget.NONE)
                     .applyChanges(changes, compactionRequested);
@@ -193,6 +247,7 @@ final class TableWriter {
                         changes.sequences().getOrDefault(id, 0L),
                         incomplete && id == layout.homeContainerId()),
                 Success.class);
+        verifiedTables.add(keys);
         return table;
     }
 

@@ -111,6 +111,7 @@ class LongHistoryTest {
                 new HashSet<>(Set.of(key)),
                 Map.of("new-" + (index - 1), END_MICROS + index),
                 Map.of(),
+                Map.of(),
                 List.of());
         long startNanos = System.nanoTime();
         try (ExecutorService executor = Executors.newFixedThreadPool(8)) {

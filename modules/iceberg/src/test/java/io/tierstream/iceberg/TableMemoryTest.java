@@ -244,8 +244,8 @@ class TableMemoryTest {
             Set<String> addedKeys = new ChunkKeySet(memory);
             addedKeys.addAll(keys);
             var selection = new RowSelection(startMicros, new TreeMap<>(endOffsets), new TreeSet<>());
-            var changes =
-                    new StreamChanges("cluster", selection, complete, addedKeys, removedChunks, Map.of(), List.of());
+            var changes = new StreamChanges(
+                    "cluster", selection, complete, addedKeys, removedChunks, Map.of(), Map.of(), List.of());
             return new TableUpdate(bucket, executor, loadTable(), changes, memory)
                     .commitVersion()
                     .current()

@@ -331,7 +331,7 @@ class TableUpdateTest {
             Map<String, Long> removedChunks) {
         var selection = new RowSelection(startMicros, new TreeMap<>(endOffsets), discardedIds);
         var changes = new StreamChanges(
-                "cluster", selection, complete, new TreeSet<>(addedKeys), removedChunks, Map.of(), List.of());
+                "cluster", selection, complete, new TreeSet<>(addedKeys), removedChunks, Map.of(), Map.of(), List.of());
         try (var memory = new TableMemory(2L << 30).openReservation()) {
             new TableUpdate(bucket, executor, base, changes, memory).commitVersion();
         }

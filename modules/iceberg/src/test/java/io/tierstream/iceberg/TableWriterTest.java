@@ -8,6 +8,13 @@ import io.tierstream.chunk.ChunkWriter;
 import io.tierstream.client.admin.TieredCut.UnsharedCut;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.message.IcebergMessage.AcknowledgeChanges;
+import io.tierstream.protocol.message.IcebergMessage.ChunkChanges;
+import io.tierstream.protocol.message.IcebergMessage.CompareProgress;
+import io.tierstream.protocol.message.IcebergMessage.GetChunkChanges;
+import io.tierstream.protocol.message.IcebergMessage.GetLogPosition;
+import io.tierstream.protocol.message.IcebergMessage.LogPosition;
+import io.tierstream.protocol.message.IcebergMessage.ProgressCompared;
+import io.tierstream.protocol.message.IcebergMessage.ProgressStatus;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Success;
 import io.tierstream.protocol.message.SegmentMessage.SegmentTail;
@@ -29,6 +36,8 @@ import java.util.concurrent.Executors;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** The stream has a busy segment in unshared chunks, and a quiet one whose container tiers it in shared chunks. */
 class TableWriterTest {
@@ -39,7 +48,7 @@ class TableWriterTest {
     private final MapObjectStore store = new MapObjectStore("bucket");
     private final BlockingBucket bucket = new BlockingBucket(store);
     private final ExecutorService executor = Executors.newFixedThreadPool(2);
-    private final FakeClusterSource cluster = new FakeClusterSource();
+    private FakeClusterSource cluster = new FakeClusterSource();
     private TableWriter writer = createWriter();
 
     @AfterEach
@@ -141,6 +150,55 @@ class TableWriterTest {
         assertThatThrownBy(() -> writer.compactTieredEvents(KEYS.streamName())).hasMessageContaining("timed out");
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"FOREIGN", "UNKNOWN"})
+    void anUpdateDoesNotContinueTheVersionOfACopiedCluster(ProgressStatus status) {
+        runCopiedCluster(() -> runIntervals(1));
+        cluster.otherPositionStatus = status;
+
+        cluster.tierBusyEvents(10);
+        runIntervals(1);
+
+        assertThat(countRows()).isEqualTo(110);
+    }
+
+    @Test
+    void aLoadReplacesTheVersionOfACopiedClusterThoughTheStreamIsUnchanged() {
+        runCopiedCluster(() -> runIntervals(1));
+
+        writer.loadTable(KEYS.streamName());
+
+        assertThat(countRows()).isEqualTo(100);
+    }
+
+    @Test
+    void aTableSurvivesTheDeletionOfItsStreamInACopiedCluster() {
+        runCopiedCluster(() -> writer.dropTable(KEYS, List.of(0)));
+        var cleaner = new TableCleaner(bucket, new TableLocks());
+        cleaner.runPass();
+
+        writer.loadTable(KEYS.streamName());
+        cleaner.runPass();
+
+        assertThat(countRows()).isEqualTo(100);
+    }
+
+    /** Publishes 100 events, runs {@code task} in a copy that has tiered 5 more, and restarts the original. */
+    private void runCopiedCluster(Runnable task) {
+        cluster.tierBusyEvents(100);
+        runIntervals(2);
+        FakeClusterSource original = cluster;
+        cluster = new FakeClusterSource();
+        cluster.position = new LogPosition(2, 2, 20);
+        cluster.otherPositionStatus = ProgressStatus.VERIFIED;
+        cluster.addChunk("/copy", BUSY_SEGMENT_ID, 100, 5);
+        cluster.busyEndOffset = 105;
+        writer = createWriter();
+        task.run();
+        cluster = original;
+        writer = createWriter();
+    }
+
     private TableWriter createWriter() {
         return new TableWriter(cluster, "cluster", bucket, new TableLocks(), executor);
     }
@@ -168,6 +226,9 @@ class TableWriterTest {
 
     private final class FakeClusterSource extends ClusterSource {
         private final Set<String> addedKeys = new TreeSet<>();
+        private final Set<String> chunkKeys = new TreeSet<>();
+        private LogPosition position = new LogPosition(1, -1, 10);
+        private ProgressStatus otherPositionStatus = ProgressStatus.FOREIGN;
         private boolean changed;
         private int acknowledgementCount;
         private long busyEndOffset;
@@ -199,6 +260,7 @@ class TableWriterTest {
                     ChunkWriter.writeChunk(ByteBufAllocator.DEFAULT, key, slices)
                             .content());
             addedKeys.add(key);
+            chunkKeys.add(key);
             changed = true;
         }
 
@@ -231,14 +293,24 @@ class TableWriterTest {
                     new TierstreamException(ErrorCode.TIMEOUT, "the compaction timed out"));
         }
 
-        /** Receives only acknowledgements. */
         @Override
         <T extends Message> Map<Integer, T> callContainers(
                 Collection<Integer> containerIds, IntFunction<Message> requestFactory, Class<T> resultType) {
-            changed = ((AcknowledgeChanges) requestFactory.apply(0)).incomplete();
-            addedKeys.clear();
-            acknowledgementCount++;
-            return Map.of();
+            Message result = switch (requestFactory.apply(0)) {
+                case GetLogPosition _ -> position;
+                case CompareProgress request ->
+                    new ProgressCompared(
+                            request.position().equals(position) ? ProgressStatus.VERIFIED : otherPositionStatus);
+                case GetChunkChanges _ -> new ChunkChanges(0, List.of());
+                case AcknowledgeChanges request -> {
+                    changed = request.incomplete();
+                    addedKeys.clear();
+                    acknowledgementCount++;
+                    yield new Success();
+                }
+                case Message request -> throw new AssertionError("unexpected request=" + request);
+            };
+            return Map.of(0, resultType.cast(result));
         }
 
         @Override
@@ -262,8 +334,16 @@ class TableWriterTest {
                 Layout layout, String clusterId, TableProgress progress, TableMemory.Reservation memory) {
             UnsharedCut cut = resolveCut(layout);
             var selection = new RowSelection(Long.MIN_VALUE, cut.endOffsets(), new TreeSet<>());
+            boolean complete = !progress.clusterId().equals(clusterId);
             return new StreamChanges(
-                    clusterId, selection, false, new TreeSet<>(addedKeys), Map.of(), Map.of(), cut.laterTails());
+                    clusterId,
+                    selection,
+                    complete,
+                    new TreeSet<>(complete ? chunkKeys : addedKeys),
+                    Map.of(),
+                    Map.of(),
+                    fetchLogPositions(layout),
+                    cut.laterTails());
         }
     }
 }

@@ -12,9 +12,14 @@ import io.tierstream.protocol.message.IcebergMessage.ChunkChange;
 import io.tierstream.protocol.message.IcebergMessage.ChunkChange.Kind;
 import io.tierstream.protocol.message.IcebergMessage.ChunkChanges;
 import io.tierstream.protocol.message.IcebergMessage.CompactSharedSlices;
+import io.tierstream.protocol.message.IcebergMessage.CompareProgress;
 import io.tierstream.protocol.message.IcebergMessage.FindSharedSlices;
 import io.tierstream.protocol.message.IcebergMessage.GetChunkChanges;
+import io.tierstream.protocol.message.IcebergMessage.GetLogPosition;
 import io.tierstream.protocol.message.IcebergMessage.ListChangedStreams;
+import io.tierstream.protocol.message.IcebergMessage.LogPosition;
+import io.tierstream.protocol.message.IcebergMessage.ProgressCompared;
+import io.tierstream.protocol.message.IcebergMessage.ProgressStatus;
 import io.tierstream.protocol.message.IcebergMessage.SharedSlice;
 import io.tierstream.protocol.message.IcebergMessage.SharedSlices;
 import io.tierstream.protocol.message.Message.Success;
@@ -93,6 +98,22 @@ class ChunkChangeLogTest extends StoreFixture {
                     }
                     return method.invoke(client, arguments);
                 });
+    }
+
+    @Test
+    void onlyThePositionsOfItsOwnLogAreVerified() {
+        tierEvents(0, 4);
+        var own = (LogPosition) awaitResult(new GetLogPosition());
+        var copied = new LogPosition(own.ownerEpoch() + 1, own.incarnationId() + 1, own.endIndex() + 1);
+        var rolledBack = new LogPosition(own.ownerEpoch(), own.incarnationId(), own.endIndex() + 1000);
+        startNextEpoch();
+
+        assertThat(compareProgress(own)).isEqualTo(ProgressStatus.VERIFIED);
+        assertThat(compareProgress(copied)).isEqualTo(ProgressStatus.FOREIGN);
+        assertThat(compareProgress(rolledBack)).isEqualTo(ProgressStatus.FOREIGN);
+
+        world.runFor(ORPHAN_DELAY.plusMinutes(1));
+        assertThat(compareProgress(own)).isEqualTo(ProgressStatus.UNKNOWN);
     }
 
     @Test
@@ -389,6 +410,10 @@ class ChunkChangeLogTest extends StoreFixture {
 
     private void expireEvents() {
         awaitResult(new ExpireStream(STREAM_ID, new LineageMark(Long.MAX_VALUE / 2, List.of()), 0));
+    }
+
+    private ProgressStatus compareProgress(LogPosition position) {
+        return ((ProgressCompared) awaitResult(new CompareProgress(position))).status();
     }
 
     private ChunkChanges getChanges(long fromSequence) {

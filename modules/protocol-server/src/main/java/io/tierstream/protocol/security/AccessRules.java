@@ -125,6 +125,8 @@ public final class AccessRules {
             IcebergMessage.ChangedStreams.class,
             IcebergMessage.ChunkChanges.class,
             IcebergMessage.SharedSlices.class,
+            IcebergMessage.LogPosition.class,
+            IcebergMessage.ProgressCompared.class,
             MetricsMessage.ContainerMetrics.class,
             TableMessage.Table.class,
             TableMessage.TableUpdated.class,

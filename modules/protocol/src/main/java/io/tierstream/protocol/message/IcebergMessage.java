@@ -95,4 +95,28 @@ public sealed interface IcebergMessage extends Message {
     /** Moves a stream's slices out of shared chunks now. The result is {@code Success}. */
     @TypeId(350)
     record CompactSharedSlices(long streamId) implements ContainerRequest {}
+
+    /** Asks for the end of the container's log. The result is {@link LogPosition}. */
+    @TypeId(702)
+    record GetLogPosition() implements ContainerRequest {}
+
+    /** A prefix of a container's log. Unlike a sequence, an incarnation id does not repeat in a copied or rolled-back cluster. */
+    @TypeId(703)
+    record LogPosition(long ownerEpoch, long incarnationId, long endIndex) implements IcebergMessage {}
+
+    /** Asks whether a stored table was written from the container's log. The result is {@link ProgressCompared}. */
+    @TypeId(704)
+    record CompareProgress(LogPosition position) implements ContainerRequest {}
+
+    @TypeId(705)
+    record ProgressCompared(ProgressStatus status) implements IcebergMessage {}
+
+    /** How a stored table relates to a container's log. Of the results of a stream's containers, the greatest applies. */
+    enum ProgressStatus {
+        VERIFIED,
+        /** The position precedes the incarnations that the container remembers, or the table has no position. */
+        UNKNOWN,
+        /** A copied or rolled-back cluster wrote the table. */
+        FOREIGN
+    }
 }

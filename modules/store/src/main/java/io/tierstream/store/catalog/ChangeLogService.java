@@ -6,10 +6,15 @@ import io.tierstream.protocol.message.IcebergMessage.ChangedStreams;
 import io.tierstream.protocol.message.IcebergMessage.ChunkChange;
 import io.tierstream.protocol.message.IcebergMessage.ChunkChanges;
 import io.tierstream.protocol.message.IcebergMessage.CompactSharedSlices;
+import io.tierstream.protocol.message.IcebergMessage.CompareProgress;
 import io.tierstream.protocol.message.IcebergMessage.ContainerRequest;
 import io.tierstream.protocol.message.IcebergMessage.FindSharedSlices;
 import io.tierstream.protocol.message.IcebergMessage.GetChunkChanges;
+import io.tierstream.protocol.message.IcebergMessage.GetLogPosition;
 import io.tierstream.protocol.message.IcebergMessage.ListChangedStreams;
+import io.tierstream.protocol.message.IcebergMessage.LogPosition;
+import io.tierstream.protocol.message.IcebergMessage.ProgressCompared;
+import io.tierstream.protocol.message.IcebergMessage.ProgressStatus;
 import io.tierstream.protocol.message.IcebergMessage.SharedSlice;
 import io.tierstream.protocol.message.IcebergMessage.SharedSlices;
 import io.tierstream.protocol.message.Message;
@@ -20,6 +25,8 @@ import io.tierstream.store.index.Tasks;
 import io.tierstream.store.state.CatalogState;
 import io.tierstream.store.state.ChunkChangeLog;
 import io.tierstream.store.state.ChunkChangeLog.StreamLog;
+import io.tierstream.store.state.Incarnations;
+import io.tierstream.store.state.Incarnations.Incarnation;
 import io.tierstream.store.state.Segment;
 import io.tierstream.store.state.StoreRecord.ChangesAcknowledged;
 import io.tierstream.store.state.StoreRecord.IndexUpdated;
@@ -60,6 +67,9 @@ final class ChangeLogService {
         return switch (request) {
             case ListChangedStreams _ -> CompletableFuture.completedFuture(listChangedStreams());
             case GetChunkChanges(long streamId, long fromSequence) -> getChanges(streamId, fromSequence);
+            case GetLogPosition _ -> getLogPosition();
+            case CompareProgress comparison ->
+                CompletableFuture.completedFuture(new ProgressCompared(compareProgress(comparison)));
             case FindSharedSlices(long streamId) -> findSharedSlices(streamId);
             case AcknowledgeChanges _, CompactSharedSlices _
             when !context.hasJournalSpace() ->
@@ -132,6 +142,25 @@ final class ChangeLogService {
         return recordCount == null
                 ? CompletableFuture.completedFuture(result)
                 : garbageCollector.awaitManifest(recordCount).thenApply(_ -> result);
+    }
+
+    private CompletableFuture<LogPosition> getLogPosition() {
+        Incarnation last = context.getCatalogState().getIncarnations().getAll().getLast();
+        var position = new LogPosition(
+                last.ownerEpoch(), last.id(), context.container().writer().getEndIndex());
+        return context.awaitCommit().thenApply(_ -> position);
+    }
+
+    private ProgressStatus compareProgress(CompareProgress request) {
+        LogPosition position = request.position();
+        Incarnations incarnations = context.getCatalogState().getIncarnations();
+        Incarnation oldest = incarnations.getAll().getFirst();
+        boolean contained = incarnations.containsLog(position.incarnationId(), position.endIndex());
+        if (!contained
+                && (position.ownerEpoch() > oldest.ownerEpoch() || position.endIndex() > oldest.previousEndIndex())) {
+            return ProgressStatus.FOREIGN;
+        }
+        return contained ? ProgressStatus.VERIFIED : ProgressStatus.UNKNOWN;
     }
 
     private static ChunkChanges selectChanges(@Nullable StreamLog log, long fromSequence) {
