@@ -100,7 +100,10 @@ class ClusterSource {
         }
         return callContainers(
                         positions.keySet(),
-                        id -> new CompareProgress(Objects.requireNonNull(positions.get(id))),
+                        id -> new CompareProgress(
+                                layout.stream().streamId(),
+                                progress.sequences().getOrDefault(id, 0L),
+                                Objects.requireNonNull(positions.get(id))),
                         ProgressCompared.class)
                 .values()
                 .stream()

@@ -3,6 +3,7 @@ package io.tierstream.iceberg;
 import io.tierstream.client.admin.TieredCut.UnsharedCut;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.message.IcebergMessage.AcknowledgeChanges;
+import io.tierstream.protocol.message.IcebergMessage.CheckTableObject;
 import io.tierstream.protocol.message.IcebergMessage.ChunkChanges;
 import io.tierstream.protocol.message.IcebergMessage.CompactSharedSlices;
 import io.tierstream.protocol.message.IcebergMessage.GetChunkChanges;
@@ -21,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import org.apache.iceberg.exceptions.NotFoundException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -64,7 +66,7 @@ final class TableWriter {
     }
 
     /**
-     * Replaces a version of another history, which would otherwise stay until the stream's next change. Does nothing if this writer
+     * Replaces a stale or foreign version, which would otherwise stay until the stream's next change. Does nothing if this writer
      * has verified or updated the table. Fails with {@code STREAM_NOT_FOUND} if the controller does not have the stream.
      */
     void verifyTable(TableKeys keys) {
@@ -73,7 +75,8 @@ final class TableWriter {
         }
         boolean updateNeeded = locks.runExclusively(keys, () -> {
             StoredTable table = StoredTable.loadNewest(bucket, keys);
-            return compareTable(table, fetchLayout(keys)) == ProgressStatus.FOREIGN;
+            ProgressStatus status = compareTable(table, fetchLayout(keys));
+            return status == ProgressStatus.FOREIGN || status == ProgressStatus.STALE;
         });
         if (updateNeeded) {
             updateTable(keys, true, false);
@@ -166,7 +169,7 @@ final class TableWriter {
         // Once these are answered, no restore brings the stream back.
         Map<Integer, ChunkChanges> logs =
                 cluster.callContainers(containerIds, _ -> new GetChunkChanges(keys.streamId(), -1), ChunkChanges.class);
-        locks.runExclusively(keys, () -> {
+        StoredTable dropped = locks.runExclusively(keys, () -> {
             StoredTable table = StoredTable.loadNewest(bucket, keys);
             if (table.hasSnapshot()) {
                 table.commitSnapshot(
@@ -177,6 +180,7 @@ final class TableWriter {
             verifiedTables.remove(keys);
             return table;
         });
+        checkBucket(containerIds, dropped.hasSnapshot() ? keys.getTombstoneKey() : null);
         cluster.callContainers(
                 containerIds,
                 id -> new AcknowledgeChanges(
@@ -238,6 +242,7 @@ final class TableWriter {
                     ? new TableUpdate(bucket, fileExecutor, base, changes, memory).commitVersion()
                     : base;
         }
+        checkBucket(layout.containerIds(), table.hasSnapshot() ? keys.getMetadataKey(table.getVersion()) : null);
         boolean incomplete =
                 hasTarget(keys) || !table.getProgress().pendingChunks().isEmpty();
         cluster.callContainers(
@@ -249,6 +254,11 @@ final class TableWriter {
                 Success.class);
         verifiedTables.add(keys);
         return table;
+    }
+
+    /** Must precede every acknowledgement, since a version in an old copy of the bucket is lost when the real one returns. */
+    private void checkBucket(Collection<Integer> containerIds, @Nullable String writtenKey) {
+        cluster.callContainers(containerIds, _ -> new CheckTableObject(writtenKey), Success.class);
     }
 
     private void compactSharedSlices(Layout layout) {

@@ -8,6 +8,7 @@ import io.tierstream.chunk.ChunkWriter;
 import io.tierstream.client.admin.TieredCut.UnsharedCut;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.message.IcebergMessage.AcknowledgeChanges;
+import io.tierstream.protocol.message.IcebergMessage.CheckTableObject;
 import io.tierstream.protocol.message.IcebergMessage.ChunkChanges;
 import io.tierstream.protocol.message.IcebergMessage.CompareProgress;
 import io.tierstream.protocol.message.IcebergMessage.GetChunkChanges;
@@ -183,6 +184,36 @@ class TableWriterTest {
         assertThat(countRows()).isEqualTo(100);
     }
 
+    @Test
+    void aVersionInAnOldCopyOfTheBucketIsNotAcknowledged() {
+        cluster.tierBusyEvents(100);
+        cluster.bucketIncomplete = true;
+
+        assertThatThrownBy(() -> runIntervals(1)).hasMessageContaining("the bucket lacks");
+        assertThatThrownBy(() -> writer.dropTable(KEYS, List.of(0))).hasMessageContaining("the bucket lacks");
+        store.objects.keySet().removeIf(key -> key.startsWith(TableKeys.ROOT_PREFIX));
+        cluster.bucketIncomplete = false;
+        runIntervals(1);
+
+        assertThat(countRows()).isEqualTo(100);
+    }
+
+    @Test
+    void theNextWriterReplacesAVersionWhoseSuccessorWentToAnUndetectedCopy() {
+        cluster.tierBusyEvents(100);
+        runIntervals(2);
+        Set<String> realKeys = Set.copyOf(store.objects.keySet());
+        cluster.tierBusyEvents(10);
+        runIntervals(2);
+        store.objects.keySet().removeIf(key -> key.startsWith(TableKeys.ROOT_PREFIX) && !realKeys.contains(key));
+        cluster.position = new LogPosition(2, 2, 20);
+        cluster.otherPositionStatus = ProgressStatus.STALE;
+
+        createWriter().verifyTable(KEYS);
+
+        assertThat(countRows()).isEqualTo(110);
+    }
+
     /** Publishes 100 events, runs {@code task} in a copy that has tiered 5 more, and restarts the original. */
     private void runCopiedCluster(Runnable task) {
         cluster.tierBusyEvents(100);
@@ -229,6 +260,7 @@ class TableWriterTest {
         private final Set<String> chunkKeys = new TreeSet<>();
         private LogPosition position = new LogPosition(1, -1, 10);
         private ProgressStatus otherPositionStatus = ProgressStatus.FOREIGN;
+        private boolean bucketIncomplete;
         private boolean changed;
         private int acknowledgementCount;
         private long busyEndOffset;
@@ -298,6 +330,10 @@ class TableWriterTest {
                 Collection<Integer> containerIds, IntFunction<Message> requestFactory, Class<T> resultType) {
             Message result = switch (requestFactory.apply(0)) {
                 case GetLogPosition _ -> position;
+                case CheckTableObject _
+                when bucketIncomplete ->
+                    throw new TierstreamException(ErrorCode.OBJECT_NOT_FOUND, "the bucket lacks a manifest");
+                case CheckTableObject _ -> new Success();
                 case CompareProgress request ->
                     new ProgressCompared(
                             request.position().equals(position) ? ProgressStatus.VERIFIED : otherPositionStatus);

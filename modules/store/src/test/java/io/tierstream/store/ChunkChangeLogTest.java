@@ -8,6 +8,7 @@ import io.tierstream.chunk.SliceReader;
 import io.tierstream.protocol.message.IcebergMessage.AcknowledgeChanges;
 import io.tierstream.protocol.message.IcebergMessage.ChangedStream;
 import io.tierstream.protocol.message.IcebergMessage.ChangedStreams;
+import io.tierstream.protocol.message.IcebergMessage.CheckTableObject;
 import io.tierstream.protocol.message.IcebergMessage.ChunkChange;
 import io.tierstream.protocol.message.IcebergMessage.ChunkChange.Kind;
 import io.tierstream.protocol.message.IcebergMessage.ChunkChanges;
@@ -22,6 +23,7 @@ import io.tierstream.protocol.message.IcebergMessage.ProgressCompared;
 import io.tierstream.protocol.message.IcebergMessage.ProgressStatus;
 import io.tierstream.protocol.message.IcebergMessage.SharedSlice;
 import io.tierstream.protocol.message.IcebergMessage.SharedSlices;
+import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.Message.Success;
 import io.tierstream.protocol.message.ReadMessage.TieredSlices;
 import io.tierstream.protocol.message.RetentionMessage.ExpireStream;
@@ -114,6 +116,28 @@ class ChunkChangeLogTest extends StoreFixture {
 
         world.runFor(ORPHAN_DELAY.plusMinutes(1));
         assertThat(compareProgress(own)).isEqualTo(ProgressStatus.UNKNOWN);
+    }
+
+    @Test
+    void aTableWithoutTheAcknowledgedChangesIsStale() {
+        var position = (LogPosition) awaitResult(new GetLogPosition());
+        tierEvents(0, 4);
+
+        acknowledgeChanges(getChanges(0).getEndSequence(), false);
+
+        assertThat(compareProgress(position)).isEqualTo(ProgressStatus.STALE);
+    }
+
+    @Test
+    void theCheckOfATableObjectFailsInAnOldCopyAndWithoutTheObject() {
+        tierEvents(0, 4);
+        var requests = List.of(new CheckTableObject(listChunkKeys().getFirst()), new CheckTableObject(null));
+        assertThat(requests).map(this::awaitResult).containsOnly(new Success());
+        assertThat(awaitResult(new CheckTableObject("table/absent"))).isInstanceOf(Failure.class);
+
+        bucket.removeObjects(key -> key.startsWith("manifest/"));
+
+        assertThat(requests).map(this::awaitResult).hasOnlyElementsOfType(Failure.class);
     }
 
     @Test
@@ -413,7 +437,7 @@ class ChunkChangeLogTest extends StoreFixture {
     }
 
     private ProgressStatus compareProgress(LogPosition position) {
-        return ((ProgressCompared) awaitResult(new CompareProgress(position))).status();
+        return ((ProgressCompared) awaitResult(new CompareProgress(STREAM_ID, 0, position))).status();
     }
 
     private ChunkChanges getChanges(long fromSequence) {

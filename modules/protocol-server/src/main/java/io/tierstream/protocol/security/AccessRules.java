@@ -126,6 +126,7 @@ public final class AccessRules {
             IcebergMessage.ChunkChanges.class,
             IcebergMessage.SharedSlices.class,
             IcebergMessage.LogPosition.class,
+            IcebergMessage.CheckTableObject.class,
             IcebergMessage.ProgressCompared.class,
             MetricsMessage.ContainerMetrics.class,
             TableMessage.Table.class,

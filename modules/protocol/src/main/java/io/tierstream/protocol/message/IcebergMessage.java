@@ -4,6 +4,7 @@ import io.tierstream.protocol.codec.TypeId;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.SegmentInfo;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Requests about the Iceberg tables of streams. Clients ask the table service of the node that owns container 0, and that
@@ -104,18 +105,32 @@ public sealed interface IcebergMessage extends Message {
     @TypeId(703)
     record LogPosition(long ownerEpoch, long incarnationId, long endIndex) implements IcebergMessage {}
 
-    /** Asks whether a stored table was written from the container's log. The result is {@link ProgressCompared}. */
+    /**
+     * Asks whether a stored table was written from the container's log. The result is {@link ProgressCompared}.
+     *
+     * @param endSequence the end of the container's changes that the table reflects
+     */
     @TypeId(704)
-    record CompareProgress(LogPosition position) implements ContainerRequest {}
+    record CompareProgress(long streamId, long endSequence, LogPosition position) implements ContainerRequest {}
 
     @TypeId(705)
     record ProgressCompared(ProgressStatus status) implements IcebergMessage {}
+
+    /**
+     * Fails if the bucket may be an old copy, or lacks the object that was just written. The result is {@code Success}.
+     *
+     * @param objectKey null if nothing was written
+     */
+    @TypeId(706)
+    record CheckTableObject(@Nullable String objectKey) implements IcebergMessage {}
 
     /** How a stored table relates to a container's log. Of the results of a stream's containers, the greatest applies. */
     enum ProgressStatus {
         VERIFIED,
         /** The position precedes the incarnations that the container remembers, or the table has no position. */
         UNKNOWN,
+        /** The stream is unchanged, but the table lacks acknowledged changes, whose version went to an old copy of the bucket. */
+        STALE,
         /** A copied or rolled-back cluster wrote the table. */
         FOREIGN
     }

@@ -160,6 +160,10 @@ final class ChangeLogService {
                 && (position.ownerEpoch() > oldest.ownerEpoch() || position.endIndex() > oldest.previousEndIndex())) {
             return ProgressStatus.FOREIGN;
         }
+        StreamLog log = changeLog.findLog(request.streamId());
+        if (log != null && log.changes().isEmpty() && log.firstSequence() > request.endSequence()) {
+            return ProgressStatus.STALE;
+        }
         return contained ? ProgressStatus.VERIFIED : ProgressStatus.UNKNOWN;
     }
 

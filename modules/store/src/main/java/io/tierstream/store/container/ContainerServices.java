@@ -203,6 +203,9 @@ final class ContainerServices {
             Tasks.handleOutcome(context.loop(), catalog.listChunks(listing), sender::accept, errorSender);
         } else if (request.body() instanceof IcebergMessage.ContainerRequest query) {
             Tasks.handleOutcome(context.loop(), catalog.executeRequest(query), sender::accept, errorSender);
+        } else if (request.body() instanceof IcebergMessage.CheckTableObject check) {
+            Tasks.handleOutcome(
+                    context.loop(), checkTableObject(check), _ -> sender.accept(new Success()), errorSender);
         } else if (request.body() instanceof SegmentMessage.CheckSlice check) {
             Tasks.handleOutcome(
                     context.loop(),
@@ -220,6 +223,20 @@ final class ContainerServices {
             catalog.runWithSegments(
                     getSegmentIds(request.body()), () -> dispatchRequest(connection, request), errorSender);
         }
+    }
+
+    /** Runs the checks that follow an upload. If nothing was written, the last manifest serves as the written object. */
+    private CompletableFuture<Void> checkTableObject(IcebergMessage.CheckTableObject check) {
+        return catalog.awaitWritable().thenCompose(_ -> {
+            String key = check.objectKey() != null
+                    ? check.objectKey()
+                    : context.state().getCatalog().getConfirmedManifestKey();
+            if (key == null) {
+                throw new TierstreamException(
+                        ErrorCode.UNAVAILABLE, "containerId=%d has not logged a manifest".formatted(containerId));
+            }
+            return catalog.runCheckedUpload(key, () -> CompletableFuture.completedFuture(null));
+        });
     }
 
     /** Sends a result that added nothing to the log, once the state that it reflects is known to be committed and current. */
