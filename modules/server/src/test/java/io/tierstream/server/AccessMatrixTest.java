@@ -94,6 +94,7 @@ class AccessMatrixTest {
             "ListChunks",
             "GetTableVersion",
             "FindLineageMark",
+            "CheckLineageMark",
             "GetDiscardedSegments",
             "ListGroups",
             "CreateGroup",

@@ -8,15 +8,22 @@ import io.tierstream.chunk.SliceReader;
 import io.tierstream.protocol.message.IcebergMessage.AcknowledgeChanges;
 import io.tierstream.protocol.message.IcebergMessage.ChangedStream;
 import io.tierstream.protocol.message.IcebergMessage.ChangedStreams;
+import io.tierstream.protocol.message.IcebergMessage.CheckTableObject;
 import io.tierstream.protocol.message.IcebergMessage.ChunkChange;
 import io.tierstream.protocol.message.IcebergMessage.ChunkChange.Kind;
 import io.tierstream.protocol.message.IcebergMessage.ChunkChanges;
 import io.tierstream.protocol.message.IcebergMessage.CompactSharedSlices;
+import io.tierstream.protocol.message.IcebergMessage.CompareProgress;
 import io.tierstream.protocol.message.IcebergMessage.FindSharedSlices;
 import io.tierstream.protocol.message.IcebergMessage.GetChunkChanges;
+import io.tierstream.protocol.message.IcebergMessage.GetLogPosition;
 import io.tierstream.protocol.message.IcebergMessage.ListChangedStreams;
+import io.tierstream.protocol.message.IcebergMessage.LogPosition;
+import io.tierstream.protocol.message.IcebergMessage.ProgressCompared;
+import io.tierstream.protocol.message.IcebergMessage.ProgressStatus;
 import io.tierstream.protocol.message.IcebergMessage.SharedSlice;
 import io.tierstream.protocol.message.IcebergMessage.SharedSlices;
+import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.Message.Success;
 import io.tierstream.protocol.message.ReadMessage.TieredSlices;
 import io.tierstream.protocol.message.RetentionMessage.ExpireStream;
@@ -93,6 +100,44 @@ class ChunkChangeLogTest extends StoreFixture {
                     }
                     return method.invoke(client, arguments);
                 });
+    }
+
+    @Test
+    void onlyThePositionsOfItsOwnLogAreVerified() {
+        tierEvents(0, 4);
+        var own = (LogPosition) awaitResult(new GetLogPosition());
+        var copied = new LogPosition(own.ownerEpoch() + 1, own.incarnationId() + 1, own.endIndex() + 1);
+        var rolledBack = new LogPosition(own.ownerEpoch(), own.incarnationId(), own.endIndex() + 1000);
+        startNextEpoch();
+
+        assertThat(compareProgress(own)).isEqualTo(ProgressStatus.VERIFIED);
+        assertThat(compareProgress(copied)).isEqualTo(ProgressStatus.FOREIGN);
+        assertThat(compareProgress(rolledBack)).isEqualTo(ProgressStatus.FOREIGN);
+
+        world.runFor(ORPHAN_DELAY.plusMinutes(1));
+        assertThat(compareProgress(own)).isEqualTo(ProgressStatus.UNKNOWN);
+    }
+
+    @Test
+    void aTableWithoutTheAcknowledgedChangesIsStale() {
+        var position = (LogPosition) awaitResult(new GetLogPosition());
+        tierEvents(0, 4);
+
+        acknowledgeChanges(getChanges(0).getEndSequence(), false);
+
+        assertThat(compareProgress(position)).isEqualTo(ProgressStatus.STALE);
+    }
+
+    @Test
+    void theCheckOfATableObjectFailsInAnOldCopyAndWithoutTheObject() {
+        tierEvents(0, 4);
+        var requests = List.of(new CheckTableObject(listChunkKeys().getFirst()), new CheckTableObject(null));
+        assertThat(requests).map(this::awaitResult).containsOnly(new Success());
+        assertThat(awaitResult(new CheckTableObject("table/absent"))).isInstanceOf(Failure.class);
+
+        bucket.removeObjects(key -> key.startsWith("manifest/"));
+
+        assertThat(requests).map(this::awaitResult).hasOnlyElementsOfType(Failure.class);
     }
 
     @Test
@@ -389,6 +434,10 @@ class ChunkChangeLogTest extends StoreFixture {
 
     private void expireEvents() {
         awaitResult(new ExpireStream(STREAM_ID, new LineageMark(Long.MAX_VALUE / 2, List.of()), 0));
+    }
+
+    private ProgressStatus compareProgress(LogPosition position) {
+        return ((ProgressCompared) awaitResult(new CompareProgress(STREAM_ID, 0, position))).status();
     }
 
     private ChunkChanges getChanges(long fromSequence) {

@@ -97,6 +97,7 @@ public final class AccessRules {
             RetentionMessage.FoundAncestorEnds.class,
             RetentionMessage.SaveLineageMark.class,
             RetentionMessage.FoundLineageMark.class,
+            RetentionMessage.LineageMarkChecked.class,
             RetentionMessage.DeleteLineageMarks.class,
             GroupMessage.Groups.class,
             GroupMessage.GroupSnapshot.class,
@@ -127,6 +128,9 @@ public final class AccessRules {
             IcebergMessage.ChangedStreams.class,
             IcebergMessage.ChunkChanges.class,
             IcebergMessage.SharedSlices.class,
+            IcebergMessage.LogPosition.class,
+            IcebergMessage.CheckTableObject.class,
+            IcebergMessage.ProgressCompared.class,
             MetricsMessage.ContainerMetrics.class,
             TableMessage.Table.class,
             TableMessage.TableUpdated.class,
@@ -207,6 +211,9 @@ public final class AccessRules {
         allow(
                 RetentionMessage.FindLineageMark.class,
                 (message, access) -> access.checkKnownStreamId(READ, message.streamId()));
+        allow(
+                RetentionMessage.CheckLineageMark.class,
+                (message, access) -> access.checkStreamId(READ, message.streamId()));
         allow(SegmentMessage.ListChunks.class, (message, access) -> access.checkStreamId(READ, message.streamId()));
 
         // Iceberg tables.
