@@ -79,7 +79,9 @@ public record CatalogManifest(int containerId, long completeBeforeMicros, Checkp
         return listKeys(bucket, prefix)
                 .thenCompose(keys -> {
                     Map<String, String> newestKeys = new TreeMap<>();
-                    keys.forEach(key -> newestKeys.put(key.substring(0, key.lastIndexOf('/')), key));
+                    keys.stream()
+                            .filter(key -> !DeletionHolds.isHoldKey(key))
+                            .forEach(key -> newestKeys.put(key.substring(0, key.lastIndexOf('/')), key));
                     return Tasks.mapInParallel(
                             List.copyOf(newestKeys.values()),
                             key -> bucket.readObject(key, content -> decodeManifest(key, content)));

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -44,6 +45,7 @@ final class GarbageCollector {
 
     private CompletableFuture<Void> lastWrite = CompletableFuture.completedFuture(null);
     private boolean writeQueued;
+    private boolean divergenceCheckRunning;
 
     /** The state's record count in the last manifest that this owner stored, or -1. */
     private long storedRecordCount = -1;
@@ -57,6 +59,8 @@ final class GarbageCollector {
         this.verifier = verifier;
         this.oldCopyDetector = oldCopyDetector;
         this.bucketIndexResolver = bucketIndexResolver;
+        oldCopyDetector.setMissingObjectListener(this::startDivergenceCheck);
+        scheduleDivergenceCheck();
     }
 
     /** Stores a manifest and starts the due deletions. It does not await them, so that they cannot delay the next manifest. */
@@ -88,12 +92,58 @@ final class GarbageCollector {
                     .thenCompose(_ -> verifier.checkBeforeWrite())
                     .thenCompose(_ -> StreamEncoder.encodeChangedStreams(context.container(), context.bucket()))
                     .whenComplete((_, _) -> writeQueued = false)
-                    .thenCompose(_ -> writeManifest());
+                    .thenCompose(_ -> writeManifest(verifier::confirmManifest));
         }
         return lastWrite;
     }
 
-    private CompletableFuture<Void> writeManifest() {
+    /** Lists the manifests when {@link #collectGarbage} does not: during a long interval, and while the journal is full. */
+    private void scheduleDivergenceCheck() {
+        long delayNanos = verifier.getListingIntervalNanos();
+        var _ = context.bucket().awaitDelay(delayNanos).thenRun(() -> {
+            scheduleDivergenceCheck();
+            if (storedRecordCount >= 0
+                    && (delayNanos < context.getConfig().intervalNanos() || !context.hasJournalSpace())) {
+                startDivergenceCheck();
+            }
+        });
+    }
+
+    /** Looks for a running copy of the cluster, which may have deleted a missing object. Its callers repeat it after a failure. */
+    private void startDivergenceCheck() {
+        if (divergenceCheckRunning) {
+            return;
+        }
+        divergenceCheckRunning = true;
+        Tasks.handleOutcome(
+                context.getLoop(),
+                verifier.findForeignManifest()
+                        .thenCompose(foreignKey -> foreignKey
+                                .map(this::stopBothClusters)
+                                .orElseGet(() -> CompletableFuture.completedFuture(null))),
+                _ -> divergenceCheckRunning = false,
+                _ -> divergenceCheckRunning = false);
+    }
+
+    /**
+     * Stores a manifest that stops the cluster of {@code foreignKey}, and then stops this one. The result always fails, so that
+     * manifest does not count. It is omitted if it would be the newest, since the bucket may lack its objects, and if this owner
+     * has stored none, since its log may have been rolled back.
+     */
+    private CompletableFuture<Void> stopBothClusters(ManifestKey foreignKey) {
+        Function<CompletableFuture<Void>, CompletableFuture<Void>> stopAfterUpload =
+                upload -> upload.exceptionally(_ -> null)
+                        .thenCompose(_ -> verifier.verifyManifest(foreignKey))
+                        .thenAccept(_ -> {});
+        return storedRecordCount >= 0
+                        && foreignKey.ownerEpoch() > context.keys().getOwnerEpoch()
+                ? writeManifest((_, upload) -> stopAfterUpload.apply(upload))
+                : stopAfterUpload.apply(CompletableFuture.completedFuture(null));
+    }
+
+    /** {@code confirmer} receives the manifest's key and upload. The manifest counts as stored only if its result succeeds. */
+    private CompletableFuture<Void> writeManifest(
+            BiFunction<String, CompletableFuture<Void>, CompletableFuture<Void>> confirmer) {
         // The first manifest does not advance the time: another container may yet find that all logs were rolled back.
         long limitMicros = storedRecordCount < 0 ? verifier.getNewestCompleteBeforeMicros() : Long.MAX_VALUE;
         long completeBeforeMicros = context.getState().getWindows().stream()
@@ -121,8 +171,7 @@ final class GarbageCollector {
         return context.confirmOwnership()
                 .thenCompose(_ ->
                         context.bucket().runOnWorker(() -> FrameCodec.encodeFrame(CatalogManifest.class, manifest)))
-                .thenCompose(content ->
-                        verifier.confirmManifest(key, context.bucket().writeObject(key, content)))
+                .thenCompose(content -> confirmer.apply(key, context.bucket().writeObject(key, content)))
                 .thenRun(() -> {
                     long nowNanos = context.getLoop().getNanos();
                     checkpoint.catalog().garbageKeys().stream()
@@ -141,6 +190,9 @@ final class GarbageCollector {
 
     /** Each bucket has its own deletion, so that one which hangs or fails does not delay the others. */
     private void startDueDeletions() {
+        if (!verifier.isDataDeletionAllowed()) {
+            return;
+        }
         long nowNanos = context.getLoop().getNanos();
         Set<String> heldKeys = context.getState().getChangeLog().collectHeldKeys();
         Map<Integer, List<String>> keysByBucketIndex = context.getCatalogState().getGarbageKeys().stream()

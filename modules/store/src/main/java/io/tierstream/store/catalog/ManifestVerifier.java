@@ -4,6 +4,7 @@ import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Generations;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.runtime.ObjectStore;
+import io.tierstream.store.config.CatalogConfig;
 import io.tierstream.store.index.IndexEntry.SliceEntry;
 import io.tierstream.store.index.Tasks;
 import io.tierstream.store.state.CatalogState;
@@ -12,26 +13,38 @@ import io.tierstream.store.state.StoreRecord.CatalogSnapshot;
 import io.tierstream.store.state.StoreRecord.ManifestConfirmed;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Checks that the container's log and the bucket are of one history: the log contains the state of every manifest, which it
  * does not after a rollback of the data directories, and the bucket has the index to which the log refers.
  *
- * <p>An owner checks before its first upload, and before it deletes. Later manifests are written unchecked, so that of two
- * running copies of a cluster, each finds the other's.
+ * <p>An owner checks before its first upload, and before it deletes. Later manifests are written without a listing, so that
+ * of two running copies of a cluster, each finds the other's. If only one does, its {@link DeletionHolds} protect its objects.
  */
 final class ManifestVerifier {
+    /** A running owner lists the manifests once in each listing interval. The others allow for its requests and their retries. */
+    private static final int TAKEOVER_INTERVAL_COUNT = 3;
+
     private final CatalogContext context;
     private final BucketAccess access;
     private final BucketClaimer claimer;
     private final OldCopyDetector oldCopyDetector;
+    private final DeletionHolds holds;
     private long newestCompleteBeforeMicros = Long.MAX_VALUE;
     private final List<String> openingKeys = new ArrayList<>();
 
     /** The newest verified manifest of an earlier owner. */
     private @Nullable String inheritedKey;
+
+    /** When the previous owner, if it still runs in another copy of the cluster, has found this owner's first manifest. */
+    private @Nullable Long takeoverEndNanos;
+
+    /** Whether a verified listing has started after {@link #takeoverEndNanos}. */
+    private boolean takeoverVerified;
 
     private boolean manifestFound;
     private boolean verified;
@@ -43,6 +56,12 @@ final class ManifestVerifier {
         this.access = access;
         this.claimer = new BucketClaimer(context, access);
         this.oldCopyDetector = oldCopyDetector;
+        this.holds = new DeletionHolds(context);
+    }
+
+    /** Returns the longest pause between two listings of the manifests. It has a limit, since a copy can have other settings. */
+    long getListingIntervalNanos() {
+        return Math.min(context.getConfig().intervalNanos(), CatalogConfig.DEFAULT.intervalNanos());
     }
 
     /** Returns whether the manifests were found to be of this history. */
@@ -61,6 +80,10 @@ final class ManifestVerifier {
      */
     CompletableFuture<Void> confirmManifest(String key, CompletableFuture<Void> upload) {
         return oldCopyDetector.confirmManifest(key, upload).thenRun(() -> {
+            if (takeoverEndNanos == null) {
+                takeoverEndNanos = context.getLoop().getNanos()
+                        + (manifestFound ? TAKEOVER_INTERVAL_COUNT * getListingIntervalNanos() : 0);
+            }
             if (!openingKeys.contains(key)) {
                 oldCopyDetector.logLastManifest();
             }
@@ -103,10 +126,29 @@ final class ManifestVerifier {
                 .thenCompose(_ -> manifestFound ? CompletableFuture.completedFuture(null) : claimer.checkClaimLogged());
     }
 
-    /** Fails unless this owner may delete objects. Returns the keys of the manifests, in order. */
+    /** Fails unless this owner may delete manifests, and returns their keys, in order. See {@link #isDataDeletionAllowed}. */
     CompletableFuture<List<String>> checkBeforeDeletion() {
-        return verifyManifests()
-                .thenCompose(keys -> oldCopyDetector.checkBucket().thenApply(_ -> keys));
+        boolean takeoverEnded = takeoverEndNanos != null && context.getLoop().getNanos() - takeoverEndNanos >= 0;
+        return verifyManifests().thenCompose(keys -> {
+            takeoverVerified |= takeoverEnded;
+            return oldCopyDetector.checkBucket().thenApply(_ -> keys);
+        });
+    }
+
+    /** Returns, after {@link #checkBeforeDeletion}, whether no other running copy of the cluster may need a chunk or pack. */
+    boolean isDataDeletionAllowed() {
+        return takeoverVerified && holds.isEmpty();
+    }
+
+    /** Returns the newest manifest that the log does not contain. The bucket may be an old copy, so it adopts no manifest. */
+    CompletableFuture<Optional<ManifestKey>> findForeignManifest() {
+        return listManifests()
+                .thenCompose(manifests -> Tasks.mapInParallel(
+                        manifests,
+                        key -> isInLog(key)
+                                .thenApply(contained -> Optional.of(key).filter(_ -> !contained))))
+                .thenApply(results ->
+                        results.reversed().stream().flatMap(Optional::stream).findFirst());
     }
 
     private boolean isManifestLogged() {
@@ -135,7 +177,10 @@ final class ManifestVerifier {
                 });
     }
 
-    /** Verifies the manifests, and deletes those before the logged one, among them those of earlier owners and late uploads. */
+    /**
+     * Verifies the manifests, and deletes those before the logged one, among them those of earlier owners and late uploads. It
+     * also deletes the expired holds.
+     */
     CompletableFuture<Void> deleteOldManifests() {
         String loggedKey = context.getCatalogState().getConfirmedManifestKey();
         return context.awaitCommit()
@@ -143,7 +188,11 @@ final class ManifestVerifier {
                 .thenCompose(keys -> {
                     int oldCount = loggedKey == null ? 0 : keys.indexOf(loggedKey);
                     return context.bucket()
-                            .deleteObjects(keys.subList(0, Math.clamp(oldCount, 0, ObjectStore.MAX_DELETE_KEYS)));
+                            .deleteObjects(Stream.concat(
+                                            keys.stream().limit(Math.max(oldCount, 0)),
+                                            holds.findExpiredKeys().stream())
+                                    .limit(ObjectStore.MAX_DELETE_KEYS)
+                                    .toList());
                 })
                 .thenAccept(_ -> {});
     }
@@ -154,8 +203,10 @@ final class ManifestVerifier {
      */
     private CompletableFuture<List<ManifestKey>> listManifests() {
         ObjectKeys keys = context.keys();
+        long startNanos = context.getLoop().getNanos();
         return CatalogManifest.listKeys(context.bucket(), ManifestKey.getPrefix(keys.getContainerId()))
                 .thenCompose(listed -> {
+                    holds.recordListing(listed, startNanos);
                     List<ManifestKey> manifests = listed.stream()
                             .flatMap(key -> ManifestKey.parseKey(key).stream())
                             .toList();
@@ -168,8 +219,11 @@ final class ManifestVerifier {
                 });
     }
 
-    /** A replaced owner finds its successor's manifests too, but cannot confirm its ownership afterwards. */
-    private CompletableFuture<ManifestKey> verifyManifest(ManifestKey key) {
+    /**
+     * Stops the node's containers unless the log contains {@code key}. A replaced owner finds its successor's manifests too, but
+     * cannot confirm its ownership afterwards.
+     */
+    CompletableFuture<ManifestKey> verifyManifest(ManifestKey key) {
         return isInLog(key)
                 .thenCompose(contained -> contained
                         ? CompletableFuture.completedFuture(key)

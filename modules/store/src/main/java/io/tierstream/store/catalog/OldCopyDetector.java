@@ -45,6 +45,7 @@ final class OldCopyDetector {
     private @Nullable String unconfirmedManifestKey;
 
     private boolean objectMissing;
+    private Runnable missingObjectListener = () -> {};
 
     OldCopyDetector(CatalogContext context, ObjectStore objectStore) {
         this.context = context;
@@ -54,6 +55,11 @@ final class OldCopyDetector {
                 .mapToObj(index -> new ExtraBucketVerifier(context, objectStore, index))
                 .toList();
         this.reporter = context.getLoop().getProblemRegistry().createReporter(ProblemCode.BUCKET_INCOMPLETE);
+    }
+
+    /** {@code listener} runs whenever a check finds that the first bucket lacks an object. */
+    void setMissingObjectListener(Runnable listener) {
+        missingObjectListener = listener;
     }
 
     /**
@@ -281,6 +287,7 @@ final class OldCopyDetector {
             }
             objectMissing = true;
             reporter.raiseProblem(message);
+            missingObjectListener.run();
             throw new TierstreamException(ErrorCode.OBJECT_NOT_FOUND, message);
         });
     }

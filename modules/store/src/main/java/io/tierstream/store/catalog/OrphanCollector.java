@@ -91,10 +91,10 @@ final class OrphanCollector {
         });
     }
 
-    /** The incarnations stay for the next pass if the object store has refused to delete one of their orphans. */
+    /** The incarnations stay for the next pass if one of their orphans could not or must not be deleted. */
     private CompletableFuture<Void> finishPass(Pass finished) {
         return verifier.checkBeforeDeletion().thenAccept(manifestKeys -> {
-            if (!deletionRefused && !manifestKeys.isEmpty()) {
+            if (!deletionRefused && verifier.isDataDeletionAllowed() && !manifestKeys.isEmpty()) {
                 context.container()
                         .writer()
                         .appendRecord(new IncarnationsCollected(finished.incarnationCount, manifestKeys.getLast()));
@@ -123,7 +123,9 @@ final class OrphanCollector {
                         : verifier.checkBeforeDeletion()
                                 .thenCompose(
                                         _ -> Tasks.mapInParallel(extraVerifiers, ExtraBucketVerifier::checkLastObject))
-                                .thenCompose(_ -> context.bucket().deleteObjects(keys)))
+                                .thenCompose(_ -> verifier.isDataDeletionAllowed()
+                                        ? context.bucket().deleteObjects(keys)
+                                        : CompletableFuture.completedFuture(keys)))
                 .thenAccept(remainingKeys -> {
                     deletionRefused |= !remainingKeys.isEmpty();
                     listedKeys = List.of();

@@ -56,6 +56,7 @@ public final class BucketGuard implements BucketAccess {
     private final String restoredClusterId;
     private final @Nullable RevocationMarker revocation;
     private final ManifestWithdrawal withdrawal;
+    private final DeletionHoldWriter holdWriter;
     private final Consumer<TierstreamException> refusalHandler;
     private final Consumer<String> divergenceHandler;
     private final ProblemRegistry.Reporter refusalReporter;
@@ -72,6 +73,7 @@ public final class BucketGuard implements BucketAccess {
 
     // Confined to the loop.
     private boolean stopped;
+    private int containerCount;
     private boolean firstCheckPending = true;
 
     private record Reading(long number, BucketOwner owner) {}
@@ -102,12 +104,14 @@ public final class BucketGuard implements BucketAccess {
         this.restoredClusterId = restoredClusterId;
         this.refusalHandler = refusalHandler;
         this.withdrawal = new ManifestWithdrawal(loop, openBucket(Long.MAX_VALUE));
+        this.holdWriter = new DeletionHoldWriter(loop, openBucket(Long.MAX_VALUE));
         this.revocation =
                 initialSecretHash == null ? null : new RevocationMarker(openBucket(Long.MAX_VALUE), initialSecretHash);
     }
 
     /** The first view starts the watching of the owner. Call it on the loop. */
     public void onViewChanged(ClusterView view) {
+        containerCount = view.containers().size();
         if (clusterId.isEmpty()) {
             clusterId = view.clusterId();
             loop.schedule(FIRST_CHECK_TIMEOUT_NANOS, () -> startingUp = false);
@@ -159,10 +163,13 @@ public final class BucketGuard implements BucketAccess {
         withdrawal.onHistoryDiverged();
         String message =
                 ("the data directories are an old copy, or a copy of them is running: their log lacks key='%s'. Nothing"
-                                + " has been deleted. To recover the bucket's history, stop all nodes, keep their directories, start a new"
+                                + " more is deleted. To recover the bucket's history, stop all nodes, keep their directories, start a new"
                                 + " cluster on the bucket with restore.cluster-id=%s and run `tierstream restore`; see docs/history.md")
                         .formatted(manifestKey, clusterId);
-        loop.execute(() -> divergenceHandler.accept(message));
+        loop.execute(() -> {
+            holdWriter.startRenewals(containerCount);
+            divergenceHandler.accept(message);
+        });
     }
 
     /** Completes once no cluster with this one's token 0 can restore from the bucket. The caller retries a failure. */
@@ -178,6 +185,7 @@ public final class BucketGuard implements BucketAccess {
     /** Call it on the loop. */
     public void stop() {
         stopped = true;
+        holdWriter.close();
         refusalReporter.clearProblem();
     }
 
