@@ -53,6 +53,19 @@ class TieringTest extends StoreFixture {
     }
 
     @Test
+    void theHeadersOfSmallBlocksCountTowardsAWindow() {
+        TestConnection writer = connect().openWriter(SESSION);
+        long blockCount = CONFIG.windowBytes() / EventBlock.HEADER_BYTES;
+        for (int sequence = 0; sequence < blockCount; sequence++) {
+            writer.append(ROOT, "a:" + sequence);
+        }
+
+        world.runFor(Duration.ofMinutes(1));
+
+        assertThat(bucket.getKeys()).anyMatch(key -> key.startsWith("data/"));
+    }
+
+    @Test
     void aFullJournalDoesNotWaitForTheAgeOfAWindowBeyondTheRequestedIndex() {
         TestConnection writer = connect().openWriter(SESSION);
         writer.append(ROOT, "a:1");

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tierstream.protocol.codec.Varints;
+import io.tierstream.protocol.event.EventBlock;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.store.state.StoreRecord.WindowSnapshot;
 import java.util.ArrayList;
@@ -28,6 +29,10 @@ public final class Window {
     private List<Run> runs = new ArrayList<>();
     private long endIndex;
     private long byteCount;
+
+    /** A snapshot does not have this count, so each of its events counts as a block. */
+    private long maxBlockCount;
+
     private long minAppendTimeMicros;
     private boolean closed;
     private long heapBytes;
@@ -50,7 +55,7 @@ public final class Window {
         var window = new Window(
                 snapshot.firstIndex(), snapshot.endIndex(), snapshot.minAppendTimeMicros(), snapshot.closed());
         if (snapshot.closed()) {
-            window.setPackedRuns(snapshot.runs(), segmentsById);
+            window.maxBlockCount = window.setPackedRuns(snapshot.runs(), segmentsById);
             return window;
         }
         ByteBuf input = Unpooled.wrappedBuffer(snapshot.runs().getArray());
@@ -72,6 +77,11 @@ public final class Window {
     /** Returns the total length of the event records. */
     public long getByteCount() {
         return byteCount;
+    }
+
+    /** Returns at least the length of the event blocks, which an upload holds. Their headers can far exceed small records. */
+    public long getBlockBytes() {
+        return byteCount + maxBlockCount * EventBlock.HEADER_BYTES;
     }
 
     public long getMinAppendTimeMicros() {
@@ -112,6 +122,7 @@ public final class Window {
 
     void addRun(Run run) {
         runs.add(run);
+        maxBlockCount += run.getEndOffset() - run.getFirstOffset();
         byteCount += run.getByteCount();
     }
 
@@ -119,6 +130,7 @@ public final class Window {
         minAppendTimeMicros = Math.min(minAppendTimeMicros, appendTimeMicros);
         endIndex = entryIndex + 1;
         byteCount += recordBytes;
+        maxBlockCount++;
     }
 
     void close() {
@@ -133,7 +145,9 @@ public final class Window {
         setPackedRuns(encodedRuns, segmentsById);
     }
 
-    private void setPackedRuns(Bytes encodedRuns, LongFunction<Segment> segmentsById) {
+    /** Returns the number of events in {@code encodedRuns}. */
+    private long setPackedRuns(Bytes encodedRuns, LongFunction<Segment> segmentsById) {
+        long eventCount = 0;
         closedRuns = encodedRuns;
         runs = List.of();
         byteCount = 0;
@@ -145,10 +159,12 @@ public final class Window {
             var run = new Run(segment, this, input);
             segment.addPackedRun(run, position);
             segments.add(segment);
+            eventCount += run.getEndOffset() - run.getFirstOffset();
             byteCount += run.getByteCount();
         }
         packedSegments = segments.toArray(Segment[]::new);
         heapBytes = BASE_HEAP_BYTES + encodedRuns.getLength() + (long) PACKED_RUN_BYTES * segments.size();
+        return eventCount;
     }
 
     private ByteBuf wrapClosedRuns() {

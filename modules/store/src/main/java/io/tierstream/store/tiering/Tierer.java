@@ -95,7 +95,7 @@ public final class Tierer {
             long ageNanos = scaleLimit(context.config().windowAgeNanos());
             ageTimer = context.loop().schedule(ageNanos, () -> closeWindowBelow(Long.MAX_VALUE));
         }
-        if (window != null && window.getByteCount() >= scaleLimit(getWindowBytes())) {
+        if (window != null && window.getBlockBytes() >= scaleLimit(getWindowBytes())) {
             closeWindowBelow(Long.MAX_VALUE);
         }
         startUploads();
@@ -169,7 +169,7 @@ public final class Tierer {
 
     private void startUploads() {
         while (firstManifest.isDone() && !queuedWindows.isEmpty() && uploads.size() < uploadLimit) {
-            long byteCount = queuedWindows.getFirst().getByteCount();
+            long byteCount = queuedWindows.getFirst().getBlockBytes();
             if (uploadingBytes > 0
                     && uploadingBytes + byteCount > context.budget().getMemoryBytes()) {
                 return;
@@ -220,7 +220,7 @@ public final class Tierer {
 
     /** A complete upload holds no memory, so one slow request does not stop the windows behind it from uploading. */
     private void commitUploads(WindowUpload completed) {
-        uploadingBytes -= completed.getWindowBytes();
+        uploadingBytes -= completed.getBlockBytes();
         compressible = completed.getStoredBytes() < completed.getWindowBytes() / 2;
         while (!uploads.isEmpty() && uploads.getFirst().isComplete()) {
             WindowUpload upload = uploads.removeFirst();

@@ -70,6 +70,10 @@ final class WindowUpload {
         return window.getByteCount();
     }
 
+    long getBlockBytes() {
+        return window.getBlockBytes();
+    }
+
     int getRunCount() {
         return window.getRunCount();
     }
