@@ -15,9 +15,12 @@ A position at or after them, for all segments of its keys, moves to offset 0 of 
 The position still expires without that proof: if the scan failed or timed out, an earlier release removed the segment, or the start has passed a restore
 that followed the position. So does a group that has not found its start time. `group describe` fails until a member has joined.
 
+A first version saved nothing after a failed scan, so the ends of a [copied cluster](copy-leaves-lineage-mark.md) could make a cut skip an event.
+Such a scan now saves empty ends. If no save succeeds, the start advances only in time, and keeps its segments.
+
 **Tests.** In `FilteredPositionTest`, `cutInASealedSegmentContinuesAfterAnEventOfAnotherKeyRangeHasExpired`, `keyFilterContinuesAfterEachTruncationOfAnotherKeyRange`
-and `keepsOnlyTheAncestorEndsOfTheStart`. `keyFilterFailsIfARemovedPositionPrecedesASelectedEvent` and `memberWithAKeyFilterDoesNotMoveAnUnfilteredGroup`
+and `keepsOnlyTheAncestorEndsOfTheStart`. `keyFilterFailsIfARemovedPositionPrecedesASelectedEvent`, `failedScanDoesNotLeaveTheAncestorEndsOfACopiedCluster` and `memberWithAKeyFilterDoesNotMoveAnUnfilteredGroup`
 guard against a skip. `RetentionIT` counts the new object apart from the marks.
 
-**Cost.** Four new messages, and one object under `lineage/` for each stream whose start has passed a mark. The scan delays such a truncation by
+**Cost.** Four new messages, and one object under `lineage/` for each stream whose start has passed a mark. The scan and the save each delay such a truncation by
 at most 5 s, or 30 s for retention. A key-filtered position in a removed segment needs the object store, and ends with `TIMEOUT` without it.

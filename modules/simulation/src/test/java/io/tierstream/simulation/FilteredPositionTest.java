@@ -15,13 +15,21 @@ import io.tierstream.client.group.GroupOperations;
 import io.tierstream.client.writer.StreamWriter;
 import io.tierstream.client.writer.WriterFactory;
 import io.tierstream.protocol.event.EventRecord;
+import io.tierstream.protocol.message.Message.Request;
+import io.tierstream.protocol.message.Message.Success;
+import io.tierstream.protocol.message.RetentionMessage.SaveAncestorEnds;
+import io.tierstream.protocol.message.RetentionMessage.SaveLineageMark;
+import io.tierstream.protocol.model.AncestorEnds;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.LineageMark;
+import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.testkit.ExpectedFailure;
+import io.tierstream.testkit.SimulatedObjectStore;
 import io.tierstream.testkit.SimulatedProcess;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
@@ -154,6 +162,37 @@ class FilteredPositionTest {
         truncateAndAppendSelectedEvent();
 
         assertCutAndGroupExpired(KEY_FILTER);
+    }
+
+    @Test
+    void failedScanDoesNotLeaveTheAncestorEndsOfACopiedCluster() {
+        expireAnotherKeyRange();
+        SimulatedObjectStore bucket = scenario.getCluster().getObjectStore();
+        bucket.getKeys().stream().filter(key -> key.contains("/ends-")).forEach(key -> bucket.findObject(key)[0] ^= 1);
+        List<SaveLineageMark> saves = new ArrayList<>();
+        scenario.world.getNetwork().addObserver((_, _, _, message) -> {
+            if (message instanceof Request(long _, SaveLineageMark save)) {
+                saves.add(save);
+            }
+        });
+        appendEvent("a", SELECTED_TIME_SECONDS);
+        createLineageMarks();
+        LineageMark mark = saves.getLast().mark();
+        var endsWithoutEvents = new AncestorEnds(
+                mark.getSegmentIdLimit(),
+                mark.segments().stream()
+                        .map(SegmentInfo::segmentId)
+                        .sorted()
+                        .map(segmentId -> new AncestorEnds.Entry(segmentId, -1, 0))
+                        .toList());
+        scenario.awaitResult(client.callContainer(
+                mark.segments().getFirst().containerId(),
+                new SaveAncestorEnds(saves.getLast().streamId(), endsWithoutEvents),
+                Success.class));
+
+        truncateAndAppendSelectedEvent();
+
+        assertThatThrownBy(() -> readFromCut(KEY_FILTER)).satisfies(FilteredPositionTest::checkExpiryCode);
     }
 
     @Test

@@ -31,7 +31,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Visits the segments between a stream's start and a later mark, and saves the mark's {@link AncestorEnds}. After a failure or
- * timeout it saves nothing, so that every position in those segments expires. Confined to its event loop.
+ * timeout it saves ends without entries, so that every position in those segments expires, even if a copy of the cluster has
+ * saved other ends. Confined to its event loop.
  */
 final class AncestorScan {
     private static final Logger LOGGER = LoggerFactory.getLogger(AncestorScan.class);
@@ -43,25 +44,27 @@ final class AncestorScan {
     private final long segmentIdLimit;
     private final SegmentFrontier markFrontier;
     private final long deadlineNanos;
-    private final Runnable callback;
+    private final long saveTimeoutNanos;
+    private final Consumer<Boolean> callback;
     private final NavigableMap<Long, SegmentInfo> pendingSegments = new TreeMap<>();
     private final Set<Long> discoveredIds = new HashSet<>();
     private final Map<Long, AncestorEnds.Entry> entries = new TreeMap<>();
 
-    /** {@code callback} runs once, whatever the outcome. */
+    /** {@code callback} runs once, and receives whether any ends were saved. */
     AncestorScan(
             EventLoop loop,
             ContainerClient containers,
             StreamState stream,
             LineageMark mark,
             long timeoutNanos,
-            Runnable callback) {
+            Consumer<Boolean> callback) {
         this.loop = loop;
         this.containers = containers;
         this.stream = stream;
         this.segmentIdLimit = mark.getSegmentIdLimit();
         this.markFrontier = new SegmentFrontier(KeyRange.ALL, mark.segments());
         this.deadlineNanos = loop.getNanos() + timeoutNanos;
+        this.saveTimeoutNanos = timeoutNanos;
         this.callback = callback;
         mark.segments().forEach(segment -> discoveredIds.add(segment.segmentId()));
     }
@@ -91,12 +94,7 @@ final class AncestorScan {
 
     private void scanNextSegments() {
         if (pendingSegments.isEmpty()) {
-            var ends = new AncestorEnds(segmentIdLimit, List.copyOf(entries.values()));
-            sendRequest(
-                    stream.getHomeContainerId(),
-                    new SaveAncestorEnds(stream.getInfo().streamId(), ends),
-                    Success.class,
-                    _ -> callback.run());
+            saveEnds(List.copyOf(entries.values()));
             return;
         }
         int containerId = pendingSegments.firstEntry().getValue().containerId();
@@ -154,6 +152,14 @@ final class AncestorScan {
                 "All positions in the removed segments of stream='{}' expire, also those with a key filter: {}",
                 stream.getInfo().name(),
                 reason);
-        callback.run();
+        saveEnds(List.of());
+    }
+
+    private void saveEnds(List<AncestorEnds.Entry> savedEntries) {
+        containers.sendRequest(
+                stream.getHomeContainerId(),
+                new SaveAncestorEnds(stream.getInfo().streamId(), new AncestorEnds(segmentIdLimit, savedEntries)),
+                saveTimeoutNanos,
+                result -> callback.accept(result instanceof Success));
     }
 }

@@ -344,11 +344,12 @@ public final class RetentionManager {
                 timeMicros,
                 configVersion == null ? REQUEST_MEASURE_TIMEOUT_NANOS : BACKGROUND_MEASURE_TIMEOUT_NANOS,
                 mark -> {
-                    Runnable submitAction = () -> proposer.submitCommand(
-                            new Command.AdvanceStart(streamId, timeMicros, mark, configVersion), callback);
+                    Consumer<Boolean> submitAction = usesMark -> proposer.submitCommand(
+                            new Command.AdvanceStart(streamId, timeMicros, usesMark ? mark : null, configVersion),
+                            callback);
                     if (mark == null
                             || mark.getSegmentIdLimit() <= stream.getStart().getSegmentIdLimit()) {
-                        submitAction.run();
+                        submitAction.accept(true);
                         return;
                     }
                     long timeoutNanos =
