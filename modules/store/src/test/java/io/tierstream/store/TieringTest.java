@@ -55,8 +55,9 @@ class TieringTest extends StoreFixture {
     @Test
     void theHeadersOfSmallBlocksCountTowardsAWindow() {
         TestConnection writer = connect().openWriter(SESSION);
-        long blockCount = CONFIG.windowBytes() / EventBlock.HEADER_BYTES;
-        for (int sequence = 0; sequence < blockCount; sequence++) {
+        writer.append(ROOT, "a:0");
+        long blockCount = CONFIG.windowBytes() / (EventBlock.HEADER_BYTES + getTotals().untieredBytes());
+        for (int sequence = 1; sequence <= blockCount; sequence++) {
             writer.append(ROOT, "a:" + sequence);
         }
 

@@ -61,7 +61,9 @@ public final class Window {
         ByteBuf input = Unpooled.wrappedBuffer(snapshot.runs().getArray());
         while (input.isReadable()) {
             Segment segment = segmentsById.apply(Varints.readUnsigned(input));
-            segment.addRun(new Run(segment, window, input));
+            var run = new Run(segment, window, input);
+            segment.addRun(run);
+            window.maxBlockCount += run.getEndOffset() - run.getFirstOffset();
         }
         return window;
     }
@@ -122,7 +124,6 @@ public final class Window {
 
     void addRun(Run run) {
         runs.add(run);
-        maxBlockCount += run.getEndOffset() - run.getFirstOffset();
         byteCount += run.getByteCount();
     }
 
