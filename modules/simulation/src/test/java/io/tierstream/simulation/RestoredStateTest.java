@@ -8,6 +8,7 @@ import io.tierstream.client.GroupStart;
 import io.tierstream.client.ReaderOptions;
 import io.tierstream.client.StreamDescription;
 import io.tierstream.client.StreamUpdate;
+import io.tierstream.client.reader.StreamCut;
 import io.tierstream.protocol.codec.RecordCodec;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.message.Message;
@@ -28,6 +29,8 @@ import io.tierstream.protocol.model.SegmentPosition;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.simulation.cluster.SimulatedCluster;
+import io.tierstream.testkit.SimulatedObjectStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -244,6 +247,39 @@ class RestoredStateTest {
     }
 
     @Test
+    void clustersRestoredFromCopiesOfOneBucketRefuseEachOthersCuts() {
+        scenario.createStream(STREAM_NAME, 1);
+        ReaderOptions originalOptions = appendEventsAndSaveCut();
+        flushStream();
+        String clusterId = scenario.fetchClusterId();
+        scenario.stopCluster();
+        var bucketCopy = new SimulatedObjectStore(scenario.world);
+        bucketCopy.copyObjects(scenario.getCluster().getObjectStore());
+        scenario.startNewCluster(3, clusterId);
+        scenario.waitUntilReady();
+        scenario.restoreCluster();
+        ReaderOptions firstOptions = appendEventsAndSaveCut();
+        SimulatedCluster firstCluster = scenario.getCluster();
+        scenario.stopCluster();
+        scenario.startCluster(new SimulatedCluster(scenario.world, firstCluster.getConfig(), bucketCopy, clusterId));
+        scenario.waitUntilReady();
+        scenario.restoreCluster();
+        ReaderOptions secondOptions = appendEventsAndSaveCut();
+
+        assertThat(scenario.readEvents(STREAM_NAME, originalOptions)).hasSize(6);
+        assertThat(scenario.readEvents(STREAM_NAME, secondOptions)).isEmpty();
+        assertThatThrownBy(() -> scenario.readEvents(STREAM_NAME, firstOptions))
+                .hasMessageContaining("another cluster");
+
+        scenario.stopCluster();
+        scenario.startCluster(firstCluster);
+        scenario.waitUntilReady();
+        assertThat(scenario.readEvents(STREAM_NAME, firstOptions)).isEmpty();
+        assertThatThrownBy(() -> scenario.readEvents(STREAM_NAME, secondOptions))
+                .hasMessageContaining("another cluster");
+    }
+
+    @Test
     void cutWithAFromTimeInALostFirstSegmentFailsPermanently() {
         scenario = new RestoreScenario(1, Duration.ofMinutes(10), Duration.ofMinutes(10), 3);
         Layout layout = scenario.awaitResult(scenario.getAdmin()
@@ -398,6 +434,15 @@ class RestoredStateTest {
     private void replaceAndRestoreCluster() {
         scenario.replaceCluster(3);
         scenario.restoreCluster();
+    }
+
+    /** Returns options that continue after the appended events. */
+    private ReaderOptions appendEventsAndSaveCut() {
+        scenario.appendEvents(STREAM_NAME);
+        StreamInfo stream = fetchLayout().stream();
+        StreamCut tail = scenario.awaitResult(StreamCut.resolveTail(scenario.getClient(), stream));
+        return ReaderOptions.DEFAULT.withFromCut(
+                new GroupStart.Cut(stream.streamId(), tail.getPositions(), Long.MIN_VALUE, stream.nonce()));
     }
 
     private void flushStream() {

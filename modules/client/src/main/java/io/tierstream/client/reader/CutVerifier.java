@@ -10,6 +10,7 @@ import io.tierstream.protocol.message.RetentionMessage.FindAncestorEnds;
 import io.tierstream.protocol.message.RetentionMessage.FoundAncestorEnds;
 import io.tierstream.protocol.message.SegmentMessage.SegmentTail;
 import io.tierstream.protocol.model.AncestorEnds;
+import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Generations;
 import io.tierstream.protocol.model.KeyRange;
@@ -49,6 +50,7 @@ public final class CutVerifier {
                             .formatted(cut.streamNonce(), stream.name(), stream.nonce()));
         }
         return checkContainers(cluster, stream, cut)
+                .thenCompose(ignored -> checkSegmentIds(cluster, stream, cut))
                 .thenCompose(ignored -> checkOffsets(cluster, cut, range))
                 .exceptionallyCompose(failure -> {
                     TierstreamException error = Failures.unwrapError(failure);
@@ -141,6 +143,45 @@ public final class CutVerifier {
                     }
                     return cut;
                 });
+    }
+
+    /**
+     * Refuses the segment ids of a cluster that has restored another copy of the bucket. Only ids outside the blocks in which
+     * this cluster's restore can have started need the current layout.
+     */
+    private static CompletableFuture<Void> checkSegmentIds(
+            ClusterClient cluster, StreamInfo stream, GroupStart.Cut cut) {
+        ClusterView view = cluster.getViewTracker().getView();
+        long segmentId = cut.positions().stream()
+                .mapToLong(SegmentPosition::getSegmentId)
+                .max()
+                .orElse(0);
+        long generation = Generations.getGeneration(segmentId);
+        if (generation == 0
+                || segmentId - Generations.getFirstId(generation) < Generations.LOST_ID_COUNT
+                || (!view.containers().isEmpty()
+                        && generation
+                                < Generations.getGeneration(
+                                        view.containers().get(0).epoch()))) {
+            return CompletableFuture.completedFuture(null);
+        }
+        long firstId = Generations.computeFirstSegmentId(generation, view.clusterId());
+        if (segmentId >= firstId && segmentId - firstId < Generations.LOST_ID_COUNT) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return cluster.fetchCurrentLayout(stream.name(), false).thenAccept(layout -> {
+            long idLimit = new LineageMark(layout.startTimeMicros(), layout.segments()).getSegmentIdLimit();
+            boolean precedesFirstId = !view.containers().isEmpty()
+                    && segmentId < firstId
+                    && firstId < idLimit
+                    && Generations.getGeneration(idLimit) == generation;
+            if (segmentId >= idLimit || precedesFirstId) {
+                throw new TierstreamException(
+                        ErrorCode.INVALID_ARGUMENT,
+                        "the cut has segmentId=%d of another cluster, which has restored stream='%s' separately"
+                                .formatted(segmentId, stream.name()));
+            }
+        });
     }
 
     /** No container would ever answer for a segment of one that the cluster lacks. The view may be stale, unlike the layout. */

@@ -269,7 +269,11 @@ public final class MetadataState {
             if (getView().containers().isEmpty()) {
                 throw Validation.createConflict("the cluster has no containers yet");
             }
-            streams.enterGeneration(request.generation());
+            long firstSegmentId = request.manifestContainerIds() == null // The command precedes format version 3.
+                    ? Generations.getFirstId(request.generation())
+                    : Generations.computeFirstSegmentId(
+                            request.generation(), getView().clusterId());
+            streams.enterGeneration(request.generation(), firstSegmentId);
             clock = clock == null ? null : clock.withOrigin(clock.timeMicros());
             cluster.beginRestore(request.generation(), request.containerCount(), request.manifestContainerIds());
         } else if (request.generation() == cluster.getGeneration()

@@ -512,12 +512,12 @@ public final class StreamCatalog {
         }
     }
 
-    void enterGeneration(long generation) {
+    void enterGeneration(long generation, long firstSegmentId) {
         if (!streamsById.isEmpty()) {
             throw Validation.createError("a restore needs a cluster without streams, but it has " + streamsById.size());
         }
         nextStreamId = Generations.getFirstId(generation);
-        nextSegmentId = nextStreamId;
+        nextSegmentId = firstSegmentId;
         salvage = new SalvageState(null); // The manifests replace the state of every container.
     }
 
