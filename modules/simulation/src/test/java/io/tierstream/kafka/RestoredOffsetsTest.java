@@ -11,10 +11,15 @@ import io.tierstream.client.admin.AdminOperations;
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.kafka.KafkaGroupQuery;
 import io.tierstream.protocol.message.Message.Request;
+import io.tierstream.protocol.message.Message.Success;
+import io.tierstream.protocol.message.RestoreMessage.BeginRestore;
+import io.tierstream.protocol.message.RestoreMessage.BucketClaimed;
+import io.tierstream.protocol.message.RestoreMessage.ClaimBucket;
 import io.tierstream.protocol.message.RestoreMessage.ListSegmentIds;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.rpc.ChangeGuard;
 import io.tierstream.protocol.runtime.Service;
+import io.tierstream.simulation.cluster.SimulatedNode;
 import io.tierstream.testkit.SimulatedProcess;
 import io.tierstream.text.JsonReports;
 import java.time.Duration;
@@ -46,6 +51,43 @@ class RestoredOffsetsTest {
         if (interrupted) {
             interruptRestoreBeforeTheTopic(listeners);
         }
+        assertOffsetFetchWaitsForTheRestore(listeners);
+    }
+
+    @Test
+    void offsetFetchWaitsForARestoreThatAnEarlierReleaseBegan() {
+        SimulatedListeners listeners = beginRestoreOfFormatVersion2();
+        listeners.cluster.getNodes().forEach(SimulatedNode::restart);
+        listeners.world.runFor(Duration.ofSeconds(20));
+
+        assertOffsetFetchWaitsForTheRestore(listeners);
+    }
+
+    @Test
+    void offsetFetchWaitsForARestoreOfAnEarlierReleaseWithoutTheObjectStore() {
+        SimulatedListeners listeners = beginRestoreOfFormatVersion2();
+        listeners.cluster.getObjectStore().setOutage(true);
+        listeners.cluster.getNodes().forEach(SimulatedNode::restart);
+        listeners.world.runFor(Duration.ofSeconds(20));
+        listeners.world.schedule(
+                Duration.ofSeconds(2).toNanos(),
+                () -> listeners.cluster.getObjectStore().setOutage(false));
+
+        assertOffsetFetchWaitsForTheRestore(listeners);
+    }
+
+    private static SimulatedListeners beginRestoreOfFormatVersion2() {
+        SimulatedListeners listeners = createGroup().replaceCluster();
+        BucketClaimed claim =
+                listeners.awaitResult(listeners.client.callContainer(0, new ClaimBucket(1, true), BucketClaimed.class));
+        var request = new BeginRestore(
+                claim.generation(), claim.manifestContainerIds().getLast() + 1, null);
+        listeners.awaitResult(listeners.client.callController(request, Success.class));
+        listeners.world.runFor(Duration.ofSeconds(5));
+        return listeners;
+    }
+
+    private static void assertOffsetFetchWaitsForTheRestore(SimulatedListeners listeners) {
         var request = new OffsetFetchRequestData()
                 .setGroupId(GROUP_ID)
                 .setTopics(List.of(new OffsetFetchRequestTopic().setName(TOPIC).setPartitionIndexes(List.of(0))));

@@ -92,6 +92,24 @@ class PendingRestoreTest {
         assertHistoryRestored();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 10})
+    void everyContainerServesTablesAfterTheRestoreAndARestart(int restartDelaySeconds) {
+        scenario.replaceCluster(5);
+        scenario.restoreCluster();
+        scenario.world.runFor(Duration.ofSeconds(restartDelaySeconds));
+
+        scenario.setObjectStoreOutage(restartDelaySeconds > 0);
+        scenario.stopCluster();
+        scenario.startCluster(scenario.getCluster());
+
+        for (int containerId = 0; containerId < 10; containerId++) {
+            assertThat(scenario.awaitResult(TableHandle.fetchTable(scenario.getClient(), containerId, "absent"))
+                            .entries())
+                    .isEmpty();
+        }
+    }
+
     @Test
     void groupHasItsPositionsInAStreamOfAnInterruptedRestore() {
         scenario.replaceCluster(3);

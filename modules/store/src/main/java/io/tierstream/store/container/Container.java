@@ -4,6 +4,7 @@ import io.tierstream.protocol.log.ContainerLog;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ClusterView.Ownership;
 import io.tierstream.protocol.model.ContainerStatus;
+import io.tierstream.protocol.model.Generations;
 import io.tierstream.protocol.model.Priority;
 import io.tierstream.protocol.model.WorkReport.Commits;
 import io.tierstream.protocol.runtime.Connection;
@@ -73,6 +74,10 @@ public final class Container implements ContainerLog.Listener {
     private final ManifestLoader manifestLoader;
     private final ServiceRegistry.Registration registration;
     private final CommitSampler commitSampler = new CommitSampler();
+
+    /** Whether the generation can have an unfinished restore of format version 1 or 2, which no view shows. */
+    private final boolean untrackedRestorePossible;
+
     private ContainerState state = new ContainerState();
     private @Nullable LogWriter servingWriter;
     private @Nullable ContainerServices services;
@@ -122,6 +127,7 @@ public final class Container implements ContainerLog.Listener {
         this.manifestLoader = new ManifestLoader(
                 loop, new BucketClient(loop, target.objectStore(), environment.workers()), ownership, view);
         this.restorePending = view.pendingRestore() != null;
+        this.untrackedRestorePossible = !restorePending && Generations.getGeneration(ownership.epoch()) > 0;
         this.loadShares = environment.loadShares();
         this.budget = new ContainerBudget(config, environment.memoryBytes(), log);
         this.registration =
@@ -223,6 +229,11 @@ public final class Container implements ContainerLog.Listener {
         }
     }
 
+    /** A restored container logs its first manifest only after the restore has finished. */
+    private boolean isRestorePending() {
+        return restorePending || (untrackedRestorePossible && state.getCatalog().getConfirmedManifestKey() == null);
+    }
+
     private void startServing(LogRecovery.Result recovery, boolean restored) {
         var writer = new LogWriter(loop, log, state, cache, config.entryBytes(), recovery);
         if (restored) {
@@ -238,7 +249,7 @@ public final class Container implements ContainerLog.Listener {
                 subscriptionLimit,
                 steadyRates,
                 backlogMemory,
-                () -> restorePending);
+                this::isRestorePending);
         services = recoveredServices;
         servingWriter = writer;
         replay = null;
