@@ -50,8 +50,13 @@ public final class ScriptedCluster {
     private long eventCount;
 
     ScriptedCluster(long seed, int nodeCount, StreamConfig config, List<Bytes> splitKeys) {
+        this(seed, nodeCount, 3, config, splitKeys);
+    }
+
+    ScriptedCluster(long seed, int nodeCount, int replicationFactor, StreamConfig config, List<Bytes> splitKeys) {
         world = new SimulatedWorld(seed);
-        cluster = new SimulatedCluster(world, createConfig(nodeCount, StoreConfig.createDefault(64 << 20)));
+        cluster = new SimulatedCluster(
+                world, createConfig(nodeCount, replicationFactor, StoreConfig.createDefault(64 << 20)));
         adminProcess = world.startProcess(ADMIN_ADDRESS);
         admin = new AdminOperations(createClient(adminProcess));
         world.runFor(Duration.ofSeconds(20));
@@ -136,6 +141,10 @@ public final class ScriptedCluster {
     }
 
     public static ClusterConfig createConfig(int nodeCount, StoreConfig store) {
+        return createConfig(nodeCount, 3, store);
+    }
+
+    private static ClusterConfig createConfig(int nodeCount, int replicationFactor, StoreConfig store) {
         List<Voter> voters = IntStream.rangeClosed(1, 3)
                 .mapToObj(nodeId -> new Voter(nodeId, ClusterConfig.getAddress(nodeId)))
                 .toList();
@@ -144,7 +153,7 @@ public final class ScriptedCluster {
                 nodeCount,
                 2,
                 ControllerConfig.createDefault(voters),
-                JournalConfig.createSmall(3, 32 << 20),
+                JournalConfig.createSmall(replicationFactor, 32 << 20),
                 store,
                 16 << 20);
     }

@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.tierstream.journal.JournalConfig;
 import io.tierstream.protocol.model.ClusterView.NodeState;
 import io.tierstream.protocol.model.Extent;
+import io.tierstream.testkit.ExpectedFailure;
 import io.tierstream.testkit.Latency;
 import java.time.Duration;
 import java.util.List;
@@ -289,6 +290,40 @@ class ReplicationTest {
         var replica = new Extent.Replica(2, cluster.getNode(2).info.incarnation());
         cluster.waitUntil(() -> cluster.getExtents().stream()
                 .allMatch(extent -> extent.replicas().contains(replica)));
+    }
+
+    @Test
+    void repairOfAReturnedReplicaLeavesTheSpaceOfHighPriorityAppends() {
+        cluster.fillJournal(owner, 60);
+        cluster.getNode(2).stop();
+        cluster.fillJournal(owner, 20);
+        cluster.getNode(2).restart();
+        cluster.world.runFor(Duration.ofSeconds(10));
+
+        assertThat(owner.getFreePercent()).isGreaterThan(15);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "repair-takes-high-priority-space", message = "freePercent after the node's return")
+    void highPriorityAppendsRegainTheirSpaceWhenAReplacedReplicaReturns() {
+        cluster.fillJournal(owner, 20);
+        cluster.addNode();
+        cluster.addNode();
+        cluster.addNode();
+        cluster.world.runFor(Duration.ofSeconds(1));
+        TestOwner otherOwner = cluster.recoverOwner(3, 1);
+        cluster.fillJournal(otherOwner, 20);
+        cluster.world.runFor(Duration.ofSeconds(10));
+        assertThat(otherOwner.getFreePercent()).isGreaterThan(15);
+
+        cluster.getNode(2).stop();
+        cluster.world.runFor(Duration.ofSeconds(30));
+        cluster.getNode(2).restart();
+        cluster.world.runFor(Duration.ofSeconds(30));
+
+        assertThat(otherOwner.getFreePercent())
+                .as("freePercent after the node's return")
+                .isGreaterThan(10);
     }
 
     @Test
