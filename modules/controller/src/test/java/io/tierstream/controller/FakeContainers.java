@@ -305,8 +305,7 @@ final class FakeContainers {
                 acceptsSplits,
                 commitLatencyNanos.applyAsLong(containerId),
                 cpuPercent.applyAsInt(containerId),
-                checkpointSpace,
-                List.of());
+                checkpointSpace);
     }
 
     /** Draws independent keys in proportion to their load. */

@@ -144,9 +144,6 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
     /** Whether the latest produce request expects a response, without which its client sends the records again. */
     private boolean producerExpectsResponses;
 
-    /** The number of batches in the latest produce request. */
-    private int producedBatchCount;
-
     /** Whether a request had {@code acks=0}, so that the socket may hold records which the client takes for sent. */
     private boolean hasUnacknowledgedProducer;
 
@@ -297,7 +294,6 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
             closeOutput(exception.toString());
             queueAdvance();
         }
-        pipeline.setSeveralResultsPending(exchanges.size() > 1 || producedBatchCount > 1 || !frames.isEmpty());
         updateDeferredMemory();
         updateRetainedConnections();
     }
@@ -529,9 +525,6 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
         boolean acksChanged = !exchanges.isEmpty() && producerExpectsResponses != (request.acks() != 0);
         producerExpectsResponses = request.acks() != 0;
         hasUnacknowledgedProducer |= !producerExpectsResponses;
-        producedBatchCount = 0;
-        request.topicData()
-                .forEach(topic -> producedBatchCount += topic.partitionData().size());
         // With acks=0, the admission waits for the lease.
         var produce = createProduceRequests(producerExpectsResponses ? getSession() : getAuthenticatedSession());
         ChangeGuard guard = createGuard();

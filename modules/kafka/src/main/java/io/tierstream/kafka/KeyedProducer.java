@@ -134,11 +134,13 @@ final class KeyedProducer {
         if (key.producerId() < 0) {
             return backend.getWriterFactory()
                     .openWriter(stream, key.isExpirable() ? options : WriterOptions.DEFAULT)
-                    .thenApply(writer -> new KeyedSession(backend, stream, writer, null, key.isExpirable()));
+                    .thenApply(writer ->
+                            new KeyedSession(backend.getCluster().getLoop(), writer, null, key.isExpirable()));
         }
         return ProducerProgress.fetchProgress(backend.getCluster(), key)
                 .thenCompose(progress -> backend.getWriterFactory()
                         .openWriter(stream, options.withCallerSequences(progress.formatWriterId(key)))
-                        .thenApply(writer -> new KeyedSession(backend, stream, writer, progress, true)));
+                        .thenApply(
+                                writer -> new KeyedSession(backend.getCluster().getLoop(), writer, progress, true)));
     }
 }

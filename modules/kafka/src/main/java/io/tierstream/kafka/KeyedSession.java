@@ -14,8 +14,8 @@ import io.tierstream.protocol.message.PartitionMessage;
 import io.tierstream.protocol.message.PartitionMessage.PartitionBatch;
 import io.tierstream.protocol.message.PartitionMessage.PartitionResult;
 import io.tierstream.protocol.model.ErrorCode;
-import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.runtime.EventLoop;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -47,12 +47,7 @@ final class KeyedSession {
     private CompletableFuture<Void> lastResult = CompletableFuture.allOf();
 
     /** {@code progress} is null for the producers without idempotence. {@code expirable} is false for those with {@code acks=0}. */
-    KeyedSession(
-            Backend backend,
-            StreamInfo stream,
-            StreamWriter writer,
-            @Nullable ProducerProgress progress,
-            boolean expirable) {
+    KeyedSession(EventLoop loop, StreamWriter writer, @Nullable ProducerProgress progress, boolean expirable) {
         if (progress != null) {
             writer.makeDeliveryTimeoutAbsolute(); // The producer's repeat adds no duplicate.
         } else if (expirable) {
@@ -62,11 +57,7 @@ final class KeyedSession {
         }
         this.writer = writer;
         this.progress = progress;
-        this.unsequencedWindow = new KeyedWindow(
-                backend.getCluster().getLoop(),
-                writer,
-                new QuotaReserver(backend, stream, writer.getSession()),
-                expirable);
+        this.unsequencedWindow = new KeyedWindow(loop, writer, expirable);
         this.nextSequence = progress == null ? 0 : progress.getStoredEndSequence();
     }
 

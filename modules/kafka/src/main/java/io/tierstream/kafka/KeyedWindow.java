@@ -5,8 +5,6 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tierstream.client.writer.StreamWriter;
 import io.tierstream.client.writer.WithdrawableCallback;
-import io.tierstream.kafka.QuotaReserver.Reservation;
-import io.tierstream.kafka.QuotaReserver.ReservationQueue;
 import io.tierstream.protocol.event.EventRecord;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
@@ -14,8 +12,7 @@ import io.tierstream.protocol.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -29,8 +26,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Such a producer repeats a failed batch in full. If the writer held the whole backlog, its timeout would leave every batch
  * stored in part, and the duplicates could use up a quota. Here a backlog times out before any of its records is sent, and a
- * started batch continues while the writer makes progress and the connection is open. A batch starts only after
- * the {@link QuotaReserver} has reserved the quota for all its records.
+ * started batch continues while the writer makes progress and the connection is open. Waiting for a quota is progress.
  * Batches with {@code acks=0} have a window of their own, in which nothing expires.
  *
  * <p>Connections send one batch each in round-robin order, so only one batch is sent in part at a time. While the window is full,
@@ -49,11 +45,10 @@ final class KeyedWindow {
 
     private final EventLoop loop;
     private final StreamWriter writer;
-    private final QuotaReserver reserver;
     private final boolean expirable;
 
-    /** The connections that have unsent or unacknowledged records, or must delay their next reservation. */
-    private final Map<ProducePipeline, ConnectionQueue> queuesByPipeline = new LinkedHashMap<>();
+    /** The connections that have unsent or unacknowledged records. */
+    private final Map<ProducePipeline, ConnectionQueue> queuesByPipeline = new HashMap<>();
 
     /** The queues that are not empty, in round-robin order. Only the first batch of the first can have started. */
     private final Deque<ConnectionQueue> waitingQueues = new ArrayDeque<>();
@@ -69,7 +64,6 @@ final class KeyedWindow {
 
     private static final class ConnectionQueue {
         final ProducePipeline pipeline;
-        final ReservationQueue reservations;
 
         /** The batches that have unsent records, oldest first. */
         final Deque<PendingBatch> batches = new ArrayDeque<>();
@@ -79,9 +73,8 @@ final class KeyedWindow {
         /** The total of both windows. */
         long inFlightBytes;
 
-        ConnectionQueue(ProducePipeline pipeline, ReservationQueue reservations) {
+        ConnectionQueue(ProducePipeline pipeline) {
             this.pipeline = pipeline;
-            this.reservations = reservations;
         }
     }
 
@@ -90,12 +83,8 @@ final class KeyedWindow {
         final ProducedBatch source;
         final ByteBuf records;
         final BooleanSupplier abandoned;
-        long arrivalNanos;
+        final long arrivalNanos;
         int unacknowledgedBytes;
-
-        /** Null with {@code acks=0}. */
-        @Nullable
-        Reservation reservation;
 
         PendingBatch(ProducedBatch source, BooleanSupplier abandoned, long arrivalNanos) {
             this.source = source;
@@ -104,16 +93,11 @@ final class KeyedWindow {
             this.unacknowledgedBytes = records.readableBytes();
             this.arrivalNanos = arrivalNanos;
         }
-
-        boolean isAwaitingQuota() {
-            return reservation != null && !reservation.result.isDone() && !abandoned.getAsBoolean();
-        }
     }
 
-    KeyedWindow(EventLoop loop, StreamWriter writer, QuotaReserver reserver, boolean expirable) {
+    KeyedWindow(EventLoop loop, StreamWriter writer, boolean expirable) {
         this.loop = loop;
         this.writer = writer;
-        this.reserver = reserver;
         this.expirable = expirable;
         var _ = writer.getTermination().thenAccept(this::failBatches);
     }
@@ -125,37 +109,15 @@ final class KeyedWindow {
      */
     CompletableFuture<Void> appendBatch(ProducedBatch batch, ProducePipeline pipeline, BooleanSupplier abandoned) {
         var pending = new PendingBatch(batch, abandoned, loop.getNanos());
-        ConnectionQueue queue = queuesByPipeline.computeIfAbsent(
-                pipeline, _ -> new ConnectionQueue(pipeline, reserver.new ReservationQueue()));
+        ConnectionQueue queue = queuesByPipeline.computeIfAbsent(pipeline, ConnectionQueue::new);
         if (queue.batches.isEmpty()) {
             waitingQueues.add(queue);
         }
         queue.batches.add(pending);
         queue.unsentBytes += pending.records.readableBytes();
-        if (expirable) {
-            reserveQuota(queue, pending);
-        }
         sendBatches();
         scheduleTick();
         return pending.result;
-    }
-
-    private void reserveQuota(ConnectionQueue queue, PendingBatch batch) {
-        Reservation reservation = queue.reservations.addBatch(batch.source);
-        batch.reservation = reservation;
-        if (!reservation.result.isDone()) {
-            var _ = reservation.result.whenComplete((_, _) -> {
-                if (mayAwaitQuotaWithoutTimeout(queue, batch)) {
-                    batch.arrivalNanos = loop.getNanos();
-                }
-                loop.execute(this::sendBatches);
-            });
-        }
-    }
-
-    /** A producer's own timeout must not make it repeat another batch, which may be stored, and this node must see its close. */
-    private static boolean mayAwaitQuotaWithoutTimeout(ConnectionQueue queue, PendingBatch batch) {
-        return batch.equals(queue.batches.peek()) && !queue.pipeline.hasSeveralResultsPending();
     }
 
     /** After a pause of {@link #TIMEOUT_NANOS}, a producer may have left without its close reaching this node. */
@@ -173,10 +135,6 @@ final class KeyedWindow {
                         "this node has paused for %d s or more".formatted(Backend.REQUEST_TIMEOUT.toSeconds())));
             }
             sendBatches();
-            for (ConnectionQueue queue : List.copyOf(queuesByPipeline.values())) {
-                queue.reservations.advanceReservations();
-                removeQueueIfIdle(queue);
-            }
             scheduleTick();
         });
     }
@@ -187,7 +145,7 @@ final class KeyedWindow {
         }
         while (!waitingQueues.isEmpty()) {
             boolean bypass = inFlightBytes >= windowBytes;
-            ConnectionQueue queue = bypass ? findBypassQueue() : selectNextQueue();
+            ConnectionQueue queue = bypass ? findBypassQueue() : waitingQueues.element();
             if (queue == null) {
                 return;
             }
@@ -195,26 +153,10 @@ final class KeyedWindow {
             if (batch.abandoned.getAsBoolean()) {
                 removeBatch(queue, batch);
                 batch.result.completeExceptionally(KeyedSession.createAbandonedException(batch.source));
-            } else if (batch.reservation != null && batch.reservation.result.isCompletedExceptionally()) {
-                removeBatch(queue, batch);
-                batch.result.completeExceptionally(batch.reservation.result.exceptionNow());
             } else {
                 sendPart(queue, batch, bypass);
             }
         }
-    }
-
-    /** Moves the first queue that does not wait for the quota to the front, and returns it. */
-    private @Nullable ConnectionQueue selectNextQueue() {
-        for (Iterator<ConnectionQueue> queues = waitingQueues.iterator(); queues.hasNext(); ) {
-            ConnectionQueue queue = queues.next();
-            if (!queue.batches.element().isAwaitingQuota()) {
-                queues.remove();
-                waitingQueues.addFirst(queue);
-                return queue;
-            }
-        }
-        return null;
     }
 
     /** Returns the shortest queue whose first batch keeps its connection within {@link #windowBytes}, if the bypass window has capacity for it. */
@@ -224,7 +166,6 @@ final class KeyedWindow {
         for (ConnectionQueue queue : waitingQueues) {
             ByteBuf records = queue.batches.element().records;
             if (records.readerIndex() == 0
-                    && !queue.batches.element().isAwaitingQuota()
                     && queue.inFlightBytes + records.readableBytes() <= windowBytes
                     && (shortest == null || queue.unsentBytes < shortest.unsentBytes)) {
                 shortest = queue;
@@ -246,7 +187,7 @@ final class KeyedWindow {
         if (!failedBatches.isEmpty()) {
             var error = new TierstreamException(
                     ErrorCode.TIMEOUT,
-                    "a batch has waited %d s for the quota, or for the acknowledgement of earlier records"
+                    "a batch has waited %d s for the acknowledgement of earlier records"
                             .formatted(Backend.REQUEST_TIMEOUT.toSeconds()));
             failedBatches.reversed().forEach(batch -> batch.result.completeExceptionally(error));
         }
@@ -256,8 +197,7 @@ final class KeyedWindow {
     private int countExpiredBatches(ConnectionQueue queue) {
         int remainingCount = queue.batches.size();
         for (PendingBatch batch : queue.batches) {
-            boolean exempt = batch.isAwaitingQuota() && mayAwaitQuotaWithoutTimeout(queue, batch);
-            if (batch.records.readerIndex() == 0 && !exempt) { // The others arrived later.
+            if (batch.records.readerIndex() == 0) { // The others arrived later.
                 return loop.getNanos() - batch.arrivalNanos >= TIMEOUT_NANOS ? remainingCount : 0;
             }
             remainingCount--;
@@ -277,9 +217,6 @@ final class KeyedWindow {
 
     private void removeBatch(ConnectionQueue queue, PendingBatch batch) {
         queue.batches.remove(batch);
-        if (batch.reservation != null && batch.records.readerIndex() == 0) {
-            queue.reservations.cancelReservation(batch.reservation);
-        }
         queue.unsentBytes -= batch.records.readableBytes();
         if (queue.batches.isEmpty()) {
             waitingQueues.remove(queue);
@@ -288,7 +225,7 @@ final class KeyedWindow {
     }
 
     private void removeQueueIfIdle(ConnectionQueue queue) {
-        if (queue.batches.isEmpty() && queue.inFlightBytes == 0 && queue.reservations.isIdle()) {
+        if (queue.batches.isEmpty() && queue.inFlightBytes == 0) {
             queuesByPipeline.remove(queue.pipeline, queue);
         }
     }

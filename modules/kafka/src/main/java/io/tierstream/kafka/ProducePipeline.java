@@ -12,7 +12,6 @@ final class ProducePipeline {
     private long id;
     private boolean closed;
     private boolean overMemoryLimit;
-    private boolean severalResultsPending;
     private final BooleanSupplier closedCondition = this::isClosed;
 
     ProducePipeline(RandomGenerator random) {
@@ -36,15 +35,6 @@ final class ProducePipeline {
 
     void close() {
         closed = true;
-    }
-
-    /** Returns whether a waiting batch would delay the result of another batch or request, or keep the connection from being read. */
-    boolean hasSeveralResultsPending() {
-        return severalResultsPending;
-    }
-
-    void setSeveralResultsPending(boolean pending) {
-        severalResultsPending = pending;
     }
 
     boolean isOverMemoryLimit() {

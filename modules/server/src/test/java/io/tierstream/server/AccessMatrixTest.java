@@ -83,7 +83,7 @@ class AccessMatrixTest {
             "AllocateSessionEpoch", "OpenWriter", "CloseWriter", "GetStamp", "ReportAppendTimes", "SetDictionary");
     private static final Set<String> STREAM_LAYOUT = Set.of("GetLayout", "GetCurrentLayout");
     private static final Set<String> STREAM_WRITER =
-            Set.of("Append", "CompressedAppend", "AppendToPartitions", "GetSuccessors", "ReserveQuota");
+            Set.of("Append", "CompressedAppend", "AppendToPartitions", "GetSuccessors");
     private static final Set<String> STREAM_READER = Set.of(
             "Subscribe",
             "GetSegmentTails",

@@ -160,15 +160,6 @@ class KafkaAccessTest {
     }
 
     @Test
-    void reservesAQuotaOnlyWithTheAppendRight() throws Exception {
-        secured.connectAdmin().getAdmin().createStream("limited", StreamConfig.DEFAULT.withQuota(1), List.of());
-        Token reader = createToken("limited", Right.READ, "limited");
-
-        assertThatThrownBy(() -> produce(reader, "limited")).hasStackTraceContaining("AuthorizationException");
-        produce(createToken("limited", Right.APPEND, "limited"), "limited");
-    }
-
-    @Test
     void keepsAGroupFromTheTokensOfItsPrincipalThatCannotReadItsTopic() throws Exception {
         var partition = new TopicPartition("shop.orders", 0);
         var cluster = secured.connectAdmin().getAdmin();

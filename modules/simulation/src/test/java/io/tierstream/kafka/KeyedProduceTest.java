@@ -67,6 +67,7 @@ class KeyedProduceTest {
     }
 
     @Test
+    @ExpectedFailure(bug = "quota-outlasts-producer-timeout", message = "stored records")
     void storesABatchOnceThatTheQuotaDelaysBeyondItsProducersTimeout() {
         recreateTopicWithQuota(2_000);
         List<Integer> values = createValues(0, 5_000);

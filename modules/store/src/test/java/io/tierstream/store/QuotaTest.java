@@ -9,9 +9,6 @@ import io.tierstream.protocol.message.PartitionMessage.AppendToPartitions;
 import io.tierstream.protocol.message.PartitionMessage.PartitionBatch;
 import io.tierstream.protocol.message.PartitionMessage.PartitionResult;
 import io.tierstream.protocol.message.PartitionMessage.PartitionResults;
-import io.tierstream.protocol.message.SegmentMessage.GetLoad;
-import io.tierstream.protocol.message.SegmentMessage.QuotaReserved;
-import io.tierstream.protocol.message.SegmentMessage.ReserveQuota;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.KeyRange;
@@ -81,51 +78,6 @@ class QuotaTest extends StoreFixture {
         assertThat(appendToPartition(1).failure().toString()).contains("THROTTLED", "quota");
         world.runFor(Duration.ofSeconds(4));
         assertThat(appendToPartition(1).offset()).isOne();
-    }
-
-    @Test
-    void admitsOnlyTheReservedBytesOfASessionBeyondTheLimit() {
-        createSegments(new StreamInfo(2, "limited", LIMITED.withQuota(1), 0), true, SEGMENT);
-        assertThat(reserveQuota(SESSION, Long.MAX_VALUE, true).addedBytes()).isEqualTo(4 << 10);
-        assertThat(reserveQuota(SESSION, Long.MAX_VALUE, true).addedBytes()).isZero();
-        TestConnection writer = connect().openWriter(SESSION);
-
-        assertThat(connect().openWriter(new WriterSession("other", 1, true)).append(SEGMENT.segmentId(), "a:0"))
-                .isEqualTo(ErrorCode.THROTTLED);
-        assertThat(writer.append(SEGMENT.segmentId(), "a:0")).isNull();
-        assertThat(writer.received.getMessages(BatchPaced.class)).isEmpty();
-        assertThat(writer.append(
-                        SEGMENT.segmentId(),
-                        IntStream.range(1, 150)
-                                .mapToObj(sequence -> "a:" + sequence)
-                                .toArray(String[]::new)))
-                .isEqualTo(ErrorCode.THROTTLED);
-    }
-
-    @Test
-    void passesOnlyChargedBytesToAnotherSessionUntilTheyExpire() {
-        createSegments(new StreamInfo(2, "limited", LIMITED.withQuota(1), 0), true, SEGMENT);
-        var otherSession = new WriterSession("other", 1, true);
-        assertThat(reserveQuota(SESSION, 3_000, true).addedBytes()).isEqualTo(3_000);
-        assertThat(reserveQuota(otherSession, 9_000, true).addedBytes()).isZero();
-
-        reserveQuota(SESSION, Long.MIN_VALUE, false);
-        reserveQuota(SESSION, -3_000, false);
-        assertThat(reserveQuota(otherSession, 9_000, false).addedBytes()).isZero();
-        QuotaReserved result = reserveQuota(otherSession, 9_000, true);
-        assertThat(result.addedBytes()).isEqualTo(3_000);
-        assertThat(connect().openWriter(SESSION).append(SEGMENT.segmentId(), "a:0"))
-                .isEqualTo(ErrorCode.THROTTLED);
-
-        world.runFor(Duration.ofSeconds(121));
-        connect().sendRequest(new GetLoad());
-        assertThat(reserveQuota(otherSession, 0, false).creditId()).isNotEqualTo(result.creditId());
-        assertThat(connect().openWriter(otherSession).append(SEGMENT.segmentId(), "a:0"))
-                .isEqualTo(ErrorCode.THROTTLED);
-    }
-
-    private QuotaReserved reserveQuota(WriterSession session, long byteCount, boolean takesReturnedBytes) {
-        return (QuotaReserved) connect().sendRequest(new ReserveQuota(2, session, byteCount, takesReturnedBytes));
     }
 
     private PartitionResult appendToPartition(int sequence) {

@@ -56,8 +56,11 @@ class TieringTest extends StoreFixture {
     void theHeadersOfSmallBlocksCountTowardsAWindow() {
         TestConnection writer = connect().openWriter(SESSION);
         writer.append(ROOT, "a:0");
-        long blockCount = CONFIG.windowBytes() / (EventBlock.HEADER_BYTES + getTotals().untieredBytes());
-        for (int sequence = 1; sequence <= blockCount; sequence++) {
+        flushStream(); // The first window can be far smaller than the limit.
+        writer.append(ROOT, "a:1");
+        long blockCount =
+                CONFIG.windowBytes() / (EventBlock.HEADER_BYTES + getTotals().untieredBytes());
+        for (int sequence = 2; sequence <= blockCount + 1; sequence++) {
             writer.append(ROOT, "a:" + sequence);
         }
 

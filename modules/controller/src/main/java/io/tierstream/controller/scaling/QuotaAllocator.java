@@ -1,6 +1,5 @@
 package io.tierstream.controller.scaling;
 
-import io.tierstream.protocol.message.SegmentMessage.CreditChange;
 import io.tierstream.protocol.message.SegmentMessage.LoadReport;
 import io.tierstream.protocol.message.SegmentMessage.QuotaShare;
 import io.tierstream.protocol.message.SegmentMessage.SegmentLoad;
@@ -9,7 +8,6 @@ import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
 import java.util.function.LongUnaryOperator;
 
 /**
@@ -27,21 +25,13 @@ final class QuotaAllocator {
 
     void recordReport(int containerId, LoadReport report) {
         Map<Long, Double> rates = new TreeMap<>();
-        BiConsumer<Long, Long> counter = (streamId, byteCount) -> {
-            if (quotaFinder.applyAsLong(streamId) > 0) {
-                rates.merge(
-                        streamId,
-                        byteCount.doubleValue() * 1e9 / (double) Math.max(report.intervalNanos(), 1),
-                        Double::sum);
-            }
-        };
         for (SegmentLoad load : report.segments()) {
-            counter.accept(load.streamId(), load.byteCount() + load.eventCount() * Long.BYTES);
+            if (quotaFinder.applyAsLong(load.streamId()) > 0) {
+                double batchBytes = (double) (load.byteCount() + load.eventCount() * Long.BYTES);
+                rates.merge(
+                        load.streamId(), batchBytes * 1e9 / (double) Math.max(report.intervalNanos(), 1), Double::sum);
+            }
         }
-        for (CreditChange change : report.creditChanges()) {
-            counter.accept(change.streamId(), change.deltaBytes());
-        }
-        rates.replaceAll((_, rate) -> Math.max(rate, 0)); // The report omits the load of a sealed segment.
         ratesByContainer.put(containerId, rates);
     }
 

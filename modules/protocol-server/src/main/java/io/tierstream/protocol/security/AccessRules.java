@@ -69,7 +69,6 @@ public final class AccessRules {
             SegmentMessage.UpdateStream.class,
             SegmentMessage.GetLoad.class,
             SegmentMessage.LoadReport.class,
-            SegmentMessage.QuotaReserved.class,
             SegmentMessage.SegmentTails.class,
             SegmentMessage.StreamTotals.class,
             SegmentMessage.SegmentList.class,
@@ -171,14 +170,6 @@ public final class AccessRules {
         allow(
                 SegmentMessage.GetSuccessors.class,
                 (message, access) -> access.checkKnownStreamId(APPEND, message.streamId()));
-        rewrite(SegmentMessage.ReserveQuota.class, (message, access) -> {
-            access.checkStreamId(APPEND, message.streamId());
-            return new SegmentMessage.ReserveQuota(
-                    message.streamId(),
-                    access.qualifySession(message.session()),
-                    message.byteCount(),
-                    message.takesReturnedBytes());
-        });
 
         // Tables.
         rewrite(TableMessage.GetTable.class, TableRules::authorizeGet);

@@ -10,13 +10,12 @@ import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.Slice;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.WriterEntry;
-import io.tierstream.protocol.model.WriterSession;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Requests to a container about its segments, and their results. Every request is idempotent, may be delayed or repeated,
- * and, except {@link GetLoad}, is answered only after a journal commit that follows its arrival. Neither holds for {@link ReserveQuota}.
+ * and, except {@link GetLoad}, is answered only after a journal commit that follows its arrival.
  */
 public sealed interface SegmentMessage extends Message {
     /**
@@ -110,31 +109,6 @@ public sealed interface SegmentMessage extends Message {
     record QuotaShare(long streamId, long bytesPerSecond) {}
 
     /**
-     * Charges up to {@code byteCount} to a stream's quota in advance, and adds it to the session's credit. The quota neither refuses
-     * nor delays a batch whose sequences and records that credit covers. Credits are held in memory, and expire after 2 minutes
-     * without use. The result is {@link QuotaReserved}.
-     *
-     * @param byteCount 0 renews the credit, and a negative count returns bytes
-     * @param takesReturnedBytes whether the bytes that any session of the stream has returned are taken first, without a second charge
-     */
-    @TypeId(680)
-    record ReserveQuota(long streamId, WriterSession session, long byteCount, boolean takesReturnedBytes)
-            implements SegmentMessage {}
-
-    /**
-     * A container that has no quota for the stream, or is at a limit on credits, reports all requested bytes as added, and
-     * charges the batches when they arrive.
-     *
-     * @param creditId changes if the earlier bytes were lost, as after a change of owner
-     * @param delayMicros how long to wait before the next request
-     */
-    @TypeId(681)
-    record QuotaReserved(long creditId, long addedBytes, int delayMicros) implements SegmentMessage {}
-
-    /** The bytes that {@link ReserveQuota} has charged, minus the appended bytes that credits have covered. */
-    record CreditChange(long streamId, long deltaBytes) {}
-
-    /**
      * The active segments that received events during {@code intervalNanos}. Other segments had no load.
      *
      * @param acceptsSplits false when the journal has no space for the state that more segments would add
@@ -148,8 +122,7 @@ public sealed interface SegmentMessage extends Message {
             boolean acceptsSplits,
             long commitLatencyNanos,
             int cpuPercent,
-            CheckpointSpace checkpointSpace,
-            List<CreditChange> creditChanges)
+            CheckpointSpace checkpointSpace)
             implements SegmentMessage {
         public LoadReport(
                 long intervalNanos,
@@ -157,14 +130,7 @@ public sealed interface SegmentMessage extends Message {
                 boolean acceptsSplits,
                 long commitLatencyNanos,
                 int cpuPercent) {
-            this(
-                    intervalNanos,
-                    segments,
-                    acceptsSplits,
-                    commitLatencyNanos,
-                    cpuPercent,
-                    CheckpointSpace.UNKNOWN,
-                    List.of());
+            this(intervalNanos, segments, acceptsSplits, commitLatencyNanos, cpuPercent, CheckpointSpace.UNKNOWN);
         }
     }
 

@@ -342,7 +342,7 @@ public final class AppendService {
                     appendNewEvents(connection, new AcceptedBatch(session, segment, writer, batches, index)));
             return;
         }
-        chargeBatch(connection, session, segment, endIndex - index);
+        chargeBatch(connection, segment, endIndex - index);
         if (writer.needsDigest()) {
             writer.setDigest(computeDigest(firstSequence, batches, recordsIndex));
         }
@@ -367,9 +367,8 @@ public final class AppendService {
                 connection.getConnection(), handle, segment.getStream().streamId(), batches, index, nowNanos);
     }
 
-    private void chargeBatch(AppendConnection connection, LoggedSession session, Segment segment, int byteCount) {
-        long delayNanos =
-                throttle.chargeBatch(segment.getStream(), session.getSession().writerId(), byteCount);
+    private void chargeBatch(AppendConnection connection, Segment segment, int byteCount) {
+        long delayNanos = throttle.chargeBatch(segment.getStream(), byteCount);
         if (delayNanos != AppendThrottle.NOT_PACED) {
             connection.paceBatch(delayNanos);
         }
@@ -411,8 +410,7 @@ public final class AppendService {
                     "writerId=%s has already stored another key or value with sequence=%d; use a new writer id for sequences that start again"
                             .formatted(session.writerId(), digest.sequence()));
         }
-        if (!throttle.hasSpaceFor(
-                segment.getStream(), session.writerId(), AppendBatch.getEndIndex(batches, index) - index)) {
+        if (!throttle.hasSpaceFor(segment.getStream(), AppendBatch.getEndIndex(batches, index) - index)) {
             return new Failure(ErrorCode.THROTTLED, throttle.describeRefusal(segment.getStream()));
         }
         if (ageSeconds > 0) {
@@ -469,9 +467,9 @@ public final class AppendService {
 
     /** Admits a batch of a client that cannot be paced. It counts against the paced rate, and is refused beyond it. */
     boolean admitUnpacedBatch(Segment segment, int batchBytes) {
-        boolean admitted = throttle.hasSpaceFor(segment.getStream(), null, batchBytes);
+        boolean admitted = throttle.hasSpaceFor(segment.getStream(), batchBytes);
         if (admitted) {
-            throttle.chargeBatch(segment.getStream(), null, batchBytes);
+            throttle.chargeBatch(segment.getStream(), batchBytes);
         }
         return admitted;
     }
@@ -503,7 +501,7 @@ public final class AppendService {
         }
         appendRun(batch, runEventIndex, eventCount, runRecordIndex, recordIndex);
         if (newBytes > 0) {
-            chargeBatch(connection, batch.session, batch.segment, AppendBatch.HEADER_BYTES + newBytes);
+            chargeBatch(connection, batch.segment, AppendBatch.HEADER_BYTES + newBytes);
         }
         return earlierSessionCount;
     }

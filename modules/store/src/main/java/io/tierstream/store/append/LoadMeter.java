@@ -1,7 +1,6 @@
 package io.tierstream.store.append;
 
 import io.tierstream.protocol.event.EventRecord;
-import io.tierstream.protocol.message.SegmentMessage.CreditChange;
 import io.tierstream.protocol.message.SegmentMessage.LoadReport;
 import io.tierstream.protocol.message.SegmentMessage.SegmentLoad;
 import io.tierstream.protocol.model.Bytes;
@@ -35,11 +34,7 @@ public final class LoadMeter {
 
     /** Returns the load since the previous report, and starts a new interval. */
     public LoadReport createReport(
-            boolean acceptsSplits,
-            long commitLatencyNanos,
-            int cpuPercent,
-            CheckpointSpace checkpointSpace,
-            List<CreditChange> creditChanges) {
+            boolean acceptsSplits, long commitLatencyNanos, int cpuPercent, CheckpointSpace checkpointSpace) {
         long intervalNanos = loop.getNanos() - intervalStartNanos;
         List<SegmentLoad> loads = new ArrayList<>();
         for (SegmentMeter meter : meters.values()) {
@@ -56,8 +51,7 @@ public final class LoadMeter {
         }
         meters.clear();
         intervalStartNanos += intervalNanos;
-        return new LoadReport(
-                intervalNanos, loads, acceptsSplits, commitLatencyNanos, cpuPercent, checkpointSpace, creditChanges);
+        return new LoadReport(intervalNanos, loads, acceptsSplits, commitLatencyNanos, cpuPercent, checkpointSpace);
     }
 
     void recordEvents(AcceptedEvents events) {

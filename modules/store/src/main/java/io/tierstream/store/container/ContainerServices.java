@@ -282,8 +282,6 @@ final class ContainerServices {
                 case Message body when isReadOnly(body) -> sendWhenConfirmed(sender, executeRequest(body));
                 case Message body
                 when isDeletionStep(body) && isJournalFull() -> sendWhenConfirmed(sender, executeRequest(body));
-                case SegmentMessage.ReserveQuota reservation ->
-                    sender.accept(appendService.getThrottle().reserveQuota(reservation));
                 // This includes GetLoad: without reports, the controller starts no operation that it cannot finish.
                 case Message _ when isJournalFull() -> sender.accept(JOURNAL_FULL);
                 case AppendToPartitions append -> {
@@ -300,8 +298,7 @@ final class ContainerServices {
                             context.budget().hasSpaceForSplits() && !appendService.isPacing(),
                             commitProbe.sampleLatencyNanos(),
                             appendService.getCpuDemandPercent(),
-                            context.budget().getCheckpointSpace(),
-                            appendService.getThrottle().takeCreditChanges()));
+                            context.budget().getCheckpointSpace()));
                 }
                 case AwaitTiered(long endIndex) ->
                     tierer.runWhenTiered(

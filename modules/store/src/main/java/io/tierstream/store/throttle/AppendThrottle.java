@@ -1,19 +1,12 @@
 package io.tierstream.store.throttle;
 
-import io.tierstream.protocol.message.SegmentMessage.CreditChange;
-import io.tierstream.protocol.message.SegmentMessage.QuotaReserved;
 import io.tierstream.protocol.message.SegmentMessage.QuotaShare;
-import io.tierstream.protocol.message.SegmentMessage.ReserveQuota;
-import io.tierstream.protocol.model.Limits;
 import io.tierstream.protocol.model.Priority;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.store.log.ContainerContext;
-import io.tierstream.store.state.StoredStream;
-import io.tierstream.store.throttle.QuotaCredits.Credit;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The backpressure on one container's appends. As the journal fills, each priority is first paced and then refused. So is a stream beyond its quota.
@@ -104,8 +97,8 @@ public final class AppendThrottle {
         requestNumber++;
     }
 
-    /** Returns whether a batch may be appended now. If not, its writer retries it. A null {@code writerId} has no credit. */
-    public boolean hasSpaceFor(StreamInfo stream, @Nullable String writerId, int batchBytes) {
+    /** Returns whether a batch may be appended now. If not, its writer retries it. */
+    public boolean hasSpaceFor(StreamInfo stream, int batchBytes) {
         Level level = getLevel(stream.config().priority());
         if (level.backlogExcessive) {
             extendBacklogReport(stream.config().priority());
@@ -114,7 +107,7 @@ public final class AppendThrottle {
         long uncommittedBytes = context.writer().getUncommittedBytes();
         if (uncommittedBytes > MAX_UNCOMMITTED_OVERSHOOT * context.config().maxUncommittedBytes()
                 || level.pacer.isOverLimit()
-                || (isOverQuota(stream) && quotas.findCoveringCredit(stream, writerId, batchBytes) == null)) {
+                || isOverQuota(stream)) {
             return false;
         }
         return uncommittedBytes + batchBytes <= level.admissibleBytes
@@ -126,29 +119,10 @@ public final class AppendThrottle {
     }
 
     /** Counts an accepted batch, and returns how long its writer must wait before the next one to that segment. */
-    public long chargeBatch(StreamInfo stream, @Nullable String writerId, int batchBytes) {
-        long delayNanos = getLevel(stream.config().priority()).pacer.chargeBatch(batchBytes);
-        Credit credit = quotas.findCoveringCredit(stream, writerId, batchBytes);
-        if (credit == null) {
-            return Math.max(delayNanos, quotas.chargeBatch(stream, batchBytes, nowNanos));
-        }
-        quotas.spendCredit(stream, credit, batchBytes, nowNanos);
-        return delayNanos;
-    }
-
-    public QuotaReserved reserveQuota(ReserveQuota request) {
-        Limits.checkRange(
-                "writerId length", request.session().writerId().length(), 1, Limits.MAX_STORED_WRITER_ID_LENGTH);
-        StoredStream stream = context.state().findLiveStream(request.streamId());
-        QuotaReserved result = stream == null
-                ? null
-                : quotas.reserveQuota(stream.getInfo(), request, context.loop().getNanos());
-        return result == null ? new QuotaReserved(0, Math.max(request.byteCount(), 0), 0) : result;
-    }
-
-    /** Returns the changes since the previous call. */
-    public List<CreditChange> takeCreditChanges() {
-        return quotas.takeCreditChanges();
+    public long chargeBatch(StreamInfo stream, int batchBytes) {
+        return Math.max(
+                getLevel(stream.config().priority()).pacer.chargeBatch(batchBytes),
+                quotas.chargeBatch(stream, batchBytes, nowNanos));
     }
 
     public void setQuotaShares(List<QuotaShare> shares) {
