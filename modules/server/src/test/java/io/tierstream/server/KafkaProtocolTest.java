@@ -126,14 +126,20 @@ class KafkaProtocolTest {
         assertThat(isAnswered((16 << 20) + 1, new byte[0])).isFalse();
     }
 
-    /** A reset would discard the records that are still in the two sockets. */
     @Test
     void storesRecordsWithZeroAcksUntilTheProducerClosesAfterAnError() throws Exception {
+        assertRecordsAreStoredAfterAnError(admin, new Socket(InetAddress.getLoopbackAddress(), port));
+    }
+
+    /** A reset would discard the records that are still in the two sockets. Closes {@code socket}. */
+    static void assertRecordsAreStoredAfterAnError(Admin admin, Socket socket) throws Exception {
         admin.createStream("unacknowledged", StreamConfig.DEFAULT.withPartitions(1), List.of());
         byte[] invalid = encodeRequest(createProduce("missing", 1).setAcks((short) 0));
         byte[] valid = encodeRequest(createProduce("unacknowledged", 3).setAcks((short) 0));
         byte[] acknowledged = encodeRequest(createProduce("unacknowledged", 10));
-        try (Socket socket = sendFrame(invalid.length, invalid)) {
+        try (socket) {
+            socket.setSoTimeout(60_000);
+            writeFrame(socket, invalid.length, invalid);
             assertThat(socket.getInputStream().read()).isEqualTo(-1);
             writeFrame(socket, acknowledged.length, acknowledged);
             writeFrame(socket, valid.length, valid);
@@ -252,7 +258,7 @@ class KafkaProtocolTest {
                                 .setPartitions(List.of(new ListOffsetsPartition())))));
     }
 
-    private static ProduceRequestData createProduce(String topic, int recordCount) {
+    static ProduceRequestData createProduce(String topic, int recordCount) {
         var records = new SimpleRecord[recordCount];
         Arrays.fill(records, new SimpleRecord(0, new byte[1], new byte[1]));
         var request = new ProduceRequestData().setAcks((short) -1);
@@ -294,10 +300,17 @@ class KafkaProtocolTest {
 
     private static RequestHeader createHeader(ApiMessage request) {
         ApiKeys api = ApiKeys.forId(request.apiKey());
-        return new RequestHeader(api, (short) (api == ApiKeys.DELETE_GROUPS ? 1 : api == ApiKeys.FETCH ? 5 : 3), "", 1);
+        return new RequestHeader(
+                api,
+                (short)
+                        (api == ApiKeys.DELETE_GROUPS || api == ApiKeys.SASL_AUTHENTICATE
+                                ? 1
+                                : api == ApiKeys.FETCH ? 5 : 3),
+                "",
+                1);
     }
 
-    private static byte[] encodeRequest(ApiMessage request) {
+    static byte[] encodeRequest(ApiMessage request) {
         RequestHeader header = createHeader(request);
         return Utils.toArray(
                 RequestUtils.serialize(header.data(), header.headerVersion(), request, header.apiVersion()));
@@ -325,7 +338,7 @@ class KafkaProtocolTest {
         return socket;
     }
 
-    private static void writeFrame(Socket socket, int length, byte[] frame) throws IOException {
+    static void writeFrame(Socket socket, int length, byte[] frame) throws IOException {
         socket.getOutputStream()
                 .write(ByteBuffer.allocate(Integer.BYTES + frame.length)
                         .putInt(length)

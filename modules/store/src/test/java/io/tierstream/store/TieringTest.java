@@ -66,7 +66,7 @@ class TieringTest extends StoreFixture {
 
         world.runFor(Duration.ofMinutes(1));
 
-        assertThat(bucket.getKeys()).anyMatch(key -> key.startsWith("data/"));
+        assertThat(bucket.getKeys()).filteredOn(key -> key.startsWith("data/")).hasSize(2);
     }
 
     @Test
