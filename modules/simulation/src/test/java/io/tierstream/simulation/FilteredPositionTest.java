@@ -177,6 +177,7 @@ class FilteredPositionTest {
         });
         appendEvent("a", SELECTED_TIME_SECONDS);
         createLineageMarks();
+        scenario.world.runFor(Duration.ofSeconds(10));
         LineageMark mark = saves.getLast().mark();
         var endsWithoutEvents = new AncestorEnds(
                 mark.getSegmentIdLimit(),

@@ -30,6 +30,7 @@ import io.tierstream.store.config.HistoryConfig;
 import io.tierstream.testkit.Latency;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -55,18 +56,18 @@ class TieringTest extends StoreFixture {
     @Test
     void theHeadersOfSmallBlocksCountTowardsAWindow() {
         TestConnection writer = connect().openWriter(SESSION);
-        writer.append(ROOT, "a:0");
-        flushStream(); // The first window can be far smaller than the limit.
-        writer.append(ROOT, "a:1");
-        long blockCount =
-                CONFIG.windowBytes() / (EventBlock.HEADER_BYTES + getTotals().untieredBytes());
-        for (int sequence = 2; sequence <= blockCount + 1; sequence++) {
-            writer.append(ROOT, "a:" + sequence);
-        }
+        writer.append(ROOT, "a:1000");
+        long blockBytes = EventBlock.HEADER_BYTES + getTotals().untieredBytes();
 
-        world.runFor(Duration.ofMinutes(1));
+        IntStream.range(1001, 3000).forEach(sequence -> writer.append(ROOT, "a:" + sequence));
+        flushStream();
 
-        assertThat(bucket.getKeys()).filteredOn(key -> key.startsWith("data/")).hasSize(2);
+        long maxWindowBytes = 2 * CONFIG.windowBytes(); // The values are compressible.
+        var blockCountsByChunk = readSlices(0).stream()
+                .collect(Collectors.groupingBy(Slice::objectKey, Collectors.summingLong(Slice::eventCount)));
+        assertThat(blockCountsByChunk.values())
+                .isNotEmpty()
+                .allMatch(count -> count <= maxWindowBytes / blockBytes + 1);
     }
 
     @Test
