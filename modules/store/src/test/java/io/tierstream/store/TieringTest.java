@@ -63,7 +63,7 @@ class TieringTest extends StoreFixture {
         flushStream();
 
         long maxWindowBytes = 2 * CONFIG.windowBytes(); // The values are compressible.
-        var blockCountsByChunk = readSlices(0).stream()
+        var blockCountsByChunk = getSlices(0, Long.MIN_VALUE).stream()
                 .collect(Collectors.groupingBy(Slice::objectKey, Collectors.summingLong(Slice::eventCount)));
         assertThat(blockCountsByChunk.values())
                 .isNotEmpty()

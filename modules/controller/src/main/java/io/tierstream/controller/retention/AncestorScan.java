@@ -41,6 +41,7 @@ final class AncestorScan {
     private final EventLoop loop;
     private final ContainerClient containers;
     private final StreamState stream;
+    private final long startIdLimit;
     private final long segmentIdLimit;
     private final SegmentFrontier markFrontier;
     private final long deadlineNanos;
@@ -61,6 +62,7 @@ final class AncestorScan {
         this.loop = loop;
         this.containers = containers;
         this.stream = stream;
+        this.startIdLimit = stream.getStart().getSegmentIdLimit();
         this.segmentIdLimit = mark.getSegmentIdLimit();
         this.markFrontier = new SegmentFrontier(KeyRange.ALL, mark.segments());
         this.deadlineNanos = loop.getNanos() + timeoutNanos;
@@ -148,6 +150,11 @@ final class AncestorScan {
     }
 
     private void abortScan(String reason) {
+        if (stream.getStart().getSegmentIdLimit() != startIdLimit) {
+            callback.accept(
+                    false); // A concurrent truncation has removed segments, and may have saved this mark's ends.
+            return;
+        }
         LOGGER.warn(
                 "All positions in the removed segments of stream='{}' expire, also those with a key filter: {}",
                 stream.getInfo().name(),
