@@ -109,6 +109,24 @@ class FilteredPositionTest {
     }
 
     @Test
+    @ExpectedFailure(bug = "merged-range-expires-position", message = "segmentId=\\d+ ha(s|ve) expired")
+    void cutInTwoMergedSegmentsContinuesAfterAnEventOfAnotherKeyRangeHasExpired() {
+        List<Bytes> boundaries = List.of(Bytes.ofUtf8("ag"));
+        scenario.awaitResult(scenario.getAdmin().scaleStream(STREAM_NAME, boundaries, List.of()));
+        appendEvent("aa", 0);
+        appendEvent("az", 0);
+        scenario.moveGroupToTail(STREAM_NAME);
+        cut = scenario.awaitResult(
+                        new GroupOperations(client, process.getWorkers()).describeGroup(STREAM_NAME, GROUP_NAME))
+                .getCut();
+        scenario.awaitResult(scenario.getAdmin().scaleStream(STREAM_NAME, List.of(), boundaries));
+        expireAnotherKeyRange();
+        appendEvent("a", 0);
+
+        assertThat(readFromCut(ReaderOptions.DEFAULT.withKeyPrefix("a"))).hasSize(1);
+    }
+
+    @Test
     void keepsOnlyTheAncestorEndsOfTheStart() {
         expireAnotherKeyRange();
         expireAnotherKeyRange();
@@ -177,7 +195,7 @@ class FilteredPositionTest {
         });
         appendEvent("a", SELECTED_TIME_SECONDS);
         createLineageMarks();
-        scenario.world.runFor(Duration.ofSeconds(10));
+        appendEvent("z", 0);
         LineageMark mark = saves.getLast().mark();
         var endsWithoutEvents = new AncestorEnds(
                 mark.getSegmentIdLimit(),
