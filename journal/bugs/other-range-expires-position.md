@@ -16,7 +16,7 @@ The position still expires without that proof: if the scan failed or timed out, 
 that followed the position. So does a group that has not found its start time. `group describe` fails until a member has joined.
 
 A first version saved nothing after a failed scan, so the ends of a [copied cluster](copy-leaves-lineage-mark.md) could make a cut skip an event.
-Such a scan now saves empty ends. If no save succeeds, the start advances only in time, and keeps its segments.
+Such a scan now saves empty ends, and conflicting ends are ignored. Their keys have a hash, since objects are never overwritten. If no save succeeds, the start advances only in time, and keeps its segments.
 
 **Tests.** In `FilteredPositionTest`, `cutInASealedSegmentContinuesAfterAnEventOfAnotherKeyRangeHasExpired`, `keyFilterContinuesAfterEachTruncationOfAnotherKeyRange`
 and `keepsOnlyTheAncestorEndsOfTheStart`. `keyFilterFailsIfARemovedPositionPrecedesASelectedEvent`, `failedScanDoesNotLeaveTheAncestorEndsOfACopiedCluster` and `memberWithAKeyFilterDoesNotMoveAnUnfilteredGroup`

@@ -20,6 +20,7 @@ import java.util.Locale;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -43,20 +44,21 @@ public record LineageArchive(ObjectStore objectStore) {
     }
 
     CompletableFuture<Void> saveEnds(long streamId, AncestorEnds ends) {
-        ByteBuf content = Unpooled.wrappedBuffer(FrameCodec.encodeFrame(AncestorEnds.class, ends));
-        return objectStore.putObject(getEndsKey(streamId, ends.segmentIdLimit()), content);
+        byte[] content = FrameCodec.encodeFrame(AncestorEnds.class, ends);
+        String key = getEndsPrefix(streamId, ends.segmentIdLimit()) + UUID.nameUUIDFromBytes(content) + "-"
+                + formatInverse(ends.segmentIdLimit());
+        return objectStore.putObject(key, Unpooled.wrappedBuffer(content));
     }
 
-    /** The result has no entries if the mark with {@code segmentIdLimit} has no stored ends. */
+    /** The result has no entries if the mark with {@code segmentIdLimit} has no stored ends, or conflicting ones. */
     CompletableFuture<AncestorEnds> findEnds(long streamId, long segmentIdLimit) {
-        String key = getEndsKey(streamId, segmentIdLimit);
         return objectStore
-                .listKeys(key, "")
-                .thenCompose(keys -> keys.isEmpty()
+                .listKeys(getEndsPrefix(streamId, segmentIdLimit), "")
+                .thenCompose(keys -> keys.size() != 1
                         ? CompletableFuture.completedFuture(new AncestorEnds(segmentIdLimit, List.of()))
                         : objectStore
-                                .getObject(key)
-                                .thenApply(content -> decodeObject(AncestorEnds.class, key, content)));
+                                .getObject(keys.getFirst())
+                                .thenApply(content -> decodeObject(AncestorEnds.class, keys.getFirst(), content)));
     }
 
     /** Returns the latest mark at or before {@code timeMicros}. */
@@ -159,8 +161,8 @@ public record LineageArchive(ObjectStore objectStore) {
         }
     }
 
-    private static String getEndsKey(long streamId, long segmentIdLimit) {
-        return getStreamPrefix(streamId) + ENDS_NAME_PREFIX + formatInverse(segmentIdLimit);
+    private static String getEndsPrefix(long streamId, long segmentIdLimit) {
+        return getStreamPrefix(streamId) + ENDS_NAME_PREFIX + formatInverse(segmentIdLimit) + "-";
     }
 
     private static boolean isMarkKey(String key) {
