@@ -187,6 +187,7 @@ class FilteredPositionTest {
         expireAnotherKeyRange();
         SimulatedObjectStore bucket = scenario.getCluster().getObjectStore();
         bucket.getKeys().stream().filter(key -> key.contains("/ends-")).forEach(key -> bucket.findObject(key)[0] ^= 1);
+        bucket.setDeletionRefusal(key -> key.contains("/ends-")); // So that repeated scans fail too.
         List<SaveLineageMark> saves = new ArrayList<>();
         scenario.world.getNetwork().addObserver((_, _, _, message) -> {
             if (message instanceof Request(long _, SaveLineageMark save)) {
