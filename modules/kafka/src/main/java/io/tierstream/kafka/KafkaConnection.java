@@ -469,6 +469,8 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
                             header.apiKey(), header.apiVersion(), new ByteBufferAccessor(input))
                     .request;
             response = dispatchRequest(header, request, frame);
+        } else if (RemovedVersions.isRemoved(header)) {
+            response = dispatchRequest(header, RemovedVersions.parseRequest(header, input), frame);
         } else if (header.apiKey() == ApiKeys.API_VERSIONS) {
             header = new RequestHeader(ApiKeys.API_VERSIONS, (short) 0, header.clientId(), header.correlationId());
             response = completedFuture(SupportedApis.listVersions(Errors.UNSUPPORTED_VERSION, clientKind));
@@ -633,6 +635,14 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
     }
 
     private ByteBuf encodeResponse(RequestHeader request, ApiMessage response) {
+        if (RemovedVersions.isRemoved(request)) {
+            ByteBuffer body = RemovedVersions.encodeResponse(request, response);
+            return channel.alloc()
+                    .ioBuffer()
+                    .writeInt(Integer.BYTES + body.remaining())
+                    .writeInt(request.correlationId())
+                    .writeBytes(body);
+        }
         var cache = new ObjectSerializationCache();
         ResponseHeader header = request.toResponseHeader();
         int length = header.size() + response.size(cache, request.apiVersion());

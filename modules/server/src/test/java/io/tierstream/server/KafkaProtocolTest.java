@@ -7,7 +7,10 @@ import io.tierstream.client.Admin;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.netty.LoopbackPorts;
 import io.tierstream.testkit.Mutations;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -20,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -90,6 +94,65 @@ class KafkaProtocolTest {
     @AfterAll
     void stopCluster() {
         cluster.close();
+    }
+
+    @Test
+    void storesACommitOfVersion1() throws IOException {
+        DataInputStream response = exchangeVersion1(ApiKeys.OFFSET_COMMIT, body -> {
+            body.writeUTF("version-1");
+            body.writeInt(-1); // generation
+            body.writeUTF(""); // member
+            body.writeInt(1);
+            body.writeUTF(TOPIC);
+            body.writeInt(2);
+            for (int partition = 0; partition < 2; partition++) {
+                body.writeInt(partition);
+                body.writeLong(7 + partition);
+                body.writeLong(-1); // timestamp
+                body.writeUTF("m" + partition);
+            }
+        });
+
+        assertThat(response.readInt()).isEqualTo(1);
+        assertThat(response.readUTF()).isEqualTo(TOPIC);
+        assertThat(response.readInt()).isEqualTo(2);
+        for (int partition = 0; partition < 2; partition++) {
+            assertThat(response.readInt()).isEqualTo(partition);
+            assertThat(response.readShort()).isEqualTo(Errors.NONE.code());
+        }
+        assertThat(response.available()).isZero();
+        try (var consumer = createConsumer("version-1")) {
+            for (int partition = 0; partition < 2; partition++) {
+                var key = new TopicPartition(TOPIC, partition);
+                assertThat(consumer.committed(Set.of(key)).get(key))
+                        .extracting(OffsetAndMetadata::offset, OffsetAndMetadata::metadata)
+                        .containsExactly(7L + partition, "m" + partition);
+            }
+        }
+    }
+
+    @Test
+    void createsATopicWithVersion1() throws IOException {
+        RequestBody creation = body -> {
+            body.writeInt(1);
+            body.writeUTF("version-1");
+            body.writeInt(3); // partitions
+            body.writeShort(1); // replication factor
+            body.writeInt(0); // assignments
+            body.writeInt(0); // settings
+            body.writeInt(30_000);
+            body.writeBoolean(false);
+        };
+
+        for (Errors expected : List.of(Errors.NONE, Errors.TOPIC_ALREADY_EXISTS)) {
+            DataInputStream response = exchangeVersion1(ApiKeys.CREATE_TOPICS, creation);
+            assertThat(response.readInt()).isEqualTo(1);
+            assertThat(response.readUTF()).isEqualTo("version-1");
+            assertThat(response.readShort()).isEqualTo(expected.code());
+        }
+        try (var consumer = createConsumer("unused")) {
+            assertThat(consumer.partitionsFor("version-1")).hasSize(3);
+        }
     }
 
     @Test
@@ -322,6 +385,27 @@ class KafkaProtocolTest {
             var input = new DataInputStream(socket.getInputStream());
             return AbstractResponse.parseResponse(
                     ByteBuffer.wrap(input.readNBytes(input.readInt())), createHeader(request));
+        }
+    }
+
+    private interface RequestBody {
+        void writeTo(DataOutputStream output) throws IOException;
+    }
+
+    /** Returns the body of the response. Kafka's library cannot encode these versions. */
+    private DataInputStream exchangeVersion1(ApiKeys api, RequestBody body) throws IOException {
+        var frame = new ByteArrayOutputStream();
+        var output = new DataOutputStream(frame);
+        output.writeShort(api.id);
+        output.writeShort(1);
+        output.writeInt(42);
+        output.writeUTF("client");
+        body.writeTo(output);
+        try (Socket socket = sendFrame(frame.size(), frame.toByteArray())) {
+            var input = new DataInputStream(socket.getInputStream());
+            var response = new DataInputStream(new ByteArrayInputStream(input.readNBytes(input.readInt())));
+            assertThat(response.readInt()).as("correlationId").isEqualTo(42);
+            return response;
         }
     }
 

@@ -1,0 +1,13 @@
+# Sarama could not commit offsets
+
+**Found by** a model tester of the Kafka clients.
+
+**Symptom.** A consumer group of Sarama 1.22 read the same 10 records after every restart. With its version set to Kafka 0.11, it could not create a topic either.
+
+**Cause.** Sarama does not negotiate versions, and sends version 1 of OffsetCommit and, for 0.11, of CreateTopics. Kafka 4 has removed both from its library, so the listener closed the connection.
+
+**Fix.** `RemovedVersions` converts them to and from version 2. They are not advertised, since a client that negotiates has version 2. The group now reads 10 records, and then none.
+
+**Tests.** `KafkaProtocolTest.storesACommitOfVersion1` and `createsATopicWithVersion1`.
+
+**Cost.** None.
