@@ -15,6 +15,11 @@ Deletions and truncations, which raise the bounds, wait until then. A bound from
 **Rejected.** A missing part alone proves no deletion. Its container could have lost it, and deleting the stream would then destroy the other parts.
 
 **What remains.** The stream stays, until it is deleted again, if the purged segments predate an earlier declared loss, or only an unreadable index names them.
+In both cases, the listing equals that of a container that has lost its part, and a wrong removal would destroy the other parts. The deletion was never confirmed.
+`RollbackTest.removesAStreamFromBeforeAnEarlierLossThatOneContainerHasPurged` is expected to fail.
+
+A known stream that no container lists is removed without a look at the bound. That would be wrong if all its containers had recovered empty, but the log that
+knows the stream also knows their extents. In the simulator, with all journal disks wiped, they waited for those extents, with and without tiered events.
 
 **Tests.** `OldControllerLogTest.streamThatOneContainerHasPurgedDoesNotReturn`; in `RollbackTest`, `keepsAStreamThatOneContainerHasLostAlsoInTheNextSalvage`
 and those that begin with `removesAStream`. `removesAStreamThatOneContainerHasDeletedAndPurged` now delivers the deletion to its fake container, without which it modelled a loss.

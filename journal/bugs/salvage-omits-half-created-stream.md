@@ -13,6 +13,7 @@ a scale or a truncation shows that the creation had finished. Its own deletions 
 **Rejected.** Always creating the missing segments would revive a deleted stream, or hide a container's loss.
 
 **What remains.** If a container has lost a majority of its journal replicas too, and nothing shows that the creation had finished, its segments return empty.
+That breaks no promise: events are durable only while a majority of their copies survives, and `declare-lost` states that it loses those whose copies are gone.
 
 **Tests.** `OldControllerLogTest.returnsTheEventsOfAStreamThatOnlyOneContainerHasCreated`; in `RollbackTest`, `salvagesAStreamThatOnlySomeContainersHaveCreated`
 and `doesNotRecreateTheLostSegmentsOfAFinishedCreation`.

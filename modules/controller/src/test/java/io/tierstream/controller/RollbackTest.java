@@ -254,6 +254,25 @@ class RollbackTest {
         assertThat(cluster.getLayout("half").segments()).isEqualTo(layout.segments());
     }
 
+    @Test
+    @ExpectedFailure(bug = "salvage-keeps-half-deleted-stream", message = "name=half")
+    void removesAStreamFromBeforeAnEarlierLossThatOneContainerHasPurged() {
+        Layout layout = createStreamBeforeTheCopy();
+        rollBackAndDeclareLoss();
+        rollBack = cluster.consensus.backUpStorage();
+        long createdBelowId = cluster.createStream("other").segments().getLast().segmentId() + 1;
+        cluster.world.runFor(Duration.ofSeconds(1));
+        cluster.containers.handleRequest(
+                layout.homeContainerId(), new ExpireStream(layout.stream().streamId(), null, createdBelowId));
+        removeHomeSegments(layout);
+
+        rollBackAndDeclareLoss();
+
+        assertThat(cluster.callController(new GetCurrentLayout("half", false)))
+                .asString()
+                .contains("STREAM_NOT_FOUND");
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void doesNotRecreateTheLostSegmentsOfAFinishedCreation(boolean scaled) {
