@@ -9,9 +9,8 @@ until its lease ended, or indefinitely if it still reached the one member that h
 
 **Fix.** A node that confirms a revocation names the nodes that may have a lease from it. If one has not confirmed, the revocation waits for that lease to end.
 Until a node has had the leader's table as a member, it saves no copy, and its lease needs answers from two nodes. With a single voter, it refuses tokens until then.
+A node forgets its grants when it restarts, so for one lease after its start it names an unknown holder, which never confirms.
 
-**What remains.** A node forgets its grants when it restarts. If all grantors restart and a revocation succeeds within one lease of 5 s, the rest of that lease is not awaited.
+**Tests.** `RevocationTest.awaitsANodeThatWasCutOffBeforeItBecameAMember` and `awaitsTheLeaseOfANonMemberWhoseGrantorsHaveRestarted`.
 
-**Test.** `RevocationTest.awaitsANodeThatWasCutOffBeforeItBecameAMember`.
-
-**Cost.** A revocation takes 6 s if a node that is no member, or is declared lost, has polled in the last 6 s. Without a leader, a node that started without its `tokens` file must reach two nodes instead of one.
+**Cost.** A revocation takes 6 s if a node that is no member, or is declared lost, has polled in the last 6 s, or if any node has started in that time. Without a leader, a node that started without its `tokens` file must reach two nodes instead of one.

@@ -65,6 +65,7 @@ public final class TokenSynchronizer implements ConnectionHandler {
     /** Whether the node has had a leader's table as a member. Only then does it save its copy, so a saved one proves this. */
     private boolean joined;
 
+    private @Nullable Address ownAddress;
     private long pollCount;
     private long leaseEndNanos;
     private boolean saving;
@@ -95,6 +96,8 @@ public final class TokenSynchronizer implements ConnectionHandler {
         this.saver = saver;
         this.poller = new TokenTablePoller(loop);
         this.leaseEndNanos = loop.getNanos();
+        // Stands for the holders of the leases that this node has granted before its restart. It never confirms.
+        grantNanosByHolder.put(ClusterView.NO_NODE, loop.getNanos());
         this.registration = registry.register(Service.TOKEN_TABLE, loop, _ -> this);
         if (savedCopy != null) {
             joined = true;
@@ -188,6 +191,9 @@ public final class TokenSynchronizer implements ConnectionHandler {
         TokenTableCopy offeredCopy = staleAddresses.contains(address) ? copy : null;
         poller.pollNode(address, new GetTokenTable(agent.getNodeId(), fingerprint, null, offeredCopy), status -> {
             staleAddresses.remove(address);
+            if (status.nodeId() == agent.getNodeId()) {
+                ownAddress = address;
+            }
             TokenTable table = status.table();
             if (copy == null && usesLeases(getVoters())) {
                 initialResults.put(address, new PollResult(status, endNanos));
@@ -217,9 +223,21 @@ public final class TokenSynchronizer implements ConnectionHandler {
         leaseEndNanosByGrantor.put(grantorId, endNanos);
         leaseEndNanos = leaseEndNanosByGrantor.values().stream()
                 .sorted(Comparator.comparingLong(grantEndNanos -> nowNanos - grantEndNanos))
-                .skip(joined ? 0 : 1)
+                .skip(joined || isOneOfTwoVoters(grantorId) ? 0 : 1)
                 .findFirst()
                 .orElse(leaseEndNanos);
+    }
+
+    /**
+     * Such a node may have no second grantor. It needs none, since a revocation awaits it as a member, and so omits no other.
+     * The settings alone do not prove that, so {@code grantorId} must poll this node too.
+     */
+    private boolean isOneOfTwoVoters(int grantorId) {
+        List<Address> voters = getVoters();
+        return voters.size() == 2
+                && ownAddress != null
+                && voters.contains(ownAddress)
+                && grantNanosByHolder.containsKey(grantorId);
     }
 
     /**

@@ -24,6 +24,7 @@ import io.tierstream.protocol.runtime.Service;
 import io.tierstream.protocol.security.AccessControl;
 import io.tierstream.testkit.ExpectedFailure;
 import io.tierstream.testkit.RecordingHandler;
+import io.tierstream.testkit.SimulatedProcess;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -240,6 +241,47 @@ class RevocationTest {
     }
 
     @Test
+    void awaitsTheLeaseOfANonMemberWhoseGrantorsHaveRestarted() {
+        cluster.consensus.setQuorumBlocked(true);
+        cluster.world.runFor(SEVERAL_LEASES);
+        startNode(6);
+        cluster.runUntil(() -> findRefusal(6) == null);
+        cluster.nodes.get(6).agent.close();
+        cluster.isolateNode(cluster.nodes.get(6));
+        NODE_IDS.forEach(nodeId -> cluster.nodes.get(nodeId).process.kill());
+        NODE_IDS.forEach(this::startNode);
+        cluster.consensus.setQuorumBlocked(false);
+
+        assertThat(cluster.callController(revocation)).isEqualTo(new Success());
+
+        assertThat(cluster.getView().findMember(6)).isNull();
+        assertNeverAcceptsToken(6);
+    }
+
+    /** Each voter has to accept the token of {@code cluster declare-lost}. */
+    @Test
+    void bothOfTwoVotersAcceptTheTokenIfOneHasLostItsCopy() {
+        stopNodesAndBlockQuorum();
+        savedCopies.remove(2);
+
+        List.of(1, 2).forEach(nodeId -> synchronizeTokens(cluster.startNodeWithVoters(nodeId, 1, 2)));
+
+        cluster.runUntil(() -> findRefusal(1) == null && findRefusal(2) == null);
+    }
+
+    @Test
+    void nonMemberThatListsItselfAsOneOfTwoVotersGetsNoLeaseFromAStaleVoter() {
+        cluster.nodes.get(3).process.kill();
+        assertThat(cluster.callController(revocation)).isEqualTo(new Success());
+        stopNodesAndBlockQuorum();
+
+        startNode(3);
+        synchronizeTokens(cluster.startNodeWithVoters(6, 3, 6));
+
+        assertNeverAcceptsToken(3, 6);
+    }
+
+    @Test
     @ExpectedFailure(bug = "empty-voters-trust-stale-tokens", message = "Expecting value to be false")
     void emptyVotersDoNotAdoptTheTableOfAStaleVoter() {
         restartOnlyVotersWithoutTheRevocation();
@@ -360,14 +402,26 @@ class RevocationTest {
     }
 
     private void startNode(int nodeId) {
+        synchronizeTokens(cluster.startNode(nodeId));
+    }
+
+    private void stopNodesAndBlockQuorum() {
+        NODE_IDS.stream()
+                .map(nodeId -> cluster.nodes.get(nodeId).process)
+                .filter(SimulatedProcess::isAlive)
+                .forEach(SimulatedProcess::kill);
+        cluster.consensus.setQuorumBlocked(true);
+    }
+
+    private void synchronizeTokens(TestNode node) {
+        int nodeId = node.info.nodeId();
         controls.put(
                 nodeId,
-                cluster.startNode(nodeId)
-                        .synchronizeTokens(
-                                savedCopies.get(nodeId),
-                                copy -> savesFail
-                                        ? CompletableFuture.failedFuture(new IOException("injected failure"))
-                                        : CompletableFuture.completedFuture(savedCopies.put(nodeId, copy))));
+                node.synchronizeTokens(
+                        savedCopies.get(nodeId),
+                        copy -> savesFail
+                                ? CompletableFuture.failedFuture(new IOException("injected failure"))
+                                : CompletableFuture.completedFuture(savedCopies.put(nodeId, copy))));
     }
 
     private Token createAdminToken() {

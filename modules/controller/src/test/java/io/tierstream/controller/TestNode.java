@@ -43,6 +43,7 @@ final class TestNode implements NodeAgent.Listener {
     TierstreamException refusal;
     WorkReport work = WorkReport.IDLE;
     private final TestCluster cluster;
+    private final ControllerConfig config;
     private final EventLoop loop;
     private final ClockSynchronizer clock;
     private final Controller controller;
@@ -58,6 +59,7 @@ final class TestNode implements NodeAgent.Listener {
         process = cluster.world.startProcess(address);
         loop = process.createEventLoop();
         this.cluster = cluster;
+        this.config = config;
         containers = cluster.containers;
         info = new NodeInfo(
                 nodeId,
@@ -98,7 +100,7 @@ final class TestNode implements NodeAgent.Listener {
                 process.getServiceRegistry(),
                 agent,
                 controller,
-                cluster.config.getVoterAddresses(),
+                config.getVoterAddresses(),
                 accessControl,
                 savedCopy,
                 saver);

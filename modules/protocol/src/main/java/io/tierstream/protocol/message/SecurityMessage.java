@@ -60,7 +60,8 @@ public sealed interface SecurityMessage extends Message {
      * @param table null unless the copy differs from the request's {@code knownFingerprint}
      * @param leader whether the node leads the controller
      * @param revocationSaved whether the node refuses the request's {@code revokedTokenId}, also after a restart
-     * @param leaseHolderIds if {@code revocationSaved}, the nodes that may have a lease from this one
+     * @param leaseHolderIds if {@code revocationSaved}, the nodes that may have a lease from this one. For one lease
+     *     after its start, {@code ClusterView.NO_NODE} stands for those that it has forgotten.
      */
     @TypeId(247)
     record TokenTableStatus(
