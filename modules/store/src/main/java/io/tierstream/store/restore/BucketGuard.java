@@ -281,6 +281,9 @@ public final class BucketGuard implements BucketAccess {
                                 reportOwner(getKnownOwner());
                             }
                             firstCheckPending = false;
+                            if (revocation != null) {
+                                var _ = revocation.repairMarker(clusterId); // The next check repeats a failure.
+                            }
                         }
                         loop.schedule(
                                 isFirstCheckPending() ? FIRST_CHECK_RETRY_DELAY_NANOS : CHECK_INTERVAL_NANOS,

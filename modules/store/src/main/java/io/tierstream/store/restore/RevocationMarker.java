@@ -43,13 +43,20 @@ final class RevocationMarker {
 
     /** Creates the object unless it exists. */
     CompletableFuture<Void> createMarker(String clusterId) {
-        return created
-                ? CompletableFuture.completedFuture(null)
-                : fetchClusterId()
-                        .thenCompose(existing -> existing.isPresent()
-                                ? CompletableFuture.completedFuture(false)
-                                : bucket.createObject(key, Unpooled.copiedBuffer(clusterId, StandardCharsets.UTF_8)))
-                        .thenRun(() -> created = true);
+        return created ? CompletableFuture.completedFuture(null) : storeMarker(clusterId);
+    }
+
+    /** Creates the object again if the bucket lacks it, since the first one may have reached an old copy of the bucket. */
+    CompletableFuture<Void> repairMarker(String clusterId) {
+        return created ? storeMarker(clusterId) : CompletableFuture.completedFuture(null);
+    }
+
+    private CompletableFuture<Void> storeMarker(String clusterId) {
+        return fetchClusterId()
+                .thenCompose(existing -> existing.isPresent()
+                        ? CompletableFuture.completedFuture(false)
+                        : bucket.createObject(key, Unpooled.copiedBuffer(clusterId, StandardCharsets.UTF_8)))
+                .thenRun(() -> created = true);
     }
 
     /** Fails with {@code FOREIGN_BUCKET} if a cluster other than {@code clusterId} has revoked the token. */

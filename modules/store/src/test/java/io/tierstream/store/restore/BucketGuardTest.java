@@ -8,6 +8,7 @@ import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ClusterView.Ownership;
 import io.tierstream.protocol.model.Generations;
 import io.tierstream.protocol.runtime.ObjectStore;
+import io.tierstream.testkit.ExpectedFailure;
 import io.tierstream.testkit.Latency;
 import io.tierstream.testkit.SimulatedObjectStore;
 import io.tierstream.testkit.SimulatedProcess;
@@ -75,6 +76,33 @@ class BucketGuardTest {
         awaitCompletion(claim);
         assertThat(claim.exceptionNow()).hasMessageContaining("clusterId=lost revoked token 0");
         assertThat(bucket.getKeys()).doesNotContain("owner/1");
+    }
+
+    @Test
+    void recordsTheRevocationAgainAfterItHasReachedOnlyAnOldCopyOfTheBucket() {
+        restoreCluster();
+        awaitCompletion(guard.recordInitialTokenRevocation());
+        List<String> expectedKeys = bucket.getKeys();
+        assertThat(expectedKeys).anyMatch(key -> key.startsWith("revoked/"));
+
+        bucket.removeObjects(key -> key.startsWith("revoked/"));
+        world.runFor(Duration.ofSeconds(6));
+
+        assertThat(bucket.getKeys()).isEqualTo(expectedKeys);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "revocation-reaches-old-bucket-copy", message = "to be completed exceptionally")
+    void refusesTheRevokedTokenIfItsClusterWasLostBeforeTheRealBucketReturned() {
+        restoreCluster();
+        awaitCompletion(guard.recordInitialTokenRevocation());
+        node.kill();
+        bucket.removeObjects(key -> key.startsWith("revoked/"));
+
+        CompletableFuture<Void> check = new RevocationMarker(otherClient, SECRET_HASH).checkCluster("next");
+
+        awaitCompletion(check);
+        assertThat(check).isCompletedExceptionally();
     }
 
     private void restoreCluster() {
