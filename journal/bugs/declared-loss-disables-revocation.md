@@ -20,11 +20,14 @@ tokens that the lost log had revoked became valid again.
 
 **Rejected.** Skipping versions alone revives the tokens that the lost log had revoked. Adopting the newest copy once misses a node that returns later.
 
-**What remains.** A revocation that only stopped nodes know applies once one of them returns. If that follows the first token change, tokens that only
-this node knows are lost, and its revocations spare the admin tokens if none would remain.
+A revocation that only stopped nodes know [is read from the bucket](empty-voters-trust-stale-tokens.md), or else applies once one of them returns.
+
+**What remains.** The limits of that record, which has the expected failure. Tokens that no running node knows at the first token change are lost. So is a token whose log is lost
+within 100 ms of its creation, before a node has polled it; in the simulator, it was refused after 50 ms and kept after 110 ms. That breaks no promise, since a declared loss includes
+recent metadata. A returning copy spares the admin tokens if none would remain, because the last one is irrevocable.
 
 **Tests.** In `RevocationTest`: `declaredLossKeepsTheTokenChangesThatTheNodesHaveSaved`, `revocationsOfBothLogsApplyOnceTheOnlyNewerCopyReturns`,
-`noNodeAcceptsARevokedTokenIfSavedCopiesHaveAGreaterVersion` and those that begin with `copyThatReturns`.
+`revocationThatOnlyTheBucketKnowsSurvivesADeclaredLoss`, `noNodeAcceptsARevokedTokenIfSavedCopiesHaveAGreaterVersion` and those that begin with `copyThatReturns`.
 
 **Cost.** One command in format 3, and other fields in two messages between nodes. Each token change takes one more commit. After a declared loss, the first
 takes 2 s longer, new ids have eight digits, and the revocation of a skipped id succeeds.

@@ -13,4 +13,4 @@ a lease would not suffice: an isolated node keeps its lease for 5 s.
 **Cost.** `TokenTableStatus` has a new field. If one of three nodes is down and another is empty, all tokens are refused, also for
 `cluster status` and `cluster declare-lost`, until the node returns or the operator [copies the file](../../docs/security.md#revocation).
 
-**Related.** [non-member-accepts-revoked-token](non-member-accepts-revoked-token.md), and the open [empty-voters-trust-stale-tokens](empty-voters-trust-stale-tokens.md).
+**Related.** [non-member-accepts-revoked-token](non-member-accepts-revoked-token.md), and [empty-voters-trust-stale-tokens](empty-voters-trust-stale-tokens.md).

@@ -1,20 +1,33 @@
 # Voters with empty disks adopt the tokens of a voter that missed a revocation
 
-**Open.** It needs the loss of the `tokens` files of all voters but one, and that one must have been down or cut off ever since the revocation.
+**Fixed if the bucket is available.** It needs the loss of the `tokens` files of all voters but one, and that one must have been down or cut off ever since the revocation.
 
 **Found by** a model developer, from reading the fix of [empty-node-renews-stale-lease](empty-node-renews-stale-lease.md), and reproduced in the simulator.
 
-**Symptom.** All voters accept the revoked token. That ends once they have a leader whose log has the revocation, or any node whose copy has it reaches them.
-If neither exists, revoke the token again.
+**Symptom.** All voters accepted the revoked token, until they had a leader whose log had the revocation, or a node whose copy had it reached them.
 
-**Cause.** `TokenSynchronizer.selectInitialCopy` trusts a single copy once all voters have answered.
+**Cause.** `TokenSynchronizer.selectInitialCopy` trusts a single copy once all voters have answered. They have the same disks and hear the same whether or not the revocation happened.
 
-**Considered; not built.** The voters have the same disks and hear the same whether or not the revocation happened.
+**Fix.** `RevocationArchive`. When a token leaves a store's copy, the store uploads `revoked/CLUSTER_ID/TOKEN_ID-HASH` in the background. Each store lists those objects
+once at its start, and removes their tokens from its copy, from which the removal reaches the other nodes and the log. It refuses tokens until then, but for at most 10 s,
+and with a saved copy only until the leader answers. A diverged copy of a cluster has lost the store role, and so uploads nothing.
+The revocations of a copy that has not noticed its original apply to the original too, from its next start.
 
-| Change | Why not |
+| Rejected | Why |
 | --- | --- |
-| Refuse all tokens | `cluster status` and `cluster declare-lost` need one, so the cluster could not be salvaged. |
+| Refuse all tokens, or wait for the bucket without a limit | `cluster status` and `cluster declare-lost` need one, so the cluster could not be salvaged during an outage. |
 | Accept tokens only for those two commands | The token is valid again after the declaration. |
-| Record each revocation in the bucket, as for token 0 | It would work, but a revocation would then fail during an outage of the object store. |
+| Await the upload, as for token 0 | A revocation would fail during an outage of the object store. |
+| Store the whole table | Whoever can write to the bucket could create tokens. |
 
-**Test.** `RevocationTest.emptyVotersDoNotAdoptTheTableOfAStaleVoter` is expected to fail.
+**What remains.** The token is accepted in these cases. Revoke it again if no node with the revocation returns.
+
+- The node has no store role, until a store's copy reaches it; or the bucket does not answer within 10 s, until it does.
+- No store uploaded the object: an outage lasted until all had stopped, it reached an old copy of the bucket, or an earlier release revoked the token.
+- The stale copy would have no admin token left, so that nobody could declare the loss.
+
+**Tests.** In `RevocationTest`, `emptyVotersDoNotAdoptTheTableOfAStaleVoter`, which now has a bucket, and those that follow it;
+`SecuredClusterTest.emptyVotersLearnFromTheBucketWhatTheThirdVoterHasMissed`. `RevocationTest.emptyVotersDoNotAdoptTheTableOfAStaleVoterWithoutTheBucket` is expected to fail.
+
+**Cost.** A new kind of object, of one byte, which is never deleted. One PUT for each store and revocation, and one listing at each start. During an outage of the object store,
+a store that starts without a leader or without its `tokens` file refuses clients for 10 s.

@@ -8,10 +8,13 @@ import io.tierstream.protocol.message.SecurityMessage.TokenTableCopy;
 import io.tierstream.protocol.message.SecurityMessage.TokenTableStatus;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.ClusterView;
+import io.tierstream.protocol.model.ClusterView.Member;
+import io.tierstream.protocol.model.NodeInfo;
 import io.tierstream.protocol.model.TokenTable;
 import io.tierstream.protocol.runtime.Connection;
 import io.tierstream.protocol.runtime.ConnectionHandler;
 import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.protocol.runtime.ObjectStore;
 import io.tierstream.protocol.runtime.Service;
 import io.tierstream.protocol.runtime.ServiceRegistry;
 import io.tierstream.protocol.security.AccessControl;
@@ -44,6 +47,7 @@ public final class TokenSynchronizer implements ConnectionHandler {
     private static final Logger LOG = LoggerFactory.getLogger(TokenSynchronizer.class);
     private static final long UNLIMITED_LEASE_NANOS = Long.MAX_VALUE / 2;
     private static final long SAVE_RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final long ARCHIVE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final int VOTER_POLLS_PER_MEMBER_POLL = 10;
 
     private final EventLoop loop;
@@ -54,6 +58,11 @@ public final class TokenSynchronizer implements ConnectionHandler {
     private final Function<TokenTableCopy, CompletableFuture<?>> saver;
     private final ServiceRegistry.Registration registration;
     private final TokenTablePoller poller;
+    private final @Nullable RevocationArchive archive;
+
+    /** Whether the node has started with a saved copy. */
+    private final boolean restarted;
+
     private final Map<Address, PollResult> initialResults = new LinkedHashMap<>();
     private final Map<Integer, Long> leaseEndNanosByGrantor = new TreeMap<>();
     private final Map<Integer, Long> grantNanosByHolder = new TreeMap<>();
@@ -64,6 +73,9 @@ public final class TokenSynchronizer implements ConnectionHandler {
 
     /** Whether the node has had a leader's table as a member. Only then does it save its copy, so a saved one proves this. */
     private boolean joined;
+
+    /** Whether the node refuses tokens because only the bucket may know of a revocation. An outage only delays it. */
+    private boolean awaitingArchive;
 
     private @Nullable Address ownAddress;
     private long pollCount;
@@ -94,11 +106,19 @@ public final class TokenSynchronizer implements ConnectionHandler {
         this.configuredVoters = configuredVoters;
         this.accessControl = accessControl;
         this.saver = saver;
+        this.restarted = savedCopy != null;
         this.poller = new TokenTablePoller(loop);
         this.leaseEndNanos = loop.getNanos();
         // Stands for the holders of the leases that this node has granted before its restart. It never confirms.
         grantNanosByHolder.put(ClusterView.NO_NODE, loop.getNanos());
         this.registration = registry.register(Service.TOKEN_TABLE, loop, _ -> this);
+        ObjectStore bucket = accessControl.getRevocationBucket();
+        this.archive = bucket == null ? null : new RevocationArchive(loop, bucket, this::isStore);
+        if (archive != null) {
+            awaitingArchive = true;
+            loop.schedule(ARCHIVE_TIMEOUT_NANOS, () -> awaitingArchive = false);
+            archive.loadRevocations(this::applyArchive);
+        }
         if (savedCopy != null) {
             joined = true;
             offerCopy(savedCopy);
@@ -110,6 +130,9 @@ public final class TokenSynchronizer implements ConnectionHandler {
         closed = true;
         registration.cancel();
         poller.close();
+        if (archive != null) {
+            archive.close();
+        }
     }
 
     @Override
@@ -158,6 +181,21 @@ public final class TokenSynchronizer implements ConnectionHandler {
                 && durableCopy.table().isRevoked(tokenId);
     }
 
+    /** A copy of a running cluster loses that role, and so cannot revoke the original's tokens through their bucket. */
+    private boolean isStore() {
+        ClusterView view = agent.getView();
+        Member member = view == null ? null : view.findMember(agent.getNodeId());
+        return member != null && member.node().roles().contains(NodeInfo.Role.STORE);
+    }
+
+    private void applyArchive() {
+        if (copy != null && archive != null) {
+            offerCopy(new TokenTableCopy(copy.clusterId(), archive.removeRevokedTokens(copy)));
+        }
+        awaitingArchive = false;
+        publishLease();
+    }
+
     private List<Address> getVoters() {
         ClusterView view = agent.getView();
         return view == null ? configuredVoters : view.voters();
@@ -204,6 +242,9 @@ public final class TokenSynchronizer implements ConnectionHandler {
             if (copy != null && copy.clusterId().equals(status.clusterId())) {
                 if (table != null && !table.equals(copy.table())) {
                     staleAddresses.add(address); // A voter without a view does not poll this node.
+                }
+                if (restarted && status.leader()) {
+                    awaitingArchive = false;
                 }
                 if (!joined && member && status.leader()) {
                     joined = true;
@@ -261,6 +302,9 @@ public final class TokenSynchronizer implements ConnectionHandler {
     }
 
     private void publishLease() {
+        if (awaitingArchive) {
+            return;
+        }
         accessControl.setLeaseEnd(
                 usesLeases(getVoters()) || !joined ? leaseEndNanos : loop.getNanos() + UNLIMITED_LEASE_NANOS);
     }
@@ -275,6 +319,12 @@ public final class TokenSynchronizer implements ConnectionHandler {
         TokenTable table = previous != null && previous.clusterId().equals(clusterId)
                 ? previous.table().mergeTable(offered.table())
                 : offered.table();
+        if (archive != null && (previous == null || !table.equals(previous.table()))) {
+            table = archive.removeRevokedTokens(new TokenTableCopy(clusterId, table));
+            if (previous != null && previous.clusterId().equals(clusterId)) {
+                archive.recordRevocations(previous, table);
+            }
+        }
         copy = new TokenTableCopy(clusterId, table);
         if (!copy.equals(previous)) {
             fingerprint = TokenTablePoller.computeFingerprint(table);

@@ -13,6 +13,7 @@ import io.tierstream.protocol.message.SecurityMessage.TokenTableCopy;
 import io.tierstream.protocol.message.SecurityMessage.Tokens;
 import io.tierstream.protocol.model.ClusterView.NodeState;
 import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.NodeInfo;
 import io.tierstream.protocol.model.Permission;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.model.Token;
@@ -23,7 +24,9 @@ import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.Service;
 import io.tierstream.protocol.security.AccessControl;
 import io.tierstream.testkit.ExpectedFailure;
+import io.tierstream.testkit.Latency;
 import io.tierstream.testkit.RecordingHandler;
+import io.tierstream.testkit.SimulatedObjectStore;
 import io.tierstream.testkit.SimulatedProcess;
 import java.io.IOException;
 import java.time.Duration;
@@ -49,6 +52,9 @@ class RevocationTest {
     private final Map<Integer, AccessControl> controls = new TreeMap<>();
     private final Map<Integer, TokenTableCopy> savedCopies = new TreeMap<>();
     private boolean savesFail;
+
+    /** Null until {@link #restartNodesWithABucket}, so that it hides no defect of the exchange between nodes. */
+    private SimulatedObjectStore bucket;
 
     @BeforeEach
     void createToken() {
@@ -282,11 +288,109 @@ class RevocationTest {
     }
 
     @Test
+    void returningNodesThatWereDeclaredLostDoNotRenewEachOthersLeases() {
+        restartNodesWithABucket();
+        for (int nodeId : List.of(3, 4)) {
+            cluster.nodes.get(nodeId).process.kill();
+            cluster.waitForState(cluster.nodes.get(nodeId), NodeState.DOWN);
+            cluster.callController(new DeclareNodeLost(cluster.createToken(), nodeId));
+        }
+        assertThat(cluster.callController(revocation)).isEqualTo(new Success());
+        stopNodesAndBlockQuorum();
+
+        List.of(3, 4).forEach(this::startNode);
+
+        assertNeverAcceptsToken(3, 4);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void emptyVotersDoNotAdoptTheTableOfAStaleVoter(boolean quorumBlocked) {
+        restartNodesWithABucket();
+        bucket.setLatency(Latency.between(Duration.ofSeconds(1), Duration.ofSeconds(2)));
+        restartOnlyVotersWithoutTheRevocation();
+        cluster.consensus.setQuorumBlocked(quorumBlocked);
+
+        assertNeverAcceptsToken(1, 2, 3);
+        assertThat(TestCluster.VOTER_IDS).map(this::findRefusal).containsOnly(ErrorCode.UNAUTHENTICATED);
+    }
+
+    @Test
     @ExpectedFailure(bug = "empty-voters-trust-stale-tokens", message = "Expecting value to be false")
-    void emptyVotersDoNotAdoptTheTableOfAStaleVoter() {
+    void emptyVotersDoNotAdoptTheTableOfAStaleVoterWithoutTheBucket() {
         restartOnlyVotersWithoutTheRevocation();
 
         assertNeverAcceptsToken(1, 2, 3);
+    }
+
+    @Test
+    void revocationSucceedsDuringAnOutageAndIsRecordedAfterIt() {
+        restartNodesWithABucket();
+        bucket.setOutage(true);
+
+        assertThat(cluster.callController(revocation)).isEqualTo(new Success());
+
+        bucket.setOutage(false);
+        cluster.runUntil(() -> bucket.getKeys().size() == 1);
+    }
+
+    @Test
+    void outageOnlyDelaysTheTokensOfNodesWithoutALeader() {
+        restartNodesWithABucket();
+        stopNodesAndBlockQuorum();
+        bucket.setOutage(true);
+
+        NODE_IDS.forEach(this::startNode);
+
+        waitUntilAcceptedEverywhere(token);
+    }
+
+    @Test
+    void restartedNodeThatReachesTheLeaderDoesNotAwaitTheBucket() {
+        restartNodesWithABucket();
+        cluster.nodes.get(5).process.kill();
+        bucket.setOutage(true);
+
+        startNode(5);
+
+        cluster.world.runUntil(() -> findRefusal(5) == null, Duration.ofMillis(500));
+    }
+
+    @Test
+    void revocationThatOnlyTheBucketKnowsSurvivesADeclaredLoss() {
+        Token validToken = createAdminToken();
+        restartNodesWithABucket();
+
+        loseChangesExceptOnNode5(() -> cluster.callController(revocation));
+
+        assertNeverAcceptsToken(1, 2, 3, 4);
+        assertThat(listTokenIds()).containsExactly(TokenTable.INITIAL_TOKEN_ID, validToken.tokenId());
+    }
+
+    @Test
+    void bucketDoesNotRevokeTheLastAdminToken() {
+        cluster.callController(new RevokeToken(TokenTable.INITIAL_TOKEN_ID));
+        restartNodesWithABucket();
+
+        loseChangesExceptOnNode5(this::replaceAdminTokens);
+        cluster.world.runFor(SEVERAL_LEASES);
+
+        assertThat(findRefusal(1)).isNull();
+        createAdminToken();
+        assertThat(cluster.world.tryRunUntil(() -> findRefusal(1) != null, SEVERAL_LEASES))
+                .isFalse();
+    }
+
+    @Test
+    void nodesWithoutTheStoreRoleRecordNoRevocation() {
+        restartNodesWithABucket();
+        cluster.nodes.values().forEach(node -> node.agent.setNode(node.info.withoutRole(NodeInfo.Role.STORE)));
+        cluster.world.runFor(Duration.ofSeconds(5));
+
+        assertThat(cluster.callController(revocation)).isEqualTo(new Success());
+
+        cluster.world.runFor(SEVERAL_LEASES);
+        assertThat(bucket.getKeys()).isEmpty();
     }
 
     @Test
@@ -405,6 +509,14 @@ class RevocationTest {
         synchronizeTokens(cluster.startNode(nodeId));
     }
 
+    private void restartNodesWithABucket() {
+        bucket = new SimulatedObjectStore(cluster.world);
+        NODE_IDS.forEach(nodeId -> cluster.nodes.get(nodeId).process.kill());
+        NODE_IDS.forEach(this::startNode);
+        cluster.awaitBalancedOwnership();
+        waitUntilAcceptedEverywhere(token);
+    }
+
     private void stopNodesAndBlockQuorum() {
         NODE_IDS.stream()
                 .map(nodeId -> cluster.nodes.get(nodeId).process)
@@ -418,6 +530,7 @@ class RevocationTest {
         controls.put(
                 nodeId,
                 node.synchronizeTokens(
+                        bucket == null ? null : bucket.createClient(node.process),
                         savedCopies.get(nodeId),
                         copy -> savesFail
                                 ? CompletableFuture.failedFuture(new IOException("injected failure"))

@@ -20,6 +20,7 @@ import io.tierstream.protocol.model.WorkReport;
 import io.tierstream.protocol.runtime.Connection;
 import io.tierstream.protocol.runtime.ConnectionHandler;
 import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.protocol.runtime.ObjectStore;
 import io.tierstream.protocol.runtime.Service;
 import io.tierstream.protocol.security.AccessControl;
 import io.tierstream.testkit.SimulatedProcess;
@@ -93,8 +94,10 @@ final class TestNode implements NodeAgent.Listener {
     }
 
     /** Starts to synchronize the token table, and returns the access control that follows it. */
-    AccessControl synchronizeTokens(TokenTableCopy savedCopy, Function<TokenTableCopy, CompletableFuture<?>> saver) {
+    AccessControl synchronizeTokens(
+            ObjectStore bucket, TokenTableCopy savedCopy, Function<TokenTableCopy, CompletableFuture<?>> saver) {
         var accessControl = new AccessControl(Bytes.EMPTY, Bytes.ofUtf8("slice key"), loop::getNanos);
+        accessControl.setRevocationBucket(bucket);
         new TokenSynchronizer(
                 loop,
                 process.getServiceRegistry(),

@@ -447,6 +447,7 @@ public final class NodeProcess implements AutoCloseable {
         @Override
         public void onBucketOpened(LongFunction<ObjectStore> bucketByEpoch) {
             guardedBucket.complete(bucketByEpoch);
+            security.setRevocationBucket(bucketByEpoch.apply(Long.MAX_VALUE));
         }
 
         @Override

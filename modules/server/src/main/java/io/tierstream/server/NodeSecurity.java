@@ -5,6 +5,7 @@ import io.netty.handler.ssl.ClientAuth;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.netty.NettyServer;
 import io.tierstream.protocol.netty.Tls;
+import io.tierstream.protocol.runtime.ObjectStore;
 import io.tierstream.protocol.runtime.ServiceRegistry;
 import io.tierstream.protocol.security.AccessControl;
 import io.tierstream.protocol.security.EdgeSecurity;
@@ -68,6 +69,13 @@ final class NodeSecurity {
     @Nullable
     Bytes getInitialSecretHash() {
         return accessControl == null ? null : accessControl.getInitialSecretHash();
+    }
+
+    /** Precedes the task that {@link #startTokenUpdates} queues on the control loop. */
+    void setRevocationBucket(ObjectStore bucket) {
+        if (accessControl != null) {
+            accessControl.setRevocationBucket(bucket);
+        }
     }
 
     /** Starts from the saved table, and applies and saves each newer one. */

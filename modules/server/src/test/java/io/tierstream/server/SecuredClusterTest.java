@@ -171,6 +171,31 @@ class SecuredClusterTest {
     }
 
     @Test
+    void emptyVotersLearnFromTheBucketWhatTheThirdVoterHasMissed(@TempDir Path directory) throws Exception {
+        try (var other = new SecuredCluster(directory, 3)) {
+            Admin otherAdmin = other.connectAdmin().getAdmin();
+            Token revoked = other.createToken("erin", Permission.CLUSTER_ADMIN);
+            // A revocation returns once all nodes have saved the table.
+            otherAdmin.revokeToken(
+                    other.createToken("frank", Permission.CLUSTER_ADMIN).tokenId());
+            other.cluster.removeNode(3).close();
+            otherAdmin.revokeToken(revoked.tokenId());
+            List.of(1, 2).forEach(nodeId -> other.cluster.removeNode(nodeId).close());
+
+            other.startNode(3);
+            List.of(1, 2)
+                    .forEach(nodeId ->
+                            other.startNode(nodeId, "data.directory=" + directory.resolve("empty-" + nodeId)));
+
+            for (int nodeId : List.of(1, 2, 3)) {
+                assertThat(waitForResponse(other, nodeId, revoked, response -> !response.startsWith("HTTP/1.1 503")))
+                        .startsWith("HTTP/1.1 401");
+                waitForResponse(other, nodeId, other.adminToken, response -> response.startsWith("HTTP/1.1 200"));
+            }
+        }
+    }
+
+    @Test
     void openClientsContinueWithoutQuorumWhileTheirStoreReachesAnotherNode(@TempDir Path directory) throws Exception {
         try (var other = new SecuredCluster(
                 directory, new InProcessCluster(directory, 3), List.of("journal.replication-factor=1"))) {

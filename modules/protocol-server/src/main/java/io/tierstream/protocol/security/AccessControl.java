@@ -6,6 +6,7 @@ import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.model.Token;
 import io.tierstream.protocol.model.TokenInfo;
 import io.tierstream.protocol.model.TokenTable;
+import io.tierstream.protocol.runtime.ObjectStore;
 import io.tierstream.protocol.runtime.ServiceRegistry;
 import java.security.MessageDigest;
 import java.util.Collections;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Authenticates the clients of one node from its copy of the token table, without asking the controller. The copy is valid
@@ -26,6 +28,7 @@ public final class AccessControl {
     private final LongSupplier nanoClock;
     private volatile long leaseEndNanos;
     private volatile Index index = new Index(-1, Map.of());
+    private volatile @Nullable ObjectStore revocationBucket;
 
     private record Index(long version, Map<Long, TokenTable.Entry> entriesById) {}
 
@@ -63,6 +66,16 @@ public final class AccessControl {
 
     public void setLeaseEnd(long endNanos) {
         leaseEndNanos = endNanos;
+    }
+
+    /** Names the bucket that keeps the cluster's revocations. A store calls it before it synchronizes the table. */
+    public void setRevocationBucket(ObjectStore bucket) {
+        revocationBucket = bucket;
+    }
+
+    /** Returns null on a node without the store role. */
+    public @Nullable ObjectStore getRevocationBucket() {
+        return revocationBucket;
     }
 
     public Bytes getInitialSecretHash() {
