@@ -3,6 +3,7 @@
 **Found by** a model developer, from reading the fix of [non-member-accepts-revoked-token](non-member-accepts-revoked-token.md), and reproduced in the simulator.
 
 **Symptom.** In a cluster of two nodes without a leader, the voter without the file answered every token with `UNAVAILABLE`, also that of `cluster declare-lost`.
+The simulator blocked the quorum. Real voters elect a leader if the other log is intact, which ends the refusal.
 
 **Cause.** Until a node has had a leader's table, its lease needs two other nodes.
 
