@@ -24,6 +24,8 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The lineage marks in the bucket, one object each. Keys sort from the latest mark to the earliest, so the mark for a time
@@ -36,6 +38,7 @@ public record LineageArchive(ObjectStore objectStore) {
     private static final String ENDS_NAME_PREFIX = "ends-";
 
     private static final int MARKS_PER_CHECK = 16;
+    private static final Logger LOGGER = LoggerFactory.getLogger(LineageArchive.class);
 
     CompletableFuture<Void> saveMark(long streamId, LineageMark mark) {
         ByteBuf content = Unpooled.wrappedBuffer(FrameCodec.encodeFrame(LineageMark.class, mark));
@@ -50,7 +53,7 @@ public record LineageArchive(ObjectStore objectStore) {
         return objectStore.putObject(key, Unpooled.wrappedBuffer(content));
     }
 
-    /** The result has no entries if the mark with {@code segmentIdLimit} has no stored ends, or conflicting ones. */
+    /** The result has no entries if the mark with {@code segmentIdLimit} has no stored ends, or conflicting or corrupt ones. */
     CompletableFuture<AncestorEnds> findEnds(long streamId, long segmentIdLimit) {
         return objectStore
                 .listKeys(getEndsPrefix(streamId, segmentIdLimit), "")
@@ -58,7 +61,7 @@ public record LineageArchive(ObjectStore objectStore) {
                         ? CompletableFuture.completedFuture(new AncestorEnds(segmentIdLimit, List.of()))
                         : objectStore
                                 .getObject(keys.getFirst())
-                                .thenApply(content -> decodeObject(AncestorEnds.class, keys.getFirst(), content)));
+                                .thenApply(content -> decodeEnds(keys.getFirst(), content, segmentIdLimit)));
     }
 
     /** Returns the latest mark at or before {@code timeMicros}. */
@@ -151,6 +154,16 @@ public record LineageArchive(ObjectStore objectStore) {
 
     private static LineageMark decodeMark(String key, ByteBuf content) {
         return decodeObject(LineageMark.class, key, content);
+    }
+
+    private static AncestorEnds decodeEnds(String key, ByteBuf content, long segmentIdLimit) {
+        try {
+            return decodeObject(AncestorEnds.class, key, content);
+        } catch (TierstreamException exception) {
+            LOGGER.warn(
+                    "Positions in removed segments expire, also those with a key filter: {}", exception.getMessage());
+            return new AncestorEnds(segmentIdLimit, List.of());
+        }
     }
 
     private static <T> T decodeObject(Class<T> type, String key, ByteBuf content) {
