@@ -7,7 +7,7 @@
 **Cause.** A new start removes the ancestors of its lineage mark in all key ranges. With them went the proof that the position was at its segment's
 end, and that the segments after it were empty.
 
-**Fix.** Before the start takes a later mark, `AncestorScan` asks for the tails of the segments to be removed. For each segment of the mark it saves
+**Fix.** Before the start takes a later mark, `AncestorScan` asks for the tails of the segments to be removed. For each [key interval](merged-range-expires-position.md) of the mark it saves
 the greatest segment id and end offset of the events in overlapping ancestors, merged with those of the previous start (`AncestorEnds`).
 A position at or after them, for all segments of its keys, moves to offset 0 of these, where the containers check expiry as usual.
 `CutVerifier` moves a cut. For a group, a member asks the coordinator before it joins, which requires that the group has stored the same keys.
@@ -17,6 +17,7 @@ that followed the position. So does a group that has not found its start time. `
 
 A first version saved nothing after a failed scan, so the ends of a [copied cluster](copy-leaves-lineage-mark.md) could make a cut skip an event.
 Such a scan now saves empty ends, and conflicting ends are ignored. Their keys have a hash, since objects are never overwritten. If no save succeeds, the start advances only in time, and keeps its segments.
+A scan that fails because a concurrent truncation has removed its segments saves nothing (`scanThatAConcurrentTruncationAbortsKeepsItsAncestorEnds`).
 
 **Tests.** In `FilteredPositionTest`, `cutInASealedSegmentContinuesAfterAnEventOfAnotherKeyRangeHasExpired`, `keyFilterContinuesAfterEachTruncationOfAnotherKeyRange`
 and `keepsOnlyTheAncestorEndsOfTheStart`. `keyFilterFailsIfARemovedPositionPrecedesASelectedEvent`, `failedScanDoesNotLeaveTheAncestorEndsOfACopiedCluster` and `memberWithAKeyFilterDoesNotMoveAnUnfilteredGroup`

@@ -15,10 +15,12 @@ import io.tierstream.client.group.GroupOperations;
 import io.tierstream.client.writer.StreamWriter;
 import io.tierstream.client.writer.WriterFactory;
 import io.tierstream.protocol.event.EventRecord;
+import io.tierstream.protocol.message.GroupMessage.CreateGroup;
 import io.tierstream.protocol.message.Message.Request;
 import io.tierstream.protocol.message.Message.Success;
 import io.tierstream.protocol.message.RetentionMessage.SaveAncestorEnds;
 import io.tierstream.protocol.message.RetentionMessage.SaveLineageMark;
+import io.tierstream.protocol.message.RetentionMessage.TruncateStream;
 import io.tierstream.protocol.model.AncestorEnds;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ErrorCode;
@@ -31,7 +33,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -109,7 +113,6 @@ class FilteredPositionTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "merged-range-expires-position", message = "segmentId=\\d+ ha(s|ve) expired")
     void cutInTwoMergedSegmentsContinuesAfterAnEventOfAnotherKeyRangeHasExpired() {
         List<Bytes> boundaries = List.of(Bytes.ofUtf8("ag"));
         scenario.awaitResult(scenario.getAdmin().scaleStream(STREAM_NAME, boundaries, List.of()));
@@ -124,6 +127,24 @@ class FilteredPositionTest {
         appendEvent("a", 0);
 
         assertThat(readFromCut(ReaderOptions.DEFAULT.withKeyPrefix("a"))).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void eventInAPartOfAMergedSegmentExpiresOnlyTheFiltersOfThatPart(int truncationCount) {
+        ReaderOptions prefixFilter = ReaderOptions.DEFAULT.withKeyPrefix("a");
+        assertThat(pollGroup(prefixFilter)).isEmpty();
+        List<Bytes> boundaries = List.of(Bytes.ofUtf8("ag"));
+        scenario.awaitResult(scenario.getAdmin().scaleStream(STREAM_NAME, boundaries, List.of()));
+        appendEvent("ah", 0);
+        scenario.awaitResult(scenario.getAdmin().scaleStream(STREAM_NAME, List.of(), boundaries));
+        for (int count = 0; count < truncationCount; count++) {
+            expireAnotherKeyRange();
+        }
+        appendEvent("a", 0);
+
+        assertCutAndGroupExpired(prefixFilter);
+        assertThat(readFromCut(KEY_FILTER)).hasSize(1);
     }
 
     @Test
@@ -186,7 +207,8 @@ class FilteredPositionTest {
     void failedScanDoesNotLeaveTheAncestorEndsOfACopiedCluster() {
         expireAnotherKeyRange();
         SimulatedObjectStore bucket = scenario.getCluster().getObjectStore();
-        bucket.getKeys().stream().filter(key -> key.contains("/ends-")).forEach(key -> bucket.findObject(key)[0] ^= 1);
+        List<String> startKeys = listEndsKeys();
+        bucket.setReadDelay(key -> startKeys.contains(key) ? TimeUnit.MINUTES.toNanos(1) : 0);
         bucket.setDeletionRefusal(key -> key.contains("/ends-")); // So that repeated scans fail too.
         List<SaveLineageMark> saves = new ArrayList<>();
         scenario.world.getNetwork().addObserver((_, _, _, message) -> {
@@ -213,6 +235,77 @@ class FilteredPositionTest {
         truncateAndAppendSelectedEvent();
 
         assertThatThrownBy(() -> readFromCut(KEY_FILTER)).satisfies(FilteredPositionTest::checkExpiryCode);
+    }
+
+    @Test
+    void corruptAncestorEndsExpireAPosition() {
+        assertThat(pollGroup(KEY_FILTER)).isEmpty();
+        expireAnotherKeyRange();
+        assertThat(listEndsKeys()).hasSize(1);
+        scenario.getCluster().getObjectStore().findObject(listEndsKeys().getFirst())[0] ^= 1;
+
+        assertCutAndGroupExpired(KEY_FILTER);
+    }
+
+    @Test
+    void scanThatAConcurrentTruncationAbortsKeepsItsAncestorEnds() {
+        expireAnotherKeyRange();
+        createLineageMarks();
+        appendEvent("z", 0);
+        scenario.world.runFor(Duration.ofSeconds(1));
+        var readCount = new AtomicInteger();
+        scenario.getCluster()
+                .getObjectStore()
+                .setReadDelay(key -> key.contains("/ends-") && readCount.getAndIncrement() == 0
+                        ? TimeUnit.MILLISECONDS.toNanos(2500)
+                        : 0);
+        var request =
+                new TruncateStream(STREAM_NAME, cut.streamId(), client.getLoop().getWallTimeMicros());
+        CompletableFuture<Success> delayed = client.callController(request, Success.class);
+        scenario.world.runUntil(() -> readCount.get() == 1, Duration.ofSeconds(10));
+
+        scenario.truncateStream(STREAM_NAME);
+        assertThat(delayed).isNotDone();
+        scenario.awaitResult(delayed);
+        scenario.world.runFor(Duration.ofSeconds(10));
+        appendEvent("a", SELECTED_TIME_SECONDS);
+
+        assertThat(listEndsKeys()).hasSize(1);
+        assertThat(readFromCut(KEY_FILTER)).hasSize(1);
+    }
+
+    @Test
+    void newGroupStartsAtACutAfterAnEventOfAnotherKeyRangeHasExpired() {
+        expireAnotherKeyRange();
+        appendEvent("a", SELECTED_TIME_SECONDS);
+        GroupOptions options = GroupOptions.DEFAULT.withStart(cut);
+
+        assertThatThrownBy(() -> pollGroup("new", options)).satisfies(FilteredPositionTest::checkExpiryCode);
+        assertThatThrownBy(() -> pollGroup("other", options.withSelection(ReaderOptions.DEFAULT.withKey("z"))))
+                .satisfies(FilteredPositionTest::checkExpiryCode);
+        assertThat(pollGroup("new", options.withSelection(KEY_FILTER))).hasSize(1);
+    }
+
+    @Test
+    void newGroupAtAnAdvancedCutRefusesAnotherFilterBeforeItsFirstJoin() {
+        expireAnotherKeyRange();
+        SimulatedProcess creator = scenario.world.startProcess("creator");
+        scenario.world.getNetwork().addObserver((_, _, _, message) -> {
+            if (message instanceof Request(long _, CreateGroup _)) {
+                scenario.world.schedule(0, creator::kill);
+            }
+        });
+        var _ = GroupMember.join(
+                new ClusterClient(
+                        creator.createEventLoop(), scenario.getCluster().getAddresses(), Duration.ofSeconds(30)),
+                creator.getWorkers(),
+                STREAM_NAME,
+                "new",
+                GroupOptions.DEFAULT.withStart(cut).withSelection(KEY_FILTER));
+        scenario.world.runFor(Duration.ofSeconds(5));
+
+        assertThatThrownBy(() -> pollGroup("new", GroupOptions.DEFAULT.withStart(cut)))
+                .hasMessageContaining("key='a'");
     }
 
     @Test
@@ -243,6 +336,12 @@ class FilteredPositionTest {
         truncateAndAppendSelectedEvent();
 
         assertCutAndGroupExpired(filter);
+    }
+
+    private List<String> listEndsKeys() {
+        return scenario.getCluster().getObjectStore().getKeys().stream()
+                .filter(key -> key.contains("/ends-"))
+                .toList();
     }
 
     private void createLineageMarks() {
@@ -298,8 +397,12 @@ class FilteredPositionTest {
     }
 
     private List<Event> pollGroup(ReaderOptions filter) {
-        GroupMember member = scenario.awaitResult(GroupMember.join(
-                client, process.getWorkers(), STREAM_NAME, GROUP_NAME, GroupOptions.DEFAULT.withSelection(filter)));
+        return pollGroup(GROUP_NAME, GroupOptions.DEFAULT.withSelection(filter));
+    }
+
+    private List<Event> pollGroup(String groupName, GroupOptions options) {
+        GroupMember member =
+                scenario.awaitResult(GroupMember.join(client, process.getWorkers(), STREAM_NAME, groupName, options));
         List<Event> events = scenario.awaitResult(member.poll(TimeUnit.SECONDS.toNanos(10)));
         scenario.awaitResult(member.close());
         return events;

@@ -24,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +55,7 @@ public final class SimulatedObjectStore {
     private Predicate<String> deletionRefusal = key -> false;
     private Predicate<String> uploadRefusal = key -> false;
     private Predicate<String> emptyListingPrefixes = prefix -> false;
+    private ToLongFunction<String> readDelayNanos = key -> 0;
     private boolean outage;
     private boolean writeConditionsIgnored;
     private long putCount;
@@ -136,6 +138,11 @@ public final class SimulatedObjectStore {
     /** Sets the keys whose unconditional uploads fail without effect, as under a bucket policy that denies them. */
     public void setUploadRefusal(Predicate<String> refusal) {
         uploadRefusal = refusal;
+    }
+
+    /** Sets the time by which the successful reply to a read is delayed, by its key. */
+    public void setReadDelay(ToLongFunction<String> delayNanos) {
+        readDelayNanos = delayNanos;
     }
 
     /** Makes the listings of the selected prefixes succeed without any key. */
@@ -346,8 +353,15 @@ public final class SimulatedObjectStore {
             sendRequest("GET", key, operation).whenComplete((bytes, failure) -> {
                 if (failure != null) {
                     result.completeExceptionally(failure);
+                    return;
+                }
+                Runnable reply = () -> result.complete(
+                        process.getAllocator().buffer(bytes.length).writeBytes(bytes));
+                long delayNanos = readDelayNanos.applyAsLong(key);
+                if (delayNanos == 0) {
+                    reply.run();
                 } else {
-                    result.complete(process.getAllocator().buffer(bytes.length).writeBytes(bytes));
+                    process.schedule(delayNanos, reply);
                 }
             });
             return result;

@@ -111,7 +111,7 @@ public final class GroupMember {
     private static CompletableFuture<GroupMember> ensureGroupAndJoin(
             ClusterClient cluster, Executor workers, String streamName, String groupName, GroupOptions options) {
         return new GroupOperations(cluster, workers)
-                .ensureGroup(streamName, groupName, options.start())
+                .ensureGroup(streamName, groupName, options)
                 .thenCompose(stream -> stream.skipCaughtUpSegments(
                                 groupName,
                                 new EventFilter(

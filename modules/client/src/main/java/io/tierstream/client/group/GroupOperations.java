@@ -1,8 +1,13 @@
 package io.tierstream.client.group;
 
 import io.tierstream.client.GroupDescription;
+import io.tierstream.client.GroupOptions;
 import io.tierstream.client.GroupStart;
 import io.tierstream.client.cluster.ClusterClient;
+import io.tierstream.client.cluster.Failures;
+import io.tierstream.client.reader.CutVerifier;
+import io.tierstream.client.reader.EventFilter;
+import io.tierstream.protocol.message.GroupMessage.CreateGroup;
 import io.tierstream.protocol.message.GroupMessage.DeleteGroup;
 import io.tierstream.protocol.message.GroupMessage.DescribeGroup;
 import io.tierstream.protocol.message.GroupMessage.GroupKey;
@@ -10,6 +15,7 @@ import io.tierstream.protocol.message.GroupMessage.GroupSnapshot;
 import io.tierstream.protocol.message.GroupMessage.GroupSummary;
 import io.tierstream.protocol.message.GroupMessage.Groups;
 import io.tierstream.protocol.message.GroupMessage.ResetGroup;
+import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.rpc.ChangeGuard;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -77,19 +83,43 @@ public final class GroupOperations {
                 }));
     }
 
-    /** Creates the group at {@code start} unless it exists. It reads no event, since many members may do this at once. */
-    CompletableFuture<StreamGroups> ensureGroup(String streamName, String groupName, GroupStart start) {
+    /** Creates the group at the start of {@code options} unless it exists. It reads no event, since many members may do this at once. */
+    CompletableFuture<StreamGroups> ensureGroup(String streamName, String groupName, GroupOptions options) {
         return StreamGroups.locateGroup(cluster, streamName, groupName)
                 .thenCompose(stream -> stream.listGroups()
                         .thenCompose(groups -> StreamGroups.containsGroup(groups, groupName)
                                 ? CompletableFuture.completedFuture(stream)
-                                : stream.detectDeletion(createGroup(stream, groupName, start))));
+                                : stream.detectDeletion(createGroup(stream, groupName, options))));
     }
 
-    private CompletableFuture<StreamGroups> createGroup(StreamGroups stream, String groupName, GroupStart start) {
-        return StartResolver.resolveCut(stream, start)
-                .thenCompose(cut -> LineageSeeker.prepareCreation(cluster, stream.createKey(groupName), cut))
+    private CompletableFuture<StreamGroups> createGroup(StreamGroups stream, String groupName, GroupOptions options) {
+        GroupKey key = stream.createKey(groupName);
+        return StartResolver.resolveCut(stream, options.start())
+                .thenCompose(cut -> LineageSeeker.prepareCreation(cluster, key, cut))
+                .exceptionallyCompose(error -> prepareFilteredCreation(stream, key, options, error))
                 .thenCompose(stream::sendCommand)
                 .thenApply(ignored -> stream);
+    }
+
+    /**
+     * Moves a cut that has expired with {@code error}, unless it has for the selected keys. The request then has the filter,
+     * since a first member with another one would skip expired events.
+     */
+    private CompletableFuture<CreateGroup> prepareFilteredCreation(
+            StreamGroups stream, GroupKey key, GroupOptions options, Throwable error) {
+        if (!(options.start() instanceof GroupStart.Cut cut)) {
+            return CompletableFuture.failedFuture(error);
+        }
+        var filter =
+                new EventFilter(options.selection(), stream.getStream().config().routing());
+        return CutVerifier.skipCaughtUpSegments(
+                        cluster,
+                        stream.getStream(),
+                        cut,
+                        KeyRange.ALL,
+                        filter.getRoutingRange(),
+                        Failures.unwrapError(error))
+                .thenCompose(advanced -> LineageSeeker.prepareCreation(cluster, key, advanced))
+                .thenApply(request -> request.withFilter(filter.createGroupFilter()));
     }
 }

@@ -62,8 +62,8 @@ public final class CutVerifier {
                                     cut, mark.orElseThrow(() -> error), range, (position, segments) -> true))
                             .thenCompose(advanced -> checkOffsets(cluster, advanced, range));
                 })
-                .exceptionallyCompose(
-                        failure -> skipCaughtUpSegments(cluster, stream, cut, range, Failures.unwrapError(failure)));
+                .exceptionallyCompose(failure ->
+                        skipCaughtUpSegments(cluster, stream, cut, range, range, Failures.unwrapError(failure)));
     }
 
     /** Returns the ends of the segments that precede {@code start}, the layout at a stream's start. */
@@ -75,10 +75,18 @@ public final class CutVerifier {
                 .thenApply(FoundAncestorEnds::ends);
     }
 
-    /** Moves {@code cut} past the segments that were removed for events outside {@code range}, if they caused {@code error}. */
-    private static CompletableFuture<GroupStart.Cut> skipCaughtUpSegments(
-            ClusterClient cluster, StreamInfo stream, GroupStart.Cut cut, KeyRange range, TierstreamException error) {
-        if (error.getCode() != ErrorCode.DATA_EXPIRED || range.equals(KeyRange.ALL)) {
+    /**
+     * Moves {@code cut}, in {@code range}, past the segments that were removed for events outside {@code selectedRange}, if
+     * they caused {@code error} in {@link #verifyCut}. The result is equivalent only for the keys of {@code selectedRange}.
+     */
+    public static CompletableFuture<GroupStart.Cut> skipCaughtUpSegments(
+            ClusterClient cluster,
+            StreamInfo stream,
+            GroupStart.Cut cut,
+            KeyRange range,
+            KeyRange selectedRange,
+            TierstreamException error) {
+        if (error.getCode() != ErrorCode.DATA_EXPIRED || selectedRange.equals(KeyRange.ALL)) {
             throw error;
         }
         return cluster.fetchCurrentLayout(stream.name(), true)
@@ -87,7 +95,10 @@ public final class CutVerifier {
                                 cut,
                                 new LineageMark(start.startTimeMicros(), start.segments()),
                                 range,
-                                ends::isCaughtUp)))
+                                (position, segments) -> {
+                                    KeyRange keys = position.segment().range().intersect(selectedRange);
+                                    return keys == null || ends.isCaughtUp(position, keys, segments);
+                                })))
                 .thenCompose(advanced -> checkOffsets(cluster, advanced, range));
     }
 

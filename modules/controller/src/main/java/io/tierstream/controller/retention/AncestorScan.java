@@ -10,13 +10,10 @@ import io.tierstream.protocol.message.SegmentMessage.GetSegmentTails;
 import io.tierstream.protocol.message.SegmentMessage.SegmentTail;
 import io.tierstream.protocol.message.SegmentMessage.SegmentTails;
 import io.tierstream.protocol.model.AncestorEnds;
-import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.LineageMark;
-import io.tierstream.protocol.model.SegmentFrontier;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.rpc.ContainerClient;
 import io.tierstream.protocol.runtime.EventLoop;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +21,6 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,13 +39,13 @@ final class AncestorScan {
     private final StreamState stream;
     private final long startIdLimit;
     private final long segmentIdLimit;
-    private final SegmentFrontier markFrontier;
+    private final List<SegmentInfo> markSegments;
     private final long deadlineNanos;
     private final long saveTimeoutNanos;
     private final Consumer<Boolean> callback;
     private final NavigableMap<Long, SegmentInfo> pendingSegments = new TreeMap<>();
     private final Set<Long> discoveredIds = new HashSet<>();
-    private final Map<Long, AncestorEnds.Entry> entries = new TreeMap<>();
+    private final AncestorEndMap ends = new AncestorEndMap();
 
     /** {@code callback} runs once, and receives whether any ends were saved. */
     AncestorScan(
@@ -64,7 +60,7 @@ final class AncestorScan {
         this.stream = stream;
         this.startIdLimit = stream.getStart().getSegmentIdLimit();
         this.segmentIdLimit = mark.getSegmentIdLimit();
-        this.markFrontier = new SegmentFrontier(KeyRange.ALL, mark.segments());
+        this.markSegments = mark.segments();
         this.deadlineNanos = loop.getNanos() + timeoutNanos;
         this.saveTimeoutNanos = timeoutNanos;
         this.callback = callback;
@@ -81,7 +77,7 @@ final class AncestorScan {
                 long segmentId = segment.segmentId();
                 AncestorEnds.Entry entry =
                         startEntries.getOrDefault(segmentId, new AncestorEnds.Entry(segmentId, segmentId, 0));
-                recordEnd(segment.range(), entry.ancestorId(), entry.endOffset());
+                entry.findIntervals(segment.range()).forEach(ends::addInterval);
                 addSegment(segment);
             }
             scanNextSegments();
@@ -96,7 +92,7 @@ final class AncestorScan {
 
     private void scanNextSegments() {
         if (pendingSegments.isEmpty()) {
-            saveEnds(List.copyOf(entries.values()));
+            saveEnds(ends.createEntries(markSegments));
             return;
         }
         int containerId = pendingSegments.firstEntry().getValue().containerId();
@@ -116,21 +112,11 @@ final class AncestorScan {
             }
             SegmentInfo segment = Objects.requireNonNull(pendingSegments.remove(tail.segmentId()));
             if (tail.endOffset() > 0) {
-                recordEnd(segment.range(), tail.segmentId(), tail.endOffset());
+                ends.addInterval(new AncestorEnds.Interval(segment.range(), tail.segmentId(), tail.endOffset()));
             }
             tail.successors().forEach(this::addSegment);
         }
         scanNextSegments();
-    }
-
-    private void recordEnd(KeyRange range, long ancestorId, long endOffset) {
-        for (SegmentInfo segment : markFrontier.findSegments(range)) {
-            entries.merge(
-                    segment.segmentId(),
-                    new AncestorEnds.Entry(segment.segmentId(), ancestorId, endOffset),
-                    BinaryOperator.maxBy(Comparator.comparingLong(AncestorEnds.Entry::ancestorId)
-                            .thenComparingLong(AncestorEnds.Entry::endOffset)));
-        }
     }
 
     private <T extends Message> void sendRequest(

@@ -218,7 +218,10 @@ public final class AccessRules {
         rewrite(
                 GroupMessage.CreateGroup.class,
                 (message, access) -> new GroupMessage.CreateGroup(
-                        access.qualifyGroup(message.group()), message.positions(), message.startTime()));
+                        access.qualifyGroup(message.group()),
+                        message.positions(),
+                        message.startTime(),
+                        message.filter()));
         rewrite(
                 GroupMessage.ResetGroup.class,
                 (message, access) -> new GroupMessage.ResetGroup(

@@ -68,14 +68,28 @@ public sealed interface GroupMessage extends Message {
         }
     }
 
-    /** Creates a group unless it exists. The result is {@code Success}. */
+    /**
+     * Creates a group unless it exists. The result is {@code Success}.
+     *
+     * @param filter the only one for which {@code positions} are valid, or null if the first member sets it
+     */
     @TypeId(160)
     record CreateGroup(
             GroupKey group,
             List<SegmentPosition> positions,
-            @Nullable StartTime startTime) implements GroupRequest {
+            @Nullable StartTime startTime,
+            @Nullable GroupFilter filter)
+            implements GroupRequest {
+        public CreateGroup(GroupKey group, List<SegmentPosition> positions, @Nullable StartTime startTime) {
+            this(group, positions, startTime, null);
+        }
+
         public CreateGroup(GroupKey group, List<SegmentPosition> positions) {
             this(group, positions, null);
+        }
+
+        public CreateGroup withFilter(GroupFilter newFilter) {
+            return new CreateGroup(group, positions, startTime, newFilter);
         }
     }
 

@@ -3,6 +3,7 @@ package io.tierstream.protocol.model;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Where the events in the ancestors of a {@link LineageMark} end, for each of its segments. It outlasts those ancestors.
@@ -14,26 +15,58 @@ public record AncestorEnds(long segmentIdLimit, List<Entry> entries) {
     /**
      * No event in an ancestor that overlaps {@code segmentId} has a segment id and offset at or after
      * ({@code ancestorId}, {@code endOffset}).
+     *
+     * @param intervals partition the segment's range in key order; empty if all keys have the same end, or to limit the size
      */
-    public record Entry(long segmentId, long ancestorId, long endOffset) {}
+    public record Entry(long segmentId, long ancestorId, long endOffset, List<Interval> intervals) {
+        public Entry(long segmentId, long ancestorId, long endOffset) {
+            this(segmentId, ancestorId, endOffset, List.of());
+        }
 
-    /**
-     * Returns whether {@code position} is in an ancestor of each of {@code markSegments}, and no event of their keys lies
-     * between it and them. That is unknown for a segment of an earlier generation, which a restore may have lost.
-     */
-    public boolean isCaughtUp(SegmentPosition position, List<SegmentInfo> markSegments) {
-        return Generations.getGeneration(position.getSegmentId()) == Generations.getGeneration(segmentIdLimit - 1)
-                && markSegments.stream().allMatch(segment -> followsLastEvent(position, segment.segmentId()));
+        /** Returns the ends of {@code keys}, which lie in the segment's range, in key order. */
+        public List<Interval> findIntervals(KeyRange keys) {
+            if (intervals.isEmpty()
+                    || !intervals
+                            .get(0)
+                            .range()
+                            .span(intervals.get(intervals.size() - 1).range())
+                            .encloses(keys)) {
+                return List.of(new Interval(keys, ancestorId, endOffset));
+            }
+            return intervals.stream()
+                    .filter(interval -> interval.range().overlaps(keys))
+                    .map(interval -> new Interval(
+                            Objects.requireNonNull(interval.range().intersect(keys)),
+                            interval.ancestorId(),
+                            interval.endOffset()))
+                    .toList();
+        }
     }
 
-    private boolean followsLastEvent(SegmentPosition position, long markSegmentId) {
+    /** Like {@link Entry}, for the ancestors that overlap {@code range}. */
+    public record Interval(KeyRange range, long ancestorId, long endOffset) {}
+
+    /**
+     * Returns whether {@code position} is in an ancestor of each of {@code markSegments}, and no ancestor that overlaps
+     * {@code keys} has an event after it. That is unknown for a segment of an earlier generation, which a restore may have lost.
+     */
+    public boolean isCaughtUp(SegmentPosition position, KeyRange keys, List<SegmentInfo> markSegments) {
+        return Generations.getGeneration(position.getSegmentId()) == Generations.getGeneration(segmentIdLimit - 1)
+                && markSegments.stream().allMatch(segment -> followsLastEvent(position, keys, segment));
+    }
+
+    private boolean followsLastEvent(SegmentPosition position, KeyRange keys, SegmentInfo markSegment) {
+        long markSegmentId = markSegment.segmentId();
         int index = Collections.binarySearch(
                 entries, new Entry(markSegmentId, 0, 0), Comparator.comparingLong(Entry::segmentId));
         if (index < 0 || position.getSegmentId() >= markSegmentId) {
             return false;
         }
-        Entry entry = entries.get(index);
-        return position.getSegmentId() > entry.ancestorId()
-                || (position.getSegmentId() == entry.ancestorId() && position.offset() == entry.endOffset());
+        KeyRange sharedKeys = markSegment.range().intersect(keys);
+        return sharedKeys == null
+                || entries.get(index).findIntervals(sharedKeys).stream()
+                        .allMatch(end -> position.getSegmentId() > end.ancestorId()
+                                || (position.getSegmentId() == end.ancestorId()
+                                        && position.offset() == end.endOffset()));
     }
 }

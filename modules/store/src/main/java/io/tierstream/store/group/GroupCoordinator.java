@@ -254,7 +254,7 @@ final class GroupCoordinator {
             if (keys != null
                     && start.hasFinished(segment)
                     && (state.fromMicros() != null
-                            || !request.ends().isCaughtUp(state.position(), start.findSegments(keys)))) {
+                            || !request.ends().isCaughtUp(state.position(), keys, start.findSegments(keys)))) {
                 return;
             }
         }

@@ -201,7 +201,9 @@ public final class GroupService {
 
     private void createGroup(CreateGroup request) {
         if (catalog.findGroup(request.group()) == null) {
-            startGroup(request.group(), new GroupStarted(false, request.positions(), request.startTime(), null));
+            startGroup(
+                    request.group(),
+                    new GroupStarted(false, request.positions(), request.startTime(), request.filter()));
         }
     }
 
@@ -220,6 +222,9 @@ public final class GroupService {
     private void startGroup(GroupKey key, GroupStarted record) {
         GroupValidation.checkGroupName(key.name());
         GroupValidation.checkPositions(record.positions());
+        if (record.filter() != null) {
+            GroupValidation.checkFilterLength(record.filter());
+        }
         if (record.startTime() != null) {
             Limits.checkRange(
                     "the segment count of the start time",

@@ -51,8 +51,7 @@ final class GroupValidation {
 
     /** A member with another filter would commit events that the others select, without delivering them. */
     static void checkFilter(GroupState group, GroupFilter filter) {
-        Limits.checkRange(
-                "the length of the key filter", filter.keyPrefix().getArray().length, 0, Limits.MAX_KEY_BYTES);
+        checkFilterLength(filter);
         GroupFilter expected = group.getFilter();
         if (expected != null && !expected.equals(filter)) {
             throw createError(
@@ -60,6 +59,11 @@ final class GroupValidation {
                                     + " or reset the group while it has no members")
                             .formatted(group.getKey().name(), describeFilter(expected), describeFilter(filter)));
         }
+    }
+
+    static void checkFilterLength(GroupFilter filter) {
+        Limits.checkRange(
+                "the length of the key filter", filter.keyPrefix().getArray().length, 0, Limits.MAX_KEY_BYTES);
     }
 
     private static String describeFilter(GroupFilter filter) {
