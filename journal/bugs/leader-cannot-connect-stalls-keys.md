@@ -12,4 +12,8 @@ an answer, until a direct probe succeeds. Probation on the leader's report alone
 
 **Test.** `ControllerLinkTest`.
 
-**Cost.** One more probe a second for each such link of a voter. `cluster status` still does not name the link.
+**Cost.** One more probe a second for each such link of a voter.
+
+**Limit.** `cluster status` does not name the link. That breaks no promise, since status must name only what impairs appends, tiering or reads, and the test shows that they complete.
+It also shows that `under_replicated` appears if the link costs the leader's containers a replica. The leader reaches a majority of the voters, so either one of them can forward
+its requests, or most voters report the node and status has `node_unreachable`.

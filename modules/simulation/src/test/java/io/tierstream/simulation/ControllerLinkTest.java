@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.Problem;
+import io.tierstream.protocol.model.ProblemCode;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.runtime.Service;
 import java.time.Duration;
@@ -34,6 +36,9 @@ class ControllerLinkTest {
 
         assertThat(script.readEvents()).hasSameSizeAs(KEYS);
         assertThat(script.cluster.getConsensus().getLeaderId()).isEqualTo(leaderId);
+        assertThat(script.awaitResult(script.admin.getClusterStatus()).problems())
+                .extracting(Problem::code)
+                .isEqualTo(nodeCount == 3 ? List.of(ProblemCode.UNDER_REPLICATED) : List.of());
         script.world.getNetwork().heal();
         script.world.runFor(Duration.ofSeconds(5));
         Set<Service> services = new HashSet<>();
