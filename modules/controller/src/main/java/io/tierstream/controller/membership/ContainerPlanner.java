@@ -35,8 +35,12 @@ final class ContainerPlanner {
         }
     }
 
-    /** Stores on probation get containers only if no other store is up. */
-    ContainerPlanner(Collection<Member> members, List<Ownership> containers, IntPredicate isOnProbation) {
+    /** Isolated stores get containers only if no other store is up. Among the rest, the same holds for stores on probation. */
+    ContainerPlanner(
+            Collection<Member> members,
+            List<Ownership> containers,
+            IntPredicate isIsolated,
+            IntPredicate isOnProbation) {
         this.members = members;
         this.containers = containers;
         for (Member member : members) {
@@ -44,8 +48,10 @@ final class ContainerPlanner {
                 stores.put(member.node().nodeId(), new Store(member.node(), new ArrayList<>()));
             }
         }
-        if (!stores.keySet().stream().allMatch(isOnProbation::test)) {
-            stores.keySet().removeIf(isOnProbation::test);
+        for (IntPredicate isExcluded : List.of(isIsolated, isOnProbation)) {
+            if (!stores.keySet().stream().allMatch(isExcluded::test)) {
+                stores.keySet().removeIf(isExcluded::test);
+            }
         }
         for (Ownership container : containers) {
             Store owner = stores.get(container.nodeId());
@@ -59,7 +65,7 @@ final class ContainerPlanner {
      * Assigns the containers that are new or have lost their owner. A store that restarted before its failure was noticed
      * keeps its containers, under new epochs. With no store up nothing changes, since the last owner may still run.
      */
-    List<Assignment> planRequiredAssignments(Predicate<Ownership> isUnreachable) {
+    List<Assignment> planRequiredAssignments(Predicate<Ownership> keepsOwner) {
         int totalCapacity = members.stream()
                 .filter(member -> member.state() != NodeState.LOST
                         && member.node().roles().contains(Role.STORE))
@@ -72,7 +78,7 @@ final class ContainerPlanner {
                     ? stores.get(containers.get(containerId).nodeId())
                     : null;
             if (owner == null) {
-                if (containerId < containers.size() && isUnreachable.test(containers.get(containerId))) {
+                if (containerId < containers.size() && keepsOwner.test(containers.get(containerId))) {
                     continue;
                 }
                 owner = Collections.min(stores.values(), Comparator.comparingDouble(store -> store.getUtilization(1)));
