@@ -223,7 +223,8 @@ public final class TokenSynchronizer implements ConnectionHandler {
 
     /** The lease counts from the request, since the answer may have been delayed for any time. */
     private void pollNode(Address address) {
-        long endNanos = loop.getNanos() + LEASE_NANOS;
+        long requestNanos = loop.getNanos();
+        long endNanos = requestNanos + LEASE_NANOS;
         ClusterView view = agent.getView();
         boolean member = view != null && view.findMember(agent.getNodeId()) != null;
         TokenTableCopy offeredCopy = staleAddresses.contains(address) ? copy : null;
@@ -242,6 +243,9 @@ public final class TokenSynchronizer implements ConnectionHandler {
             if (copy != null && copy.clusterId().equals(status.clusterId())) {
                 if (table != null && !table.equals(copy.table())) {
                     staleAddresses.add(address); // A voter without a view does not poll this node.
+                }
+                if (status.leader()) {
+                    accessControl.onLeaderAnswered(requestNanos);
                 }
                 if (restarted && status.leader()) {
                     awaitingArchive = false;

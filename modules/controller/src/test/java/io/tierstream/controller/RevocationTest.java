@@ -66,6 +66,32 @@ class RevocationTest {
     }
 
     @Test
+    void refusesATokenOfAnotherClusterPermanently() {
+        var foreignToken = new Token(7, Token.generateSecret());
+        assertThat(NODE_IDS).map(nodeId -> findRefusal(nodeId, foreignToken)).containsOnly(ErrorCode.UNAVAILABLE);
+
+        cluster.world.runFor(SEVERAL_LEASES);
+
+        assertRefusedEverywhere(foreignToken);
+    }
+
+    @Test
+    void nodeThatMissedACreationRefusesTheTokenOnlyRetryably() {
+        var foreignToken = new Token(2, Token.generateSecret());
+        cluster.runUntil(() -> findRefusal(5, foreignToken) == ErrorCode.UNAUTHENTICATED);
+        cluster.isolateNode(cluster.nodes.get(5));
+        Token created = createAdminToken();
+        assertThat(created.tokenId()).isEqualTo(foreignToken.tokenId());
+
+        assertThat(cluster.world.tryRunUntil(() -> findRefusal(5, created) != ErrorCode.UNAVAILABLE, SEVERAL_LEASES))
+                .isFalse();
+
+        cluster.world.getNetwork().heal();
+        cluster.runUntil(() -> findRefusal(5, created) != ErrorCode.UNAVAILABLE);
+        assertThat(findRefusal(5, created)).isNull();
+    }
+
+    @Test
     void succeedsOnceEveryNodeRefusesTheToken() {
         assertThat(cluster.callController(revocation)).isEqualTo(new Success());
 

@@ -27,6 +27,7 @@ public final class AccessControl {
     private final Set<AccessGuard> guards = Collections.synchronizedSet(new LinkedHashSet<>());
     private final LongSupplier nanoClock;
     private volatile long leaseEndNanos;
+    private final UnknownTokens unknownTokens = new UnknownTokens();
     private volatile Index index = new Index(-1, Map.of());
     private volatile @Nullable ObjectStore revocationBucket;
 
@@ -64,6 +65,11 @@ public final class AccessControl {
         }
     }
 
+    /** Call it once the table includes the leader's answer to a request that was sent at {@code requestNanos}. */
+    public void onLeaderAnswered(long requestNanos) {
+        unknownTokens.onLeaderAnswered(requestNanos, nanoClock.getAsLong());
+    }
+
     public void setLeaseEnd(long endNanos) {
         leaseEndNanos = endNanos;
     }
@@ -83,12 +89,20 @@ public final class AccessControl {
     }
 
     /**
-     * Returns the rights of {@code token}. Throws {@code UNAVAILABLE} if it is newer than the table or the lease has ended, or
+     * Returns the rights of {@code token}. Throws {@code UNAVAILABLE} if it may be newer than the table or the lease has ended, or
      * else {@code UNAUTHENTICATED}.
      */
     public TokenInfo verifyToken(Token token) {
+        // The table is read after the registration, so it has all that the leader's answers have brought.
+        boolean foreign = token.tokenId() > index.version && unknownTokens.registerToken(token, nanoClock.getAsLong());
         Index current = index;
         if (token.tokenId() > current.version) {
+            if (foreign) {
+                throw new TierstreamException(
+                        ErrorCode.UNAUTHENTICATED,
+                        "tokenId=%d was not issued by this cluster; a restore does not keep tokens"
+                                .formatted(token.tokenId()));
+            }
             throw new TierstreamException(
                     ErrorCode.UNAVAILABLE,
                     "tokenId=%d is not known to this node yet, or belongs to another cluster"

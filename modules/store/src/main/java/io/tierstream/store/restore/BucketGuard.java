@@ -133,7 +133,7 @@ public final class BucketGuard implements BucketAccess {
     @Override
     public CompletableFuture<Void> claimBucket() {
         return refreshOwner()
-                .thenCompose(_ -> isUnused(HISTORY_PREFIXES))
+                .thenCompose(_ -> isUnused(HISTORY_PREFIXES, false))
                 .thenCompose(unused -> unused
                         ? BucketOwner.NONE
                                 .createNext(bucket, clusterId, false)
@@ -217,9 +217,13 @@ public final class BucketGuard implements BucketAccess {
                 });
     }
 
-    /** Returns whether the bucket has no object under {@code prefixes}, and no other sign of an owner. */
-    private CompletableFuture<Boolean> isUnused(List<String> prefixes) {
-        return ownerSeen || !restoredClusterId.isEmpty()
+    /**
+     * Returns whether the bucket has no object under {@code prefixes}, and no other sign of an owner.
+     *
+     * @param ignoresRestoredClusterId whether that setting is no such sign, since it may remain from a finished restore
+     */
+    private CompletableFuture<Boolean> isUnused(List<String> prefixes, boolean ignoresRestoredClusterId) {
+        return ownerSeen || (!ignoresRestoredClusterId && !restoredClusterId.isEmpty())
                 ? CompletableFuture.completedFuture(false)
                 : Tasks.mapInParallel(prefixes, prefix -> bucket.listKeys(prefix, ""))
                         .thenApply(pages -> pages.stream().allMatch(List::isEmpty));
@@ -227,13 +231,14 @@ public final class BucketGuard implements BucketAccess {
 
     /** Reads the owner again if there are objects, since another node of this cluster may just have claimed the bucket. */
     private CompletableFuture<BucketOwner> examineOwnerlessBucket() {
-        return isUnused(restarted ? CHECKED_PREFIXES : HISTORY_PREFIXES).thenCompose(unused -> {
-            if (!unused) {
-                return refreshOwner();
-            }
-            emptyBucketSeen = true;
-            return CompletableFuture.completedFuture(BucketOwner.NONE);
-        });
+        return isUnused(restarted ? CHECKED_PREFIXES : HISTORY_PREFIXES, restarted)
+                .thenCompose(unused -> {
+                    if (!unused) {
+                        return refreshOwner();
+                    }
+                    emptyBucketSeen = true;
+                    return CompletableFuture.completedFuture(BucketOwner.NONE);
+                });
     }
 
     /** Fails if the service would let two clusters create the same owner record. It succeeds once for each process. */

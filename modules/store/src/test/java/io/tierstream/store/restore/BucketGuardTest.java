@@ -14,10 +14,13 @@ import io.tierstream.testkit.SimulatedObjectStore;
 import io.tierstream.testkit.SimulatedProcess;
 import io.tierstream.testkit.SimulatedWorld;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node of the cluster "new", which restores from the bucket of the cluster "lost". */
 class BucketGuardTest {
@@ -103,6 +106,32 @@ class BucketGuardTest {
 
         awaitCompletion(check);
         assertThat(check).isCompletedExceptionally();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void onlyARestartedNodeKeepsRunningOnAnEmptyBucketWithARestoredClusterId(boolean restarted) {
+        node.kill();
+        bucket.removeObjects(_ -> true);
+        SimulatedProcess process = world.startProcess("next");
+        var refusals = new ArrayList<Exception>();
+        var nextGuard = new BucketGuard(
+                bucket.createClient(process),
+                process.createEventLoop(),
+                restarted,
+                "lost",
+                null,
+                refusals::add,
+                _ -> {});
+
+        nextGuard.onViewChanged(createView(RESTORED_EPOCH));
+        world.runFor(Duration.ofSeconds(20));
+        CompletableFuture<Void> claim = nextGuard.claimBucket();
+        awaitCompletion(claim);
+
+        assertThat(refusals).hasSize(restarted ? 0 : 1);
+        assertThat(claim).isCompletedExceptionally();
+        assertThat(bucket.getKeys()).isEmpty();
     }
 
     private void restoreCluster() {
