@@ -33,6 +33,9 @@ manual commits and the new start as its end time. It polled once, for up to 5 s,
 A request of its own in place of the membership would avoid the second. The first needs reads of expired slices after the truncation, and deletions
 that wait for every filtered group. That is possible, and not built.
 
+A second look, on paper only, found no smaller fix. The coordinator has the filter, but the keys and event times are in the slices of other containers.
+The index has event-time ranges of whole slices, which also cover events that the group has read, and it is in the object store too.
+
 **Rejected, on paper.**
 
 - Continuing at the stream's start skips the selected event of the first history.

@@ -148,6 +148,22 @@ class FilteredPositionTest {
     }
 
     @Test
+    void cutContinuesAfterAnEventBeforeItsFromTimeHasExpired() {
+        appendEvent("a", 0);
+        long appendTimeMicros = readFromCut(KEY_FILTER).getFirst().appendTimeMicros();
+        appendEvent("z", 0); // So that no lineage mark precedes the from time.
+        expireAnotherKeyRange();
+        appendEvent("a", 0);
+
+        cut = new GroupStart.Cut(cut.streamId(), cut.positions(), appendTimeMicros);
+        assertThatThrownBy(() -> readFromCut(KEY_FILTER)).satisfies(FilteredPositionTest::checkExpiryCode);
+        cut = new GroupStart.Cut(cut.streamId(), cut.positions(), appendTimeMicros + 1);
+        assertThat(readFromCut(KEY_FILTER)).hasSize(1);
+        assertThat(pollGroup("new", GroupOptions.DEFAULT.withStart(cut).withSelection(KEY_FILTER)))
+                .hasSize(1);
+    }
+
+    @Test
     void keepsOnlyTheAncestorEndsOfTheStart() {
         expireAnotherKeyRange();
         expireAnotherKeyRange();

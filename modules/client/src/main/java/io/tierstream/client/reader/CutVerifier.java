@@ -97,7 +97,7 @@ public final class CutVerifier {
                                 range,
                                 (position, segments) -> {
                                     KeyRange keys = position.segment().range().intersect(selectedRange);
-                                    return keys == null || ends.isCaughtUp(position, keys, segments);
+                                    return keys == null || ends.isCaughtUp(position, keys, cut.fromMicros(), segments);
                                 })))
                 .thenCompose(advanced -> checkOffsets(cluster, advanced, range));
     }

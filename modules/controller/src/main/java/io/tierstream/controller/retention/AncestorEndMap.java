@@ -22,25 +22,30 @@ final class AncestorEndMap {
     /** Limits the intervals of all entries. An entry whose intervals exceed the remainder has only their greatest end. */
     static final long MAX_INTERVAL_BYTES = 256 << 10;
 
-    private static final End UNKNOWN_END = new End(-1, 0);
-    private static final Comparator<End> END_ORDER =
-            Comparator.comparingLong(End::ancestorId).thenComparingLong(End::endOffset);
+    private static final End UNKNOWN_END = new End(-1, 0, 0);
+    private static final Comparator<End> END_ORDER = Comparator.comparingLong(End::ancestorId)
+            .thenComparingLong(End::endOffset)
+            .thenComparingLong(End::lastAppendTimeMicros);
 
     /** By the start of an interval, which ends at the next start. Adjacent intervals have different ends. */
     private final NavigableMap<Bytes, End> endsByStart = new TreeMap<>(Map.of(Bytes.EMPTY, UNKNOWN_END));
 
-    private record End(long ancestorId, long endOffset) {}
+    private record End(long ancestorId, long endOffset, long lastAppendTimeMicros) {
+        static End ofInterval(Interval interval) {
+            return new End(interval.ancestorId(), interval.endOffset(), interval.lastAppendTimeMicros());
+        }
+    }
 
     void addInterval(Interval interval) {
         KeyRange range = interval.range();
-        var added = new End(interval.ancestorId(), interval.endOffset());
+        End added = End.ofInterval(interval);
         List<Interval> previous = findIntervals(range);
         Bytes rangeEnd = range.end();
         if (rangeEnd != null) {
             endsByStart.put(rangeEnd, getEnd(rangeEnd));
         }
         for (Interval part : previous) {
-            var end = new End(part.ancestorId(), part.endOffset());
+            End end = End.ofInterval(part);
             endsByStart.put(part.range().start(), END_ORDER.compare(added, end) > 0 ? added : end);
             removeRedundantStart(part.range().start());
         }
@@ -55,9 +60,7 @@ final class AncestorEndMap {
         long remainingBytes = MAX_INTERVAL_BYTES;
         for (SegmentInfo segment : segments) {
             List<Interval> intervals = findIntervals(segment.range());
-            List<End> ends = intervals.stream()
-                    .map(interval -> new End(interval.ancestorId(), interval.endOffset()))
-                    .toList();
+            List<End> ends = intervals.stream().map(End::ofInterval).toList();
             if (ends.contains(UNKNOWN_END)) {
                 continue;
             }
@@ -69,7 +72,11 @@ final class AncestorEndMap {
             remainingBytes -= keepsIntervals ? byteCount : 0;
             End last = Collections.max(ends, END_ORDER);
             entries.add(new Entry(
-                    segment.segmentId(), last.ancestorId(), last.endOffset(), keepsIntervals ? intervals : List.of()));
+                    segment.segmentId(),
+                    last.ancestorId(),
+                    last.endOffset(),
+                    ends.stream().mapToLong(End::lastAppendTimeMicros).max().orElseThrow(),
+                    keepsIntervals ? intervals : List.of()));
         }
         entries.sort(Comparator.comparingLong(Entry::segmentId));
         return entries;
@@ -84,7 +91,10 @@ final class AncestorEndMap {
             next = next != null && range.contains(next) ? next : null;
             End end = getEnd(start);
             intervals.add(new Interval(
-                    new KeyRange(start, next == null ? range.end() : next), end.ancestorId(), end.endOffset()));
+                    new KeyRange(start, next == null ? range.end() : next),
+                    end.ancestorId(),
+                    end.endOffset(),
+                    end.lastAppendTimeMicros()));
             start = next;
         }
         return intervals;

@@ -112,7 +112,8 @@ final class AncestorScan {
             }
             SegmentInfo segment = Objects.requireNonNull(pendingSegments.remove(tail.segmentId()));
             if (tail.endOffset() > 0) {
-                ends.addInterval(new AncestorEnds.Interval(segment.range(), tail.segmentId(), tail.endOffset()));
+                ends.addInterval(new AncestorEnds.Interval(
+                        segment.range(), tail.segmentId(), tail.endOffset(), tail.lastAppendTimeMicros()));
             }
             tail.successors().forEach(this::addSegment);
         }

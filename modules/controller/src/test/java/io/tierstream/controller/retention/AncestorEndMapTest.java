@@ -23,13 +23,14 @@ class AncestorEndMapTest {
     void keepsTheGreatestEndOfEachKeyInAnyOrder() {
         var random = new Random(1);
         for (int run = 0; run < 500; run++) {
-            List<Interval> intervals = new ArrayList<>(List.of(new Interval(KeyRange.ALL, 0, 0)));
+            List<Interval> intervals = new ArrayList<>(List.of(new Interval(KeyRange.ALL, 0, 0, 0)));
             for (int count = random.nextInt(10); count > 0; count--) {
                 int start = random.nextInt(KEY_COUNT);
                 intervals.add(new Interval(
                         createRange(start, random.nextInt(start, KEY_COUNT) + 1),
                         random.nextInt(5),
-                        random.nextInt(3)));
+                        random.nextInt(3),
+                        0));
             }
             Entry entry = createEntry(intervals);
 
@@ -40,7 +41,7 @@ class AncestorEndMapTest {
                         .max(Comparator.comparingLong(Interval::ancestorId).thenComparingLong(Interval::endOffset))
                         .orElseThrow();
                 assertThat(entry.findIntervals(keys))
-                        .containsExactly(new Interval(keys, last.ancestorId(), last.endOffset()));
+                        .containsExactly(new Interval(keys, last.ancestorId(), last.endOffset(), 0));
             }
             Collections.shuffle(intervals, random);
             assertThat(createEntry(intervals)).isEqualTo(entry);
@@ -50,19 +51,19 @@ class AncestorEndMapTest {
     @Test
     void keepsOnlyTheGreatestEndIfTheIntervalsExceedTheLimit() {
         long intervalCount = AncestorEndMap.MAX_INTERVAL_BYTES / SegmentInfo.estimateBytes(createKey(0)) + 1;
-        List<Interval> intervals = new ArrayList<>(List.of(new Interval(KeyRange.ALL, 0, 0)));
+        List<Interval> intervals = new ArrayList<>(List.of(new Interval(KeyRange.ALL, 0, 0, 0)));
         for (int index = 0; index < intervalCount; index++) {
-            intervals.add(new Interval(createRange(index, index + 1), index + 1, 7));
+            intervals.add(new Interval(createRange(index, index + 1), index + 1, 7, index == 1 ? 9 : 8));
         }
 
         assertThat(createEntry(intervals).findIntervals(createRange(0, 1)))
-                .containsExactly(new Interval(createRange(0, 1), intervalCount, 7));
+                .containsExactly(new Interval(createRange(0, 1), intervalCount, 7, 9));
     }
 
     @Test
     void omitsASegmentWithAKeyOfUnknownEnd() {
         var ends = new AncestorEndMap();
-        ends.addInterval(new Interval(createRange(0, 1), 1, 1));
+        ends.addInterval(new Interval(createRange(0, 1), 1, 1, 0));
 
         assertThat(ends.createEntries(MARK)).isEmpty();
     }

@@ -254,7 +254,8 @@ final class GroupCoordinator {
             if (keys != null
                     && start.hasFinished(segment)
                     && (state.fromMicros() != null
-                            || !request.ends().isCaughtUp(state.position(), keys, start.findSegments(keys)))) {
+                            || !request.ends()
+                                    .isCaughtUp(state.position(), keys, Long.MIN_VALUE, start.findSegments(keys)))) {
                 return;
             }
         }
