@@ -8,12 +8,14 @@
 the growth of the layout, which was none.
 
 **Fix.** A request that would replace over eight segments with over eight others runs as two epochs: its splits, and then its merges. Their state is linear
-in the request, and the splits pass the admission. Requests that were refused for their 16 MiB of successors now succeed.
+in the request, and the splits pass the admission. Requests that were refused for their 16 MiB of successors now succeed,
+unless thousands of parents would each name up to eight successors with long boundaries.
 
 Sealed segments can still accumulate while the index cannot be flushed. A container therefore refuses splits, retryably, while a flush is due and they exceed 1/64 of its window.
 The refusal starts that flush. In a first version it did not, and the tester's eighth request waited for a new owner's first periodic flush, beyond its timeout of 20 s.
 
-**Tests.** `RequestTest.replacesManyBoundariesWithoutNamingEverySuccessorInEveryParent`, which replaces the test of that refusal, and
+**Tests.** `RequestTest.replacesManyBoundariesWithoutNamingEverySuccessorInEveryParent`,
+`RequestTest.refusesAScaleInWhichThousandsOfParentsWouldEachNameAFewLongSuccessors` and
 `CatalogTest.refusesSplitsWhileManySealedSegmentsWaitForTheIndex`.
 
 **Cost.** Such a request is not atomic: if it fails between its epochs, its splits stay. The layout with both sets of boundaries must be within the limits.

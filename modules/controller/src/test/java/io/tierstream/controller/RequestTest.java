@@ -354,4 +354,20 @@ class RequestTest {
                 .isLessThan(5 * boundaryCount);
         assertThat(cluster.callController(request)).isEqualTo(result);
     }
+
+    @Test
+    void refusesAScaleInWhichThousandsOfParentsWouldEachNameAFewLongSuccessors() {
+        String[] boundaries =
+                IntStream.range(1000, 3000).mapToObj(Integer::toString).toArray(String[]::new);
+        String[] splits = IntStream.range(1000, 1007)
+                .mapToObj(prefix -> prefix + "x".repeat(1000))
+                .toArray(String[]::new);
+        cluster.createStream("wide", boundaries);
+
+        assertFailure(
+                cluster.createScaleRequest("wide", toKeys(splits), toKeys(boundaries)),
+                ErrorCode.INVALID_ARGUMENT,
+                "replacing 2001 segments with 8 needs successorBytes=28382184, over the limit of 16777216");
+        assertThat(cluster.containers.segments).hasSize(2001);
+    }
 }
