@@ -155,10 +155,7 @@ public final class Catalog {
         if (!updater.isFlushDue()) {
             return;
         }
-        long byteCount = context.getCatalogState().getRecentEntries().values().stream()
-                .mapToLong(entry ->
-                        entry instanceof SegmentEntry sealed ? sealed.snapshot().getLength() : 0)
-                .sum();
+        long byteCount = context.getCatalogState().getRecentSegmentBytes();
         long limitBytes = Math.max(
                 MIN_UNINDEXED_LIMIT_BYTES, context.container().budget().getWindowBytes() / UNINDEXED_LIMIT_DIVISOR);
         if (byteCount > limitBytes) {

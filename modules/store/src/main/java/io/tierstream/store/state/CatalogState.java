@@ -31,6 +31,7 @@ public final class CatalogState implements IndexReader.Source {
     private final Map<Integer, String> lastExtraKeys = new TreeMap<>();
     private List<ObjectEntry> packChanges = List.of();
     private @Nullable PageReference root;
+    private long recentSegmentBytes;
     private long windowCount;
     private long updateCount;
     private long maxArchivedSegmentId = Long.MIN_VALUE;
@@ -46,6 +47,11 @@ public final class CatalogState implements IndexReader.Source {
     @Override
     public NavigableMap<IndexKey, IndexEntry> getRecentEntries() {
         return recentEntriesByKey;
+    }
+
+    /** Returns the total size of the snapshots of sealed segments in {@link #getRecentEntries}, in constant time. */
+    public long getRecentSegmentBytes() {
+        return recentSegmentBytes;
     }
 
     /** Returns the recent entries, oldest first. */
@@ -129,7 +135,18 @@ public final class CatalogState implements IndexReader.Source {
 
     void addEntry(IndexEntry entry) {
         recentEntries.add(entry);
-        recentEntriesByKey.put(entry.getKey(), entry);
+        putEntryByKey(entry);
+    }
+
+    private void putEntryByKey(IndexEntry entry) {
+        IndexEntry replacedEntry = recentEntriesByKey.put(entry.getKey(), entry);
+        recentSegmentBytes += getSegmentBytes(entry) - getSegmentBytes(replacedEntry);
+    }
+
+    private static int getSegmentBytes(@Nullable IndexEntry entry) {
+        return entry instanceof IndexEntry.SegmentEntry segment
+                ? segment.snapshot().getLength()
+                : 0;
     }
 
     /** Returns the ids of the segments that are now only in the tree. */
@@ -144,7 +161,8 @@ public final class CatalogState implements IndexReader.Source {
         }
         flushedEntries.clear();
         recentEntriesByKey.clear(); // Usually far fewer entries remain than were flushed.
-        recentEntries.forEach(entry -> recentEntriesByKey.put(entry.getKey(), entry));
+        recentSegmentBytes = 0;
+        recentEntries.forEach(this::putEntryByKey);
         updateCount++;
         root = update.root();
         packChanges = update.packChanges();
