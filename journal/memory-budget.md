@@ -44,7 +44,7 @@ stops reading its sockets at 16 MiB of uncommitted entries, and writers block on
 
 | Use | Share |
 | --- | --- |
-| The heap and small buffers | Their present size. The heap starts at 256 MiB and may grow to 2 GiB |
+| The heap and small buffers | Their present size. The heap starts at 256 MiB and may grow to 2 GiB. It is [shrunk](bugs/small-blocks-exceed-memory-budget.md) if it leaves buffers under 512 MiB |
 | Deduplication state, which is part of the heap | New writers are refused with `THROTTLED` at an eighth of the budget, or a quarter of the maximum heap |
 | The JVM's native memory | 384 MiB |
 | History reads | An eighth |

@@ -8,7 +8,7 @@ import java.util.function.LongConsumer;
 
 /**
  * Keeps a node's resident memory within {@code memory.budget}. As the heap grows, it shrinks first the pool of idle buffers,
- * and then the containers' caches and uploads. The measurements are in {@code journal/memory-budget.md}. Thread-safe.
+ * then the containers' caches and uploads, and then the heap. The measurements are in {@code journal/memory-budget.md}. Thread-safe.
  */
 final class MemoryGovernor implements AutoCloseable {
     /** Code, class metadata, the collector's tables, thread stacks and the buffers of libraries. */
@@ -16,6 +16,9 @@ final class MemoryGovernor implements AutoCloseable {
 
     /** A budget that the JVM alone exceeds still leaves this much for buffers, so that the node keeps serving. */
     private static final long MIN_BUFFER_BYTES = 512 << 20;
+
+    /** Nor is the heap shrunk below this, which would only make collections more frequent. */
+    private static final long MIN_HEAP_LIMIT_BYTES = 512 << 20;
 
     /** This part of the budget absorbs the growth of the heap until the uploads in progress have ended. */
     private static final int MARGIN_DIVISOR = 16;
@@ -38,12 +41,14 @@ final class MemoryGovernor implements AutoCloseable {
 
     /** {@code storeLimitListener} is called on this object's thread with each {@link Shares#storeBytes}. */
     MemoryGovernor(long budgetBytes, LongConsumer storeLimitListener) {
+        var heapShrinker = new HeapShrinker();
         var _ = thread.scheduleWithFixedDelay(
                 () -> {
                     Shares shares = divideBudget(
                             budgetBytes, Runtime.getRuntime().totalMemory() + NettyRuntime.getArenaBytes());
                     storeLimitListener.accept(shares.storeBytes);
                     NettyRuntime.getLargeBufferPool().setMaxTotalBytes(shares.bufferBytes);
+                    heapShrinker.shrinkHeap(computeHeapLimitBytes(budgetBytes, NettyRuntime.getArenaBytes()));
                 },
                 0,
                 INTERVAL_MILLIS,
@@ -53,9 +58,17 @@ final class MemoryGovernor implements AutoCloseable {
     /** {@code committedBytes} is the present size of the heap and of the arenas of small buffers. */
     static Shares divideBudget(long budgetBytes, long committedBytes) {
         long minBufferBytes = Math.min(budgetBytes, MIN_BUFFER_BYTES);
-        long bufferBytes = Math.max(
-                budgetBytes - budgetBytes / MARGIN_DIVISOR - JVM_NATIVE_BYTES - committedBytes, minBufferBytes);
+        long bufferBytes = Math.max(computeDivisibleBytes(budgetBytes) - committedBytes, minBufferBytes);
         return new Shares(bufferBytes, Math.max(bufferBytes - budgetBytes / OTHER_BUFFERS_DIVISOR, minBufferBytes / 2));
+    }
+
+    /** Returns the size of the heap beyond which buffers cannot shrink any further. */
+    static long computeHeapLimitBytes(long budgetBytes, long arenaBytes) {
+        return Math.max(computeDivisibleBytes(budgetBytes) - MIN_BUFFER_BYTES - arenaBytes, MIN_HEAP_LIMIT_BYTES);
+    }
+
+    private static long computeDivisibleBytes(long budgetBytes) {
+        return budgetBytes - budgetBytes / MARGIN_DIVISOR - JVM_NATIVE_BYTES;
     }
 
     @Override
