@@ -23,7 +23,8 @@ Each case has a test that is expected to fail. Status reports `bucket_incomplete
 Every request gets the same reply in both, so the cluster acts alike in both. It must release tiered events from its finite journal in the first, and so does in the second.
 
 **A copy that has this container's last logged objects, but lacks another's** (`uploadToACopyThatLacksOnlyAChunkOfAnotherContainerDoesNotCount`). The copy is then younger than the
-container's last periodic manifest. For an [extra bucket](old-copy-of-extra-bucket.md), it is younger than the container's last object there, or the container has none.
+container's last periodic manifest. For an [extra bucket](old-copy-of-extra-bucket.md), it is younger than the container's last object there, or the container has none
+(`ExtraBucketSafetyTest.noUploadGoesToACopyThatLacksOnlyAChunkOfAnotherContainer`).
 Such a copy equals a real bucket that has lost that one object, so whatever closes this case also lets one lost object stop every container.
 
 A prototype had each container check the bucket every second, and store a veto object if it failed. Every upload looked for that object. It was reverted after these simulations, with 10 seeds each:

@@ -9,6 +9,7 @@ import io.tierstream.protocol.runtime.ObjectStore;
 import io.tierstream.server.objectstore.BucketSet;
 import io.tierstream.simulation.cluster.SimulatedNode;
 import io.tierstream.store.catalog.ObjectKeys;
+import io.tierstream.testkit.ExpectedFailure;
 import io.tierstream.testkit.Latency;
 import io.tierstream.testkit.SimulatedObjectStore;
 import io.tierstream.testkit.SimulatedProcess;
@@ -50,6 +51,30 @@ class ExtraBucketSafetyTest {
         fixture.changeOwner(ownerChange);
 
         assertThat(fixture.checkCopyLosesNothing(oldCopy)).anyMatch(message -> message.contains(".placeholder"));
+    }
+
+    @Test
+    @ExpectedFailure(bug = "idle-container-uses-old-bucket-copy", message = "chunks uploaded to the old copy")
+    void noUploadGoesToACopyThatLacksOnlyAChunkOfAnotherContainer() {
+        var fixture = new Fixture(1, LONG_INTERVAL);
+        RestoreScenario scenario = fixture.scenario;
+        String ownKey = fixture.tierExtraChunk();
+        SimulatedObjectStore oldCopy = fixture.copyExtraBucket();
+        scenario.createStream("other", 1);
+        for (int count = 0; count < 30 && fixture.uploadedKeys.getLast().equals(ownKey); count++) {
+            scenario.appendEvents("other");
+            scenario.awaitResult(scenario.getAdmin().flushStream("other"));
+        }
+        assertThat(ObjectKeys.parseContainerId(fixture.uploadedKeys.getLast()))
+                .isNotEqualTo(ObjectKeys.parseContainerId(ownKey));
+
+        fixture.extra.removeObjects(_ -> true);
+        fixture.extra.copyObjects(oldCopy);
+        fixture.tierWindows(10);
+
+        assertThat(fixture.extra.getKeys())
+                .as("chunks uploaded to the old copy")
+                .isSubsetOf(oldCopy.getKeys());
     }
 
     @Test
