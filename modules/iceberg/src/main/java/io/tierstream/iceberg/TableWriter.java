@@ -73,12 +73,10 @@ final class TableWriter {
         if (verifiedTables.contains(keys)) {
             return;
         }
-        boolean updateNeeded = locks.runExclusively(keys, () -> {
-            StoredTable table = StoredTable.loadNewest(bucket, keys);
-            ProgressStatus status = compareTable(table, fetchLayout(keys));
-            return status == ProgressStatus.FOREIGN || status == ProgressStatus.STALE;
-        });
-        if (updateNeeded) {
+        // Takes no lock, since an update may hold it for long. A concurrent commit causes at most a redundant update.
+        StoredTable table = StoredTable.loadNewest(bucket, keys);
+        ProgressStatus status = compareTable(table, fetchLayout(keys));
+        if (status == ProgressStatus.FOREIGN || status == ProgressStatus.STALE) {
             updateTable(keys, true, false);
         }
         verifiedTables.add(keys);
@@ -169,18 +167,19 @@ final class TableWriter {
         // Once these are answered, no restore brings the stream back.
         Map<Integer, ChunkChanges> logs =
                 cluster.callContainers(containerIds, _ -> new GetChunkChanges(keys.streamId(), -1), ChunkChanges.class);
-        StoredTable dropped = locks.runExclusively(keys, () -> {
+        locks.runExclusively(keys, () -> {
             StoredTable table = StoredTable.loadNewest(bucket, keys);
             if (table.hasSnapshot()) {
                 table.commitSnapshot(
                         table.withoutSnapshot().openTable().newAppend().apply(), TableProgress.NONE);
-                bucket.writeObject(keys.getTombstoneKey(), new byte[0]);
+                bucket.writeObject(keys.getTombstoneKey(), new byte[1]); // The check reads its first byte.
             }
             targetsByStreamId.remove(keys.streamId());
             verifiedTables.remove(keys);
+            // The lock keeps TableCleaner from deleting the tombstone before this check.
+            checkBucket(containerIds, table.hasSnapshot() ? keys.getTombstoneKey() : null);
             return table;
         });
-        checkBucket(containerIds, dropped.hasSnapshot() ? keys.getTombstoneKey() : null);
         cluster.callContainers(
                 containerIds,
                 id -> new AcknowledgeChanges(
@@ -215,6 +214,7 @@ final class TableWriter {
         Layout layout = fetchLayout(keys);
         ProgressStatus status = compareTable(base, layout);
         if (status == ProgressStatus.FOREIGN) {
+            checkBucket(layout.containerIds(), null); // A cluster that may not change the bucket must delete nothing.
             LOGGER.warn(
                     "Writing the table of stream='{}' anew: version={} is of another history",
                     keys.streamName(),

@@ -25,6 +25,7 @@ import io.tierstream.protocol.model.FutureEventTimes;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.TierstreamException;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -49,6 +51,7 @@ class TableWriterTest {
     private final MapObjectStore store = new MapObjectStore("bucket");
     private final BlockingBucket bucket = new BlockingBucket(store);
     private final ExecutorService executor = Executors.newFixedThreadPool(2);
+    private final TableLocks locks = new TableLocks();
     private FakeClusterSource cluster = new FakeClusterSource();
     private TableWriter writer = createWriter();
 
@@ -214,6 +217,73 @@ class TableWriterTest {
         assertThat(countRows()).isEqualTo(110);
     }
 
+    @Test
+    void theDeletionOfAStreamIsAcknowledgedDespiteTheEmptyTombstoneOfAnEarlierRelease() {
+        cluster.tierBusyEvents(100);
+        runIntervals(1);
+        bucket.writeObject(KEYS.getTombstoneKey(), new byte[0]);
+
+        writer.dropTable(KEYS, List.of(0));
+
+        assertThat(cluster.acknowledgementCount).isEqualTo(2);
+    }
+
+    @Test
+    void theCleanerDeletesNoTombstoneDuringItsCheck() throws InterruptedException {
+        cluster.tierBusyEvents(100);
+        runIntervals(1);
+        writer.dropTable(KEYS, List.of(0));
+        var cleaner = new TableCleaner(bucket, locks);
+        cleaner.runPass();
+        var cleanerThread = new Thread(cleaner::runPass);
+        cluster.requestObserver = request -> {
+            if (request instanceof CheckTableObject) {
+                cleanerThread.start();
+                while (cleanerThread.isAlive() && cleanerThread.getState() != Thread.State.WAITING) {
+                    Thread.onSpinWait();
+                }
+            }
+        };
+
+        writer.dropTable(KEYS, List.of(0));
+
+        cleanerThread.join();
+        assertThat(bucket.listKeys(TableKeys.ROOT_PREFIX, "")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"VERIFIED", "UNKNOWN"})
+    void aLoadGetsThePreviousVersionDuringTheFirstUpdateOfAWriter(ProgressStatus status) {
+        cluster.tierBusyEvents(100);
+        runIntervals(1);
+        var previousVersion = writer.loadTable(KEYS.streamName());
+        cluster.position = new LogPosition(2, 2, 20);
+        cluster.otherPositionStatus = status;
+        writer = createWriter();
+        cluster.tierBusyEvents(10);
+        cluster.requestObserver = request -> {
+            if (request instanceof GetLogPosition) {
+                assertThat(executor.submit(() -> writer.loadTable(KEYS.streamName())))
+                        .succeedsWithin(Duration.ofSeconds(10))
+                        .isEqualTo(previousVersion);
+            }
+        };
+
+        runIntervals(1);
+
+        assertThat(countRows()).isEqualTo(110);
+    }
+
+    @Test
+    void aClusterThatMayNotChangeTheBucketDeletesNoTombstone() {
+        runCopiedCluster(() -> writer.dropTable(KEYS, List.of(0)));
+        cluster.bucketIncomplete = true;
+
+        assertThatThrownBy(() -> writer.loadTable(KEYS.streamName())).hasMessageContaining("the bucket lacks");
+
+        assertThat(store.objects).containsKey(KEYS.getTombstoneKey());
+    }
+
     /** Publishes 100 events, runs {@code task} in a copy that has tiered 5 more, and restarts the original. */
     private void runCopiedCluster(Runnable task) {
         cluster.tierBusyEvents(100);
@@ -231,7 +301,7 @@ class TableWriterTest {
     }
 
     private TableWriter createWriter() {
-        return new TableWriter(cluster, "cluster", bucket, new TableLocks(), executor);
+        return new TableWriter(cluster, "cluster", bucket, locks, executor);
     }
 
     private void runQuietIntervals(int intervalCount) {
@@ -260,6 +330,7 @@ class TableWriterTest {
         private final Set<String> chunkKeys = new TreeSet<>();
         private LogPosition position = new LogPosition(1, -1, 10);
         private ProgressStatus otherPositionStatus = ProgressStatus.FOREIGN;
+        private Consumer<Message> requestObserver = _ -> {};
         private boolean bucketIncomplete;
         private boolean changed;
         private int acknowledgementCount;
@@ -328,12 +399,18 @@ class TableWriterTest {
         @Override
         <T extends Message> Map<Integer, T> callContainers(
                 Collection<Integer> containerIds, IntFunction<Message> requestFactory, Class<T> resultType) {
+            requestObserver.accept(requestFactory.apply(0));
             Message result = switch (requestFactory.apply(0)) {
                 case GetLogPosition _ -> position;
                 case CheckTableObject _
                 when bucketIncomplete ->
                     throw new TierstreamException(ErrorCode.OBJECT_NOT_FOUND, "the bucket lacks a manifest");
-                case CheckTableObject _ -> new Success();
+                case CheckTableObject request -> {
+                    if (request.objectKey() != null) {
+                        bucket.readRange(request.objectKey(), 0, 1); // A container sends the same request.
+                    }
+                    yield new Success();
+                }
                 case CompareProgress request ->
                     new ProgressCompared(
                             request.position().equals(position) ? ProgressStatus.VERIFIED : otherPositionStatus);

@@ -119,6 +119,19 @@ class ChunkChangeLogTest extends StoreFixture {
     }
 
     @Test
+    void aNewOwnerThatCannotUploadAnswersOnlyComparisons() {
+        tierEvents(0, 4);
+        var position = (LogPosition) awaitResult(new GetLogPosition());
+        bucket.setUploadRefusal(_ -> true);
+        startNextEpoch();
+
+        assertThat(awaitResult(new CompareProgress(STREAM_ID, 0, position)))
+                .isEqualTo(new ProgressCompared(ProgressStatus.VERIFIED));
+        assertThat(awaitResult(new GetLogPosition())).isInstanceOf(Failure.class);
+        assertThat(awaitResult(new CheckTableObject(null))).isInstanceOf(Failure.class);
+    }
+
+    @Test
     void aTableWithoutTheAcknowledgedChangesIsStale() {
         var position = (LogPosition) awaitResult(new GetLogPosition());
         tierEvents(0, 4);

@@ -1,5 +1,6 @@
 package io.tierstream.store.catalog;
 
+import io.tierstream.protocol.message.IcebergMessage.CompareProgress;
 import io.tierstream.protocol.message.IcebergMessage.ContainerRequest;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.SegmentMessage.ChunkUrls;
@@ -297,9 +298,14 @@ public final class Catalog {
         return lister.listChunks(request);
     }
 
-    /** Answers only once this owner may change the bucket, so that a cluster that may not changes no table either. */
+    /**
+     * Answers only once this owner may change the bucket, so that a cluster that may not changes no table either. The exception
+     * is {@link CompareProgress}, which permits no change, and which the load of a table needs while uploads fail.
+     */
     public CompletableFuture<? extends Message> executeRequest(ContainerRequest request) {
-        return awaitWritable().thenCompose(_ -> changeLogService.executeRequest(request));
+        return request instanceof CompareProgress
+                ? changeLogService.executeRequest(request)
+                : awaitWritable().thenCompose(_ -> changeLogService.executeRequest(request));
     }
 
     /**
