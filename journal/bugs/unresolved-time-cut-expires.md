@@ -14,5 +14,6 @@ Slices of formats 1 and 2 lack it, so by the proof above the failure remains for
 
 **Tests.** In `TimeCutExpiryTest`, `cutThatPrecedesTheFirstResponseContinuesAfterEarlierEventsHaveExpired` and
 `cutWithAFutureFromTimeContinuesAfterEarlierEventsHaveExpired`. `cutWithAFutureFromTimeFailsAfterALaterEventHasExpired` guards against a skip.
+`cutContinuesAtASliceOfAnEarlierFormatAfterEarlierEventsHaveExpired` is the expected failure.
 
 **Cost.** One more time for each slice in the index, in checkpoints and in `TieredSlices`, from format 3 on.
