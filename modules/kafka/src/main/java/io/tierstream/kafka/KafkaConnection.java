@@ -33,6 +33,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
@@ -473,7 +475,8 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
             response = dispatchRequest(header, RemovedVersions.parseRequest(header, input), frame);
         } else if (header.apiKey() == ApiKeys.API_VERSIONS) {
             header = new RequestHeader(ApiKeys.API_VERSIONS, (short) 0, header.clientId(), header.correlationId());
-            response = completedFuture(SupportedApis.listVersions(Errors.UNSUPPORTED_VERSION, clientKind));
+            response = completedFuture(
+                    SupportedApis.listVersions(Errors.UNSUPPORTED_VERSION, new ApiVersionsRequestData()));
         } else {
             throw Errors.UNSUPPORTED_VERSION.exception(
                     "api=%s, version=%d is not supported".formatted(header.apiKey(), header.apiVersion()));
@@ -494,8 +497,12 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
         return switch (request.data()) {
             case ApiVersionsRequestData data -> {
                 clientKind = ClientKind.of(data);
-                yield completedFuture(SupportedApis.listVersions(Errors.NONE, clientKind));
+                yield completedFuture(SupportedApis.listVersions(Errors.NONE, data));
             }
+            case ConsumerGroupHeartbeatRequestData _ ->
+                completedFuture(new ConsumerGroupHeartbeatResponseData()
+                        .setErrorCode(Errors.UNSUPPORTED_VERSION.code())
+                        .setErrorMessage("group.protocol=consumer is not supported; use group.protocol=classic"));
             case SaslHandshakeRequestData data -> completedFuture(sasl.selectMechanism(data, header.apiVersion()));
             case SaslAuthenticateRequestData data -> completedFuture(sasl.authenticate(data));
             case ProduceRequestData data -> startProduce(data, frame);

@@ -2,6 +2,7 @@ package io.tierstream.kafka;
 
 import java.util.EnumMap;
 import java.util.Map;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.ApiVersionsResponseData.ApiVersion;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -40,6 +41,7 @@ final class SupportedApis {
         addApi(ApiKeys.DELETE_TOPICS, 1, 3);
         addApi(ApiKeys.INIT_PRODUCER_ID, 0, 4);
         addApi(ApiKeys.DESCRIBE_CONFIGS, 1, 2);
+        addApi(ApiKeys.CONSUMER_GROUP_HEARTBEAT, 0, 1); // Always refused.
     }
 
     private SupportedApis() {}
@@ -51,10 +53,16 @@ final class SupportedApis {
                 && version <= range.maxVersion();
     }
 
-    static ApiVersionsResponseData listVersions(Errors error, ClientKind clientKind) {
+    static ApiVersionsResponseData listVersions(Errors error, ApiVersionsRequestData request) {
         var response = new ApiVersionsResponseData().setErrorCode(error.code());
         VERSIONS.values().forEach(version -> response.apiKeys().add(version.duplicate()));
-        if (clientKind != ClientKind.JAVA) {
+        // Other clients report the absence of the new group protocol, or select the classic one. librdkafka would wait
+        // for it.
+        if (!request.clientSoftwareName().equals("librdkafka")
+                && !request.clientSoftwareName().startsWith("confluent-kafka-")) {
+            response.apiKeys().remove(response.apiKeys().find(ApiKeys.CONSUMER_GROUP_HEARTBEAT.id));
+        }
+        if (ClientKind.of(request) != ClientKind.JAVA) {
             response.apiKeys().find(ApiKeys.METADATA.id).setMaxVersion(LAST_METADATA_VERSION_WITHOUT_EPOCHS);
             response.apiKeys().remove(response.apiKeys().find(ApiKeys.OFFSET_FOR_LEADER_EPOCH.id));
         }

@@ -31,6 +31,8 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
@@ -59,6 +61,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.ApiVersionsResponse;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
@@ -94,6 +97,21 @@ class KafkaProtocolTest {
     @AfterAll
     void stopCluster() {
         cluster.close();
+    }
+
+    @Test
+    void offersTheNewGroupProtocolOnlyToLibrdkafkaAndRefusesIt() throws IOException {
+        for (String name : List.of("librdkafka", "confluent-kafka-python", "apache-kafka-java", "kgo")) {
+            var versions = (ApiVersionsResponse) exchangeRequest(
+                    new ApiVersionsRequestData().setClientSoftwareName(name).setClientSoftwareVersion("1"));
+            assertThat(versions.apiVersion(ApiKeys.CONSUMER_GROUP_HEARTBEAT.id) != null)
+                    .as(name)
+                    .isEqualTo(name.equals("librdkafka") || name.startsWith("confluent"));
+        }
+
+        AbstractResponse response = exchangeRequest(new ConsumerGroupHeartbeatRequestData().setGroupId("g"));
+
+        assertThat(response.errorCounts()).containsOnlyKeys(Errors.UNSUPPORTED_VERSION);
     }
 
     @Test
@@ -366,7 +384,9 @@ class KafkaProtocolTest {
         return new RequestHeader(
                 api,
                 (short)
-                        (api == ApiKeys.DELETE_GROUPS || api == ApiKeys.SASL_AUTHENTICATE
+                        (api == ApiKeys.DELETE_GROUPS
+                                        || api == ApiKeys.CONSUMER_GROUP_HEARTBEAT
+                                        || api == ApiKeys.SASL_AUTHENTICATE
                                 ? 1
                                 : api == ApiKeys.FETCH ? 5 : 3),
                 "",

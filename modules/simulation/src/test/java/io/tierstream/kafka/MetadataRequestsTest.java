@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
@@ -87,7 +88,7 @@ class MetadataRequestsTest {
                 .extracting(response ->
                         response.topics().find(TOPIC).partitions().getFirst().leaderEpoch() > 0)
                 .containsExactly(false, false, true, true);
-        assertThat(SupportedApis.listVersions(Errors.NONE, ClientKind.OTHER)
+        assertThat(SupportedApis.listVersions(Errors.NONE, new ApiVersionsRequestData())
                         .apiKeys()
                         .find(ApiKeys.METADATA.id)
                         .maxVersion())
