@@ -9,4 +9,5 @@
 **Fix.** A corrupt object is logged and counts as missing. The position expires, and the next scan continues without the object.
 
 **Test.** `FilteredPositionTest.corruptAncestorEndsExpireAPosition`. `failedScanDoesNotLeaveTheAncestorEndsOfACopiedCluster` had used a corrupt object to make
-the scan fail. It now delays the read beyond the scan's timeout, and still fails if the scan saves nothing.
+the scan fail. It now delays the read beyond the scan's timeout, and still fails if the scan saves nothing, or if conflicting ends are used.
+A second model developer confirmed both.

@@ -17,7 +17,13 @@ the filter would have selected one, and the container must assume so. A running 
 
 Any bounded summary therefore has false positives, and only makes the failure less frequent.
 
-Events of another segment's key range no longer expire a position: see [other-range-expires-position](other-range-expires-position.md).
+Events of another segment's key range no longer expire a saved position: see [other-range-expires-position](other-range-expires-position.md).
+Two cases remain, for which a fix is possible and was not attempted:
+
+- A position is moved only when a reader opens or a member joins. One that runs, but is paused or disconnected from before a scale until the removal, fails.
+  Its cut then works, as does a new join (`pausedReaderContinuesAfterAnEventOfAnotherKeyRangeHasExpired`). A truncation that commits while a reader opens can do the same.
+- `group reset --cut` verifies the cut for all keys, also if the group has members and so keeps its filter. The coordinator would have to refuse the moved cut
+  if they have left meanwhile (`groupWithAFilteredMemberIsResetToACutAfterAnEventOfAnotherKeyRangeHasExpired`).
 
 **Groups.** The proof covers a group that has had no member since its creation, or since a reset without members: its next member can bring any
 filter. It does not cover other groups, since the coordinator stores the filter and refuses another one.

@@ -8,7 +8,8 @@ expired, and a key-filtered read got `DATA_EXPIRED`.
 **Cause.** `AncestorEnds` compared only segment ids and offsets.
 
 **Fix.** Each end also has the append time of its last event. A cut, and a new group at a cut, pass the ends before their from time.
-An existing group that has not found its start time still expires.
+An existing group that has not found its start time in a removed segment of its keys still expires, as `docs/history.md` allows. `LineageSeeker` leaves the time only
+on a segment with an unread event at or after it, and any progress clears it, so an event in the key range of that segment has expired.
 
 **Cost.** One more field in `AncestorEnds.Entry` and `Interval`, of the unreleased format 3.
 

@@ -12,7 +12,8 @@ So did every new group with a key filter at a cut in a removed segment.
 are limited to about 256 KiB. A segment beyond that has only its greatest end, as before.
 
 If a new group's cut has expired, `GroupOperations` moves it for the member's keys. `CreateGroup` then carries the filter, since another first member would skip
-expired events. A reset still verifies its cut for all keys, because it clears the filter of a group without members.
+expired events. A reset still verifies its cut for all keys, because it clears the filter of a group without members. With members, that is
+[an open bug](filtered-position-expires.md).
 
 **Cost.** One more field in `AncestorEnds.Entry` and in `CreateGroup`, both of the unreleased version 3.
 

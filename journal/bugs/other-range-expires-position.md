@@ -12,8 +12,8 @@ the greatest segment id and end offset of the events in overlapping ancestors, m
 A position at or after them, for all segments of its keys, moves to offset 0 of these, where the containers check expiry as usual.
 `CutVerifier` moves a cut. For a group, a member asks the coordinator before it joins, which requires that the group has stored the same keys.
 
-The position still expires without that proof: if the scan failed or timed out, an earlier release removed the segment, or the start has passed a restore
-that followed the position. So does a group that has not found its start time. `group describe` fails until a member has joined.
+The position still expires without that proof: if a request of the scan failed, an earlier release removed the segment, or the start has passed a restore
+that followed the position. `group describe` fails until a member has joined.
 
 A first version saved nothing after a failed scan, so the ends of a [copied cluster](copy-leaves-lineage-mark.md) could make a cut skip an event.
 Such a scan now saves empty ends, and conflicting ends are ignored. Their keys have a hash, since objects are never overwritten. If no save succeeds, the start advances only in time, and keeps its segments.
@@ -23,5 +23,5 @@ A scan that fails because a concurrent truncation has removed its segments saves
 and `keepsOnlyTheAncestorEndsOfTheStart`. `keyFilterFailsIfARemovedPositionPrecedesASelectedEvent`, `failedScanDoesNotLeaveTheAncestorEndsOfACopiedCluster` and `memberWithAKeyFilterDoesNotMoveAnUnfilteredGroup`
 guard against a skip. `RetentionIT` counts the new object apart from the marks.
 
-**Cost.** Four new messages, and one object under `lineage/` for each stream whose start has passed a mark. The scan and the save each delay such a truncation by
-at most 5 s, or 30 s for retention. A key-filtered position in a removed segment needs the object store, and ends with `TIMEOUT` without it.
+**Cost.** Four new messages, and one object under `lineage/` for each stream whose start has passed a mark. The [scan](long-scan-expires-position.md) and the save delay such a truncation, by
+at most 5 s for each request, or 30 s for retention. A key-filtered position in a removed segment needs the object store, and ends with `TIMEOUT` without it.

@@ -12,6 +12,9 @@ import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.cluster.Failures;
 import io.tierstream.client.group.GroupMember;
 import io.tierstream.client.group.GroupOperations;
+import io.tierstream.client.reader.EventBatch;
+import io.tierstream.client.reader.StreamCut;
+import io.tierstream.client.reader.StreamReader;
 import io.tierstream.client.writer.StreamWriter;
 import io.tierstream.client.writer.WriterFactory;
 import io.tierstream.protocol.event.EventRecord;
@@ -26,7 +29,9 @@ import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.LineageMark;
 import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.testkit.ExpectedFailure;
+import io.tierstream.testkit.Latency;
 import io.tierstream.testkit.SimulatedObjectStore;
 import io.tierstream.testkit.SimulatedProcess;
 import java.time.Duration;
@@ -113,6 +118,58 @@ class FilteredPositionTest {
     }
 
     @Test
+    @ExpectedFailure(bug = "filtered-position-expires", message = "segmentId=\\d+ has expired")
+    void groupWithAFilteredMemberIsResetToACutAfterAnEventOfAnotherKeyRangeHasExpired() {
+        GroupMember member = scenario.awaitResult(GroupMember.join(
+                client, process.getWorkers(), STREAM_NAME, GROUP_NAME, GroupOptions.DEFAULT.withSelection(KEY_FILTER)));
+        expireAnotherKeyRange();
+        appendEvent("a", SELECTED_TIME_SECONDS);
+
+        scenario.awaitResult(
+                new GroupOperations(client, process.getWorkers()).resetGroup(STREAM_NAME, GROUP_NAME, cut));
+
+        assertThat(scenario.awaitResult(member.poll(TimeUnit.SECONDS.toNanos(10))))
+                .hasSize(1);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "filtered-position-expires", message = "have expired, and the reader's position with them")
+    void pausedReaderContinuesAfterAnEventOfAnotherKeyRangeHasExpired() {
+        SimulatedProcess paused = scenario.world.startProcess("paused");
+        var pausedClient = new ClusterClient(
+                paused.createEventLoop(), scenario.getCluster().getAddresses(), Duration.ofSeconds(30));
+        var firstEvents = new CompletableFuture<List<Event>>();
+        scenario.awaitResult(StreamReader.open(
+                pausedClient,
+                paused.getWorkers(),
+                STREAM_NAME,
+                KEY_FILTER.withFromCut(cut).withFollow(true),
+                new StreamReader.Listener() {
+                    @Override
+                    public void onEvents(EventBatch batch) {
+                        firstEvents.complete(batch.events());
+                    }
+
+                    @Override
+                    public void onEnd() {
+                        firstEvents.complete(List.of());
+                    }
+
+                    @Override
+                    public void onFailure(TierstreamException error) {
+                        firstEvents.completeExceptionally(error);
+                    }
+                }));
+        scenario.world.runFor(Duration.ofSeconds(1));
+        paused.pause();
+        expireAnotherKeyRange();
+        paused.resume();
+        appendEvent("a", SELECTED_TIME_SECONDS);
+
+        assertThat(scenario.awaitResult(firstEvents)).hasSize(1);
+    }
+
+    @Test
     void cutInTwoMergedSegmentsContinuesAfterAnEventOfAnotherKeyRangeHasExpired() {
         List<Bytes> boundaries = List.of(Bytes.ofUtf8("ag"));
         scenario.awaitResult(scenario.getAdmin().scaleStream(STREAM_NAME, boundaries, List.of()));
@@ -161,6 +218,55 @@ class FilteredPositionTest {
         assertThat(readFromCut(KEY_FILTER)).hasSize(1);
         assertThat(pollGroup("new", GroupOptions.DEFAULT.withStart(cut).withSelection(KEY_FILTER)))
                 .hasSize(1);
+    }
+
+    @Test
+    void cutContinuesWhileOnlyTheSuccessorsOfItsSegmentAreRemoved() {
+        removeOnlySuccessors();
+
+        assertThat(readFromCut(KEY_FILTER)).hasSize(1);
+    }
+
+    @Test
+    void newGroupStartsWhileOnlyTheSuccessorsOfItsSegmentAreRemoved() {
+        removeOnlySuccessors();
+
+        assertThat(pollGroup("new", GroupOptions.DEFAULT.withStart(cut).withSelection(KEY_FILTER)))
+                .hasSize(1);
+    }
+
+    @Test
+    void unfilteredCutPassesEventsBeforeItsFromTimeWhileOnlyTheSuccessorsOfItsSegmentAreRemoved() {
+        removeOnlySuccessors();
+        long appendTimeMicros = scenario.readEvents(STREAM_NAME).getFirst().appendTimeMicros();
+        cut = new GroupStart.Cut(cut.streamId(), cut.positions(), appendTimeMicros);
+
+        assertThat(readFromCut(ReaderOptions.DEFAULT)).hasSize(1);
+    }
+
+    @Test
+    void cutAndNewGroupFailWhileOnlyASuccessorWithASelectedEventIsRemoved() {
+        splitKeyRange();
+        appendEvent("a", 0);
+        removeOnlySuccessors();
+
+        assertThatThrownBy(() -> readFromCut(KEY_FILTER)).satisfies(FilteredPositionTest::checkExpiryCode);
+        assertThatThrownBy(() ->
+                        pollGroup("new", GroupOptions.DEFAULT.withStart(cut).withSelection(KEY_FILTER)))
+                .satisfies(FilteredPositionTest::checkExpiryCode);
+    }
+
+    @Test
+    void cutContinuesAfterAScanThatOutlastsTheTimeoutOfOneRequest() {
+        for (int count = 0; count < 12; count++) {
+            createLineageMarks();
+        }
+        appendEvent("z", 0);
+        scenario.world.getNetwork().setLatency(Latency.between(Duration.ofMillis(15), Duration.ofMillis(15)));
+        truncateAndAppendSelectedEvent();
+
+        assertThat(listEndsKeys()).hasSize(1);
+        assertThat(readFromCut(KEY_FILTER)).hasSize(1);
     }
 
     @Test
@@ -373,6 +479,29 @@ class FilteredPositionTest {
         createLineageMarks();
         appendEvent("z", 0);
         truncateStream();
+    }
+
+    /** Splits the segment of key "a" repeatedly, so that its successors are in several containers. */
+    private void splitKeyRange() {
+        for (String boundary : List.of("az", "ay", "ax", "aw")) {
+            scenario.awaitResult(
+                    scenario.getAdmin().scaleStream(STREAM_NAME, List.of(Bytes.ofUtf8(boundary)), List.of()));
+        }
+    }
+
+    /** Truncates while the container of the cut's segment of key "a" cannot update its index, and appends to that key. */
+    private void removeOnlySuccessors() {
+        splitKeyRange();
+        createLineageMarks();
+        appendEvent("z", 0);
+        scenario.world.runFor(Duration.ofSeconds(5));
+        SegmentInfo segment = cut.getSegments().getFirst();
+        scenario.getCluster()
+                .getObjectStore()
+                .setUploadRefusal(key -> key.contains("/container-" + segment.containerId() + "/"));
+        truncateAndAppendSelectedEvent();
+        assertThat(scenario.awaitResult(StreamCut.fetchTails(client, List.of(segment))))
+                .hasSize(1);
     }
 
     private void assertCutAndGroupExpired(ReaderOptions filter) {

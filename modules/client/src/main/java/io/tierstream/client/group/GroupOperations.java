@@ -95,10 +95,19 @@ public final class GroupOperations {
     private CompletableFuture<StreamGroups> createGroup(StreamGroups stream, String groupName, GroupOptions options) {
         GroupKey key = stream.createKey(groupName);
         return StartResolver.resolveCut(stream, options.start())
+                .thenApply(cut -> options.start() instanceof GroupStart.Cut && hasKeyFilter(stream, options)
+                        ? CutVerifier.checkAgainstStart(stream.initialLayout(), cut, KeyRange.ALL)
+                        : cut)
                 .thenCompose(cut -> LineageSeeker.prepareCreation(cluster, key, cut))
                 .exceptionallyCompose(error -> prepareFilteredCreation(stream, key, options, error))
                 .thenCompose(stream::sendCommand)
                 .thenApply(ignored -> stream);
+    }
+
+    private static boolean hasKeyFilter(StreamGroups stream, GroupOptions options) {
+        return !new EventFilter(options.selection(), stream.getStream().config().routing())
+                .getRoutingRange()
+                .equals(KeyRange.ALL);
     }
 
     /**

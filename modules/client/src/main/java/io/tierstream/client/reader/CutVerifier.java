@@ -15,6 +15,7 @@ import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Generations;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.LineageMark;
+import io.tierstream.protocol.model.SegmentFrontier;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.SegmentPosition;
 import io.tierstream.protocol.model.StreamInfo;
@@ -51,7 +52,9 @@ public final class CutVerifier {
         }
         return checkContainers(cluster, stream, cut)
                 .thenCompose(ignored -> checkSegmentIds(cluster, stream, cut))
-                .thenCompose(ignored -> checkOffsets(cluster, cut, range))
+                .thenCompose(ignored -> range.equals(KeyRange.ALL) && cut.fromMicros() == Long.MIN_VALUE
+                        ? checkOffsets(cluster, cut, range)
+                        : checkPositions(cluster, stream, cut, range))
                 .exceptionallyCompose(failure -> {
                     TierstreamException error = Failures.unwrapError(failure);
                     if (error.getCode() != ErrorCode.DATA_EXPIRED || cut.fromMicros() == Long.MIN_VALUE) {
@@ -60,7 +63,7 @@ public final class CutVerifier {
                     return StreamStarts.findMarkBefore(cluster, stream, cut.fromMicros())
                             .thenApply(mark -> skipAncestors(
                                     cut, mark.orElseThrow(() -> error), range, (position, segments) -> true))
-                            .thenCompose(advanced -> checkOffsets(cluster, advanced, range));
+                            .thenCompose(advanced -> checkPositions(cluster, stream, advanced, range));
                 })
                 .exceptionallyCompose(failure ->
                         skipCaughtUpSegments(cluster, stream, cut, range, range, Failures.unwrapError(failure)));
@@ -99,7 +102,27 @@ public final class CutVerifier {
                                     KeyRange keys = position.segment().range().intersect(selectedRange);
                                     return keys == null || ends.isCaughtUp(position, keys, cut.fromMicros(), segments);
                                 })))
-                .thenCompose(advanced -> checkOffsets(cluster, advanced, range));
+                .thenCompose(advanced -> checkPositions(cluster, stream, advanced, range));
+    }
+
+    /**
+     * Returns {@code cut}, or throws {@code DATA_EXPIRED} if it has a segment in {@code range} that precedes {@code start}, the
+     * layout at a stream's start. Each container removes such segments at its own time, so one may outlast its successors.
+     */
+    public static GroupStart.Cut checkAgainstStart(Layout start, GroupStart.Cut cut, KeyRange range) {
+        if (start.startTimeMicros() == Long.MIN_VALUE) {
+            return cut;
+        }
+        var frontier = new SegmentFrontier(KeyRange.ALL, start.segments());
+        for (SegmentInfo segment : cut.getSegments()) {
+            if (segment.range().overlaps(range) && frontier.hasFinished(segment)) {
+                throw new TierstreamException(
+                        ErrorCode.DATA_EXPIRED,
+                        "the cut has segmentId=%d, which has expired from stream='%s'"
+                                .formatted(segment.segmentId(), start.stream().name()));
+            }
+        }
+        return cut;
     }
 
     /**
@@ -131,6 +154,14 @@ public final class CutVerifier {
             }
         }
         return new GroupStart.Cut(cut.streamId(), List.copyOf(positions), cut.fromMicros(), cut.streamNonce());
+    }
+
+    /** Returns {@code cut} if its positions in {@code range} exist, and are not about to be removed. */
+    private static CompletableFuture<GroupStart.Cut> checkPositions(
+            ClusterClient cluster, StreamInfo stream, GroupStart.Cut cut, KeyRange range) {
+        return checkOffsets(cluster, cut, range)
+                .thenCompose(ignored -> cluster.fetchCurrentLayout(stream.name(), true))
+                .thenApply(start -> checkAgainstStart(StreamStarts.checkSameStream(stream, start), cut, range));
     }
 
     /** Returns {@code cut} if its positions in {@code range} exist. */

@@ -13,7 +13,6 @@ import io.tierstream.protocol.model.AncestorEnds;
 import io.tierstream.protocol.model.LineageMark;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.rpc.ContainerClient;
-import io.tierstream.protocol.runtime.EventLoop;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -34,35 +33,33 @@ final class AncestorScan {
     private static final Logger LOGGER = LoggerFactory.getLogger(AncestorScan.class);
     private static final int MAX_SEGMENTS_PER_REQUEST = 1024;
 
-    private final EventLoop loop;
     private final ContainerClient containers;
     private final StreamState stream;
     private final long startIdLimit;
     private final long segmentIdLimit;
     private final List<SegmentInfo> markSegments;
-    private final long deadlineNanos;
-    private final long saveTimeoutNanos;
+    private final long requestTimeoutNanos;
     private final Consumer<Boolean> callback;
     private final NavigableMap<Long, SegmentInfo> pendingSegments = new TreeMap<>();
     private final Set<Long> discoveredIds = new HashSet<>();
     private final AncestorEndMap ends = new AncestorEndMap();
 
-    /** {@code callback} runs once, and receives whether any ends were saved. */
+    /**
+     * {@code callback} runs once, and receives whether any ends were saved. Only each request has a timeout, since their number
+     * grows with the number of epochs.
+     */
     AncestorScan(
-            EventLoop loop,
             ContainerClient containers,
             StreamState stream,
             LineageMark mark,
-            long timeoutNanos,
+            long requestTimeoutNanos,
             Consumer<Boolean> callback) {
-        this.loop = loop;
         this.containers = containers;
         this.stream = stream;
         this.startIdLimit = stream.getStart().getSegmentIdLimit();
         this.segmentIdLimit = mark.getSegmentIdLimit();
         this.markSegments = mark.segments();
-        this.deadlineNanos = loop.getNanos() + timeoutNanos;
-        this.saveTimeoutNanos = timeoutNanos;
+        this.requestTimeoutNanos = requestTimeoutNanos;
         this.callback = callback;
         mark.segments().forEach(segment -> discoveredIds.add(segment.segmentId()));
     }
@@ -122,12 +119,7 @@ final class AncestorScan {
 
     private <T extends Message> void sendRequest(
             int containerId, Message request, Class<T> resultType, Consumer<T> handler) {
-        long timeoutNanos = deadlineNanos - loop.getNanos();
-        if (timeoutNanos <= 0) {
-            abortScan("the scan timed out");
-            return;
-        }
-        containers.sendRequest(containerId, request, timeoutNanos, result -> {
+        containers.sendRequest(containerId, request, requestTimeoutNanos, result -> {
             if (resultType.isInstance(result)) {
                 handler.accept(resultType.cast(result));
             } else {
@@ -153,7 +145,7 @@ final class AncestorScan {
         containers.sendRequest(
                 stream.getHomeContainerId(),
                 new SaveAncestorEnds(stream.getInfo().streamId(), new AncestorEnds(segmentIdLimit, savedEntries)),
-                saveTimeoutNanos,
+                requestTimeoutNanos,
                 result -> callback.accept(result instanceof Success));
     }
 }
