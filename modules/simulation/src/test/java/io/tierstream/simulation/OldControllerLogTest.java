@@ -191,6 +191,8 @@ class OldControllerLogTest {
         restartCluster(createdLater ? earlyRollBack : lateRollBack, true);
 
         assertThat(scenario.listStreams()).isEmpty();
+        restoreAfterLaterDeletion();
+        assertThat(scenario.listStreams()).as("the restored streams").isEmpty();
     }
 
     /** The salvage also repeats the deletion of another stream, after which a container refuses to create earlier segments. */
@@ -220,6 +222,27 @@ class OldControllerLogTest {
         scenario.appendEvents(STREAM_NAME, keys);
         scenario.scaleStream(STREAM_NAME);
         assertThat(scenario.readEvents(STREAM_NAME)).hasSize(writableKeys.size() + keys.size());
+        restoreAfterLaterDeletion();
+        assertThat(scenario.readEvents(STREAM_NAME)).hasSize(writableKeys.size() + keys.size());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void restoreKeepsAStreamWhoseScaleTheLostLogHadBegun(int reachableId) {
+        scenario.createStream(STREAM_NAME, 3);
+        scenario.appendEvents(STREAM_NAME);
+        Runnable rollBack = scenario.getCluster().getConsensus().backUpStorage();
+        blockContainersExcept(reachableId);
+        var _ = scenario.getAdmin()
+                .scaleStream(
+                        STREAM_NAME, Stream.of("d", "e", "f").map(Bytes::ofUtf8).toList(), List.of());
+        scenario.world.runFor(Duration.ofSeconds(1));
+        restartCluster(rollBack, true);
+        scenario.appendEvents(STREAM_NAME);
+
+        restoreAfterLaterDeletion();
+
+        assertThat(scenario.readEvents(STREAM_NAME)).hasSize(12);
     }
 
     @Test
@@ -240,6 +263,20 @@ class OldControllerLogTest {
                         expected.config(),
                         expected.configVersion() + (1L << 40), // The salvage skips the versions of the lost log.
                         expected.nonce()));
+    }
+
+    /** The deletion raises each container's {@code createdBelowSegmentId} above the ids that the declared loss has skipped. */
+    private void restoreAfterLaterDeletion() {
+        List<Bytes> boundaries = IntStream.range(0, MAX_CONTAINER_COUNT)
+                .mapToObj(index -> Bytes.ofUtf8("key-" + index))
+                .toList();
+        scenario.awaitResult(scenario.getAdmin().createStream("wide", StreamConfig.DEFAULT, boundaries));
+        scenario.awaitResult(scenario.getAdmin().deleteStream("wide"));
+        for (String name : scenario.listStreams()) {
+            scenario.awaitResult(scenario.getAdmin().flushStream(name));
+        }
+        scenario.replaceCluster(3);
+        scenario.restoreCluster();
     }
 
     private Layout getLayout() {

@@ -213,7 +213,10 @@ public final class RestoreService {
                         .toList()));
     }
 
-    /** The bound proves nothing about an earlier generation, whose last segments an earlier restore may have lost. */
+    /**
+     * The bound proves nothing about an earlier generation, whose last segments an earlier restore may have lost. It must cover
+     * the ids before a declared loss, since other containers keep their parts of a deleted stream that the salvage has omitted.
+     */
     private boolean wasCreated(long segmentId) {
         long createdBelowId = state.getRetention().getRestorePoint().createdBelowSegmentId();
         return segmentId < createdBelowId
