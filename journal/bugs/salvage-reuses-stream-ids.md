@@ -12,4 +12,4 @@ No record changed. A skip of 2^24, as for segments, would exceed the 23 bits tha
 **Tests.** `OldControllerLogTest.newStreamHasNoEventsOfALaterStream` and `MetadataStateTest.declaredLossNeitherReusesNorDeletesTheStreamIdsOfTheLostLog`.
 
 **Cost.** After a declared loss, a mark whose upload finishes after the deletion of an earlier stream stays in the bucket, and the leader lists the marked streams every 10 s, as after a deletion.
-After eight such losses in one generation, new topics have no leader epoch. A declared loss in a log of an unreleased build of format 3 replays differently.
+After eight such losses in one generation, new topics have [no leader epoch](stream-id-exceeds-leader-epoch.md). A declared loss in a log of an unreleased build of format 3 replays differently.

@@ -9,6 +9,8 @@ import io.tierstream.protocol.model.ClusterView.Member;
 import io.tierstream.protocol.model.NodeInfo;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.runtime.Service;
+import io.tierstream.simulation.cluster.SimulatedNode;
+import io.tierstream.testkit.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -105,6 +107,28 @@ class MetadataRequestsTest {
                 .partition(List.of(listeners.processes.getFirst().getAddress()), listeners.cluster.getAddresses());
 
         assertThat(fetchLeaderEpoch()).isPositive().isEqualTo(epoch);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "stream-id-exceeds-leader-epoch", message = "the epoch after lossCount=8")
+    void recreatedTopicHasALaterLeaderEpochAfterEachDeclaredLoss() {
+        for (int lossCount = 1; lossCount <= 8; lossCount++) {
+            int previousEpoch = fetchLeaderEpoch();
+            listeners.cluster.getConsensus().setQuorumBlocked(true);
+            listeners.cluster.getNodes().forEach(SimulatedNode::restart);
+            CompletableFuture<Void> declaration = listeners.admin.declareNodeLost(1);
+            listeners.world.runFor(Duration.ofSeconds(10));
+            listeners.cluster.getConsensus().setQuorumBlocked(false);
+            listeners.awaitResult(declaration);
+
+            listeners.awaitResult(listeners.admin.deleteStream(TOPIC));
+            listeners.awaitResult(
+                    listeners.admin.createStream(TOPIC, StreamConfig.DEFAULT.withPartitions(1), List.of()));
+
+            assertThat(fetchLeaderEpoch())
+                    .as("the epoch after lossCount=%d", lossCount)
+                    .isGreaterThan(previousEpoch);
+        }
     }
 
     @ParameterizedTest

@@ -6,7 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tierstream.client.RestoreResult;
 import io.tierstream.client.partition.TableHandle;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
+import io.tierstream.protocol.message.Message.Success;
 import io.tierstream.protocol.message.RestoreMessage.AddRestoredStream;
+import io.tierstream.protocol.message.RestoreMessage.BeginRestore;
+import io.tierstream.protocol.message.RestoreMessage.BucketClaimed;
+import io.tierstream.protocol.message.RestoreMessage.ClaimBucket;
 import io.tierstream.protocol.message.RestoreMessage.FinishRestore;
 import io.tierstream.protocol.message.RestoreMessage.ListSegmentIds;
 import io.tierstream.protocol.message.TableMessage;
@@ -16,6 +20,7 @@ import io.tierstream.protocol.message.TableMessage.UpdateTable;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.simulation.cluster.SimulatedNode;
+import io.tierstream.testkit.ExpectedFailure;
 import io.tierstream.testkit.Latency;
 import io.tierstream.testkit.SimulatedObjectStore;
 import java.time.Duration;
@@ -56,6 +61,31 @@ class PendingRestoreTest {
         scenario.restoreCluster();
 
         assertThatThrownBy(() -> scenario.awaitResult(creation)).hasMessageContaining("already exists");
+        assertHistoryRestored();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "creation-precedes-upgraded-restore", message = "the creation before the restore")
+    void creationWaitsForARestoreThatAnEarlierReleaseBegan() {
+        beginRestoreOfFormatVersion2();
+
+        CompletableFuture<Layout> creation =
+                scenario.getAdmin().createStream(STREAM_NAME, StreamConfig.DEFAULT, List.of());
+        scenario.world.runFor(Duration.ofSeconds(5));
+
+        assertThat(creation.isDone()).as("the creation before the restore").isFalse();
+    }
+
+    @Test
+    void restoreOfAnEarlierReleaseFinishesAfterTheDeletionOfANamesake() {
+        beginRestoreOfFormatVersion2();
+        scenario.createStream(STREAM_NAME, 6);
+        scenario.appendEvents(STREAM_NAME);
+        assertThatThrownBy(scenario::restoreCluster).hasMessageContaining("delete it, and restore again");
+
+        scenario.deleteStream(STREAM_NAME);
+        scenario.checkResult(scenario.restoreCluster());
+
         assertHistoryRestored();
     }
 
@@ -169,6 +199,16 @@ class PendingRestoreTest {
         scenario.checkResult(scenario.restoreCluster());
 
         assertThat(scenario.readEvents(STREAM_NAME)).hasSize(6);
+    }
+
+    private void beginRestoreOfFormatVersion2() {
+        scenario.replaceCluster(3);
+        BucketClaimed claim = scenario.awaitResult(
+                scenario.getClient().callContainer(0, new ClaimBucket(1, true), BucketClaimed.class));
+        var request = new BeginRestore(
+                claim.generation(), claim.manifestContainerIds().getLast() + 1, null);
+        scenario.awaitResult(scenario.getClient().callController(request, Success.class));
+        scenario.world.runFor(Duration.ofSeconds(5));
     }
 
     /** Without the bucket, the nodes do not notice that they lack {@code restore.cluster-id}. */
