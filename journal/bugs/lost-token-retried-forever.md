@@ -11,4 +11,4 @@ One answer would not do, since a deposed leader can give it.
 
 **Tests.** In `RevocationTest`: `refusesATokenOfAnotherClusterPermanently` and `nodeThatMissedACreationRefusesTheTokenOnlyRetryably`.
 
-**Cost.** A node remembers the last 4,096 such tokens. Each gets `UNAVAILABLE` for its first 5 s on a node, and while that node reaches no leader.
+**Cost.** A node remembers the last 10,000 such tokens, which is all that a cluster can have. Each gets `UNAVAILABLE` for its first 5 s on a node, and while that node reaches no leader.

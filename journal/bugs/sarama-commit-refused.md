@@ -8,6 +8,9 @@
 
 **Fix.** `RemovedVersions` converts them to and from version 2. They are not advertised, since a client that negotiates has version 2. The group now reads 10 records, and then none.
 
-**Tests.** `KafkaProtocolTest.storesACommitOfVersion1` and `createsATopicWithVersion1`.
+A model tester of that fix found that Sarama set to 0.11 could not authenticate. Clients before Kafka 1.0 send version 0 of SaslHandshake and then a SASL message
+without a header, which `SaslExchange` now accepts.
+
+**Tests.** `KafkaProtocolTest.storesACommitOfVersion1` and `createsATopicWithVersion1`, and `KafkaAccessTest.authenticatesAfterVersion0OfTheHandshake`.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ on the container's loop. The estimates missed their 2 s, and each retry queued 1
 
 **Fix.** `CatalogState` keeps the total. The same split took 7.5 s, and the longest append 1.2 s, on six cores for three nodes and the client.
 
-**Test.** `CatalogStateTest` checks the total. A test that compared CPU times (a ratio of 13 without the fix, and 0.1 with it) was removed, since tests do not measure speed.
+**Tests.** `CatalogStateTest` checks the total, and `SplitEstimateScanTest` that an estimate does not iterate over the entries.
 
 **Cost.** None.

@@ -454,6 +454,11 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
         if (!isOpen() && !isProduce(frame)) {
             return;
         }
+        if (sasl.isAwaitingBareMessage()) {
+            sasl.authenticateBareMessage(ByteBufUtil.getBytes(frame));
+            channel.writeAndFlush(Unpooled.copyInt(0), channel.voidPromise()); // An empty frame means success.
+            return;
+        }
         if (!isProduce(frame) && frame.readableBytes() > MAX_CONTROL_FRAME_BYTES) {
             throw Errors.INVALID_REQUEST.exception("request length=%d exceeds the limit of %d"
                     .formatted(frame.readableBytes(), MAX_CONTROL_FRAME_BYTES));
@@ -499,10 +504,12 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
                 clientKind = ClientKind.of(data);
                 yield completedFuture(SupportedApis.listVersions(Errors.NONE, data));
             }
-            case ConsumerGroupHeartbeatRequestData _ ->
-                completedFuture(new ConsumerGroupHeartbeatResponseData()
+            case ConsumerGroupHeartbeatRequestData _ -> {
+                var _ = getAuthenticatedSession();
+                yield completedFuture(new ConsumerGroupHeartbeatResponseData()
                         .setErrorCode(Errors.UNSUPPORTED_VERSION.code())
                         .setErrorMessage("group.protocol=consumer is not supported; use group.protocol=classic"));
+            }
             case SaslHandshakeRequestData data -> completedFuture(sasl.selectMechanism(data, header.apiVersion()));
             case SaslAuthenticateRequestData data -> completedFuture(sasl.authenticate(data));
             case ProduceRequestData data -> startProduce(data, frame);

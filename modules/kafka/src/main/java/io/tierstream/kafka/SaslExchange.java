@@ -21,6 +21,7 @@ final class SaslExchange {
     private final EdgeSecurity security;
     private @Nullable EdgeSession session;
     private boolean failed;
+    private boolean awaitingBareMessage;
 
     SaslExchange(EdgeSecurity security) {
         this.security = security;
@@ -39,11 +40,24 @@ final class SaslExchange {
     }
 
     SaslHandshakeResponseData selectMechanism(SaslHandshakeRequestData request, short version) {
-        Errors error = !request.mechanism().equals(MECHANISM)
-                ? Errors.UNSUPPORTED_SASL_MECHANISM
-                : version == 0 ? Errors.UNSUPPORTED_VERSION : Errors.NONE;
-        failed = error != Errors.NONE;
+        Errors error = request.mechanism().equals(MECHANISM) ? Errors.NONE : Errors.UNSUPPORTED_SASL_MECHANISM;
+        failed |= error != Errors.NONE;
+        awaitingBareMessage = version == 0;
         return new SaslHandshakeResponseData().setErrorCode(error.code()).setMechanisms(List.of(MECHANISM));
+    }
+
+    /** After version 0 of the handshake, which clients before Kafka 1.0 send, the next frame is a SASL message without a header. */
+    boolean isAwaitingBareMessage() {
+        return awaitingBareMessage;
+    }
+
+    /** Throws if the client is refused, since this form has no error response. */
+    void authenticateBareMessage(byte[] message) {
+        awaitingBareMessage = false;
+        SaslAuthenticateResponseData response = authenticate(new SaslAuthenticateRequestData().setAuthBytes(message));
+        if (failed) {
+            throw Errors.SASL_AUTHENTICATION_FAILED.exception(response.errorMessage());
+        }
     }
 
     /** Throws a retryable failure for a token that this node has not learned yet; a client retries a closed connection. */

@@ -31,17 +31,24 @@ import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.GroupAuthorizationException;
 import org.apache.kafka.common.errors.SaslAuthenticationException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
+import org.apache.kafka.common.message.SaslHandshakeRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The refusal matrix of the Kafka port: every request without a token, and every topic operation beyond a token's rights. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -102,6 +109,37 @@ class KafkaAccessTest {
             input.skipNBytes(input.readInt());
             KafkaProtocolTest.assertRecordsAreStoredAfterAnError(
                     secured.connectAdmin().getAdmin(), socket);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void authenticatesAfterVersion0OfTheHandshake(boolean isValid) throws Exception {
+        var header = new RequestHeader(ApiKeys.SASL_HANDSHAKE, (short) 0, "test", 1);
+        byte[] handshake = Utils.toArray(RequestUtils.serialize(
+                header.data(),
+                header.headerVersion(),
+                new SaslHandshakeRequestData().setMechanism("PLAIN"),
+                header.apiVersion()));
+        Token token = isValid ? secured.adminToken : new Token(secured.adminToken.tokenId(), Token.generateSecret());
+        byte[] message = ("\0\0" + token.formatWithSecret()).getBytes(StandardCharsets.UTF_8);
+        try (Socket socket = secured.connectTls(port)) {
+            var input = new DataInputStream(socket.getInputStream());
+            KafkaProtocolTest.writeFrame(socket, handshake.length, handshake);
+            assertThat(AbstractResponse.parseResponse(ByteBuffer.wrap(input.readNBytes(input.readInt())), header)
+                            .errorCounts())
+                    .containsOnlyKeys(Errors.NONE);
+
+            KafkaProtocolTest.writeFrame(socket, message.length, message);
+
+            if (isValid) {
+                assertThat(input.readInt()).isZero();
+                byte[] request = KafkaProtocolTest.encodeRequest(new MetadataRequestData());
+                KafkaProtocolTest.writeFrame(socket, request.length, request);
+                assertThat(input.readInt()).isPositive();
+            } else {
+                assertThat(input.read()).isEqualTo(-1);
+            }
         }
     }
 

@@ -2,6 +2,7 @@ package io.tierstream.protocol.security;
 
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.Token;
+import io.tierstream.protocol.model.TokenTable;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * leader whose table lacks it afterwards has never issued it. Thread-safe.
  */
 final class UnknownTokens {
-    private static final int MAX_TOKEN_COUNT = 4096;
+    private static final int MAX_TOKEN_COUNT = TokenTable.MAX_TOKEN_COUNT;
 
     /** A deposed leader can still answer as the leader, but not twice at this interval. */
     private static final long CONFIRMATION_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);

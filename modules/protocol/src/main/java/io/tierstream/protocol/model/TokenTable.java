@@ -25,7 +25,7 @@ public record TokenTable(long version, List<Entry> entries) {
             List.of(new Entry(
                     new TokenInfo(INITIAL_TOKEN_ID, "admin", List.of(Permission.CLUSTER_ADMIN)), Bytes.EMPTY)));
 
-    private static final int MAX_TOKEN_COUNT = 10_000;
+    public static final int MAX_TOKEN_COUNT = 10_000;
     private static final int MAX_PERMISSION_COUNT = 16;
     private static final int HASH_BYTES = 32;
     private static final Pattern NAME_CHARACTERS = Pattern.compile("[A-Za-z0-9._-]*");
