@@ -9,9 +9,8 @@
 **Cause.** `TokenSynchronizer.selectInitialCopy` trusts a single copy once all voters have answered. They have the same disks and hear the same whether or not the revocation happened.
 
 **Fix.** `RevocationArchive`. When a token leaves a store's copy, the store uploads `revoked/CLUSTER_ID/TOKEN_ID-HASH` in the background. Each store lists those objects
-once at its start, and removes their tokens from its copy, from which the removal reaches the other nodes and the log. It refuses tokens until then, but for at most 10 s,
+once at its start. [After a loss](copy-revokes-tokens-of-original.md) it removes their tokens from its copy, from which the removal reaches the other nodes and the log. It refuses tokens until then, but for at most 10 s,
 and with a saved copy only until the leader answers. A diverged copy of a cluster has lost the store role, and so uploads nothing.
-The revocations of a copy that has not noticed its original apply to the original too, from its next start.
 
 | Rejected | Why |
 | --- | --- |

@@ -14,6 +14,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 
 /**
  * The objects {@code revoked/CLUSTER_ID/TOKEN_ID-HASH}, which keep revocations for nodes that start while all newer copies
@@ -62,6 +63,16 @@ final class RevocationArchive {
         TokenTable result = new TokenTable(table.version(), validEntries).mergeTable(table);
         result.entries().forEach(entry -> listedKeys.remove(formatKey(copy.clusterId(), entry)));
         return result;
+    }
+
+    /** Returns the ids of the tokens that {@link #removeRevokedTokens} removes from {@code copy}. */
+    Set<Long> findRevokedTokenIds(TokenTableCopy copy) {
+        Set<TokenTable.Entry> validEntries =
+                Set.copyOf(removeRevokedTokens(copy).entries());
+        return copy.table().entries().stream()
+                .filter(entry -> !validEntries.contains(entry))
+                .map(entry -> entry.info().tokenId())
+                .collect(Collectors.toUnmodifiableSet());
     }
 
     /** Starts to upload an object for each token of {@code previous} that {@code table} lacks. */

@@ -9,6 +9,7 @@ import io.tierstream.protocol.message.SecurityMessage.TokenTableStatus;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ClusterView.Member;
+import io.tierstream.protocol.model.Generations;
 import io.tierstream.protocol.model.NodeInfo;
 import io.tierstream.protocol.model.TokenTable;
 import io.tierstream.protocol.runtime.Connection;
@@ -28,7 +29,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,6 +59,8 @@ public final class TokenSynchronizer implements ConnectionHandler {
     private final List<Address> configuredVoters;
     private final AccessControl accessControl;
     private final Function<TokenTableCopy, CompletableFuture<?>> saver;
+    private final Supplier<CompletableFuture<?>> markerWriter;
+    private final BooleanSupplier isHistoryCurrent;
     private final ServiceRegistry.Registration registration;
     private final TokenTablePoller poller;
     private final @Nullable RevocationArchive archive;
@@ -77,6 +82,15 @@ public final class TokenSynchronizer implements ConnectionHandler {
     /** Whether the node refuses tokens because only the bucket may know of a revocation. An outage only delays it. */
     private boolean awaitingArchive;
 
+    /** Whether the first copy came from a single node that did not lead, and so may lack a revocation. */
+    private boolean adoptedFromSingleNode;
+
+    /** The tokens of the copy that the archive lists. A copy of this cluster, which has its id, may have revoked them. */
+    private Set<Long> archivedTokenIds = Set.of();
+
+    private boolean leaderAnswered;
+    private boolean markerWriteStarted;
+    private boolean markerWritten;
     private @Nullable Address ownAddress;
     private long pollCount;
     private long leaseEndNanos;
@@ -90,6 +104,8 @@ public final class TokenSynchronizer implements ConnectionHandler {
      *
      * @param savedCopy the last one that {@code saver} received before the node's restart
      * @param saver makes a copy durable, one at a time
+     * @param markerWriter records the revocation of token 0 in the bucket, if the node has one
+     * @param isHistoryCurrent whether the bucket shows no history that replaces this cluster's
      */
     public TokenSynchronizer(
             EventLoop loop,
@@ -99,13 +115,17 @@ public final class TokenSynchronizer implements ConnectionHandler {
             List<Address> configuredVoters,
             AccessControl accessControl,
             @Nullable TokenTableCopy savedCopy,
-            Function<TokenTableCopy, CompletableFuture<?>> saver) {
+            Function<TokenTableCopy, CompletableFuture<?>> saver,
+            Supplier<CompletableFuture<?>> markerWriter,
+            BooleanSupplier isHistoryCurrent) {
         this.loop = loop;
         this.agent = agent;
         this.controller = controller;
         this.configuredVoters = configuredVoters;
         this.accessControl = accessControl;
         this.saver = saver;
+        this.markerWriter = markerWriter;
+        this.isHistoryCurrent = isHistoryCurrent;
         this.restarted = savedCopy != null;
         this.poller = new TokenTablePoller(loop);
         this.leaseEndNanos = loop.getNanos();
@@ -155,10 +175,14 @@ public final class TokenSynchronizer implements ConnectionHandler {
             Long tokenId = request.revokedTokenId();
             boolean revocationSaved = tokenId != null && isRevocationSaved(tokenId);
             Long knownFingerprint = request.knownFingerprint();
+            // An answer with the cluster id would renew the lease of the stale node that the copy came from.
+            TokenTableCopy sharedCopy = adoptedFromSingleNode && awaitingArchive ? null : copy;
             var status = new TokenTableStatus(
                     agent.getNodeId(),
-                    copy == null ? "" : copy.clusterId(),
-                    copy != null && knownFingerprint != null && knownFingerprint != fingerprint ? copy.table() : null,
+                    sharedCopy == null ? "" : sharedCopy.clusterId(),
+                    sharedCopy != null && knownFingerprint != null && knownFingerprint != fingerprint
+                            ? sharedCopy.table()
+                            : null,
                     leader,
                     revocationSaved,
                     revocationSaved ? List.copyOf(grantNanosByHolder.keySet()) : List.of());
@@ -178,7 +202,8 @@ public final class TokenSynchronizer implements ConnectionHandler {
         return copy != null
                 && durableCopy != null
                 && copy.table().isRevoked(tokenId)
-                && durableCopy.table().isRevoked(tokenId);
+                && durableCopy.table().isRevoked(tokenId)
+                && (tokenId != TokenTable.INITIAL_TOKEN_ID || markerWritten);
     }
 
     /** A copy of a running cluster loses that role, and so cannot revoke the original's tokens through their bucket. */
@@ -190,10 +215,30 @@ public final class TokenSynchronizer implements ConnectionHandler {
 
     private void applyArchive() {
         if (copy != null && archive != null) {
-            offerCopy(new TokenTableCopy(copy.clusterId(), archive.removeRevokedTokens(copy)));
+            archivedTokenIds = archive.findRevokedTokenIds(copy);
+            enforceArchive();
         }
         awaitingArchive = false;
         publishLease();
+    }
+
+    /** Returns whether revocations may be missing from the controller's log, or from all copies that this node has seen. */
+    private boolean mayHaveLostRevocations() {
+        ClusterView view = agent.getView();
+        return adoptedFromSingleNode || (view != null && view.version() >= Generations.LOST_ID_COUNT);
+    }
+
+    /** A removal is permanent, so it needs evidence of a loss. Otherwise the log decides, once it is known to be current. */
+    private void enforceArchive() {
+        if (copy != null && !archivedTokenIds.isEmpty() && mayHaveLostRevocations()) {
+            offerCopy(copy);
+        }
+        publishSuspensions();
+    }
+
+    private void publishSuspensions() {
+        accessControl.setSuspendedTokenIds(
+                leaderAnswered && isHistoryCurrent.getAsBoolean() ? Set.of() : archivedTokenIds);
     }
 
     private List<Address> getVoters() {
@@ -212,6 +257,7 @@ public final class TokenSynchronizer implements ConnectionHandler {
                 controller.offerTokenTable(copy);
             }
         }
+        enforceArchive();
         publishLease();
         getVoters().forEach(this::pollNode);
         ClusterView view = agent.getView();
@@ -245,6 +291,7 @@ public final class TokenSynchronizer implements ConnectionHandler {
                     staleAddresses.add(address); // A voter without a view does not poll this node.
                 }
                 if (status.leader()) {
+                    leaderAnswered = true;
                     accessControl.onLeaderAnswered(requestNanos);
                 }
                 if (restarted && status.leader()) {
@@ -295,9 +342,10 @@ public final class TokenSynchronizer implements ConnectionHandler {
                 .map(PollResult::status)
                 .filter(status -> status.table() != null && status.clusterId().equals(clusterId))
                 .toList();
-        if (sources.stream().anyMatch(TokenTableStatus::leader)
-                || sources.stream().map(TokenTableStatus::nodeId).distinct().count() > 1
-                || initialResults.keySet().containsAll(getVoters())) {
+        boolean confirmed = sources.stream().anyMatch(TokenTableStatus::leader)
+                || sources.stream().map(TokenTableStatus::nodeId).distinct().count() > 1;
+        if (confirmed || initialResults.keySet().containsAll(getVoters())) {
+            adoptedFromSingleNode = !confirmed && !sources.isEmpty();
             sources.stream()
                     .map(status -> Objects.requireNonNull(status.table()))
                     .reduce(TokenTable::mergeTable)
@@ -323,8 +371,18 @@ public final class TokenSynchronizer implements ConnectionHandler {
         TokenTable table = previous != null && previous.clusterId().equals(clusterId)
                 ? previous.table().mergeTable(offered.table())
                 : offered.table();
-        if (archive != null && (previous == null || !table.equals(previous.table()))) {
-            table = archive.removeRevokedTokens(new TokenTableCopy(clusterId, table));
+        boolean changed = previous == null || !table.equals(previous.table());
+        if (archive != null && (changed || (!archivedTokenIds.isEmpty() && mayHaveLostRevocations()))) {
+            var merged = new TokenTableCopy(clusterId, table);
+            Set<Long> previousIds = archivedTokenIds;
+            archivedTokenIds = archive.findRevokedTokenIds(merged);
+            if (!archivedTokenIds.isEmpty() && mayHaveLostRevocations()) {
+                LOG.warn("Removing tokenIds={}, whose revocations only the bucket has kept", archivedTokenIds);
+                table = archive.removeRevokedTokens(merged);
+            }
+            if (!previousIds.containsAll(archivedTokenIds)) {
+                publishSuspensions(); // Only the next poll lifts a suspension, once accessControl has the new table.
+            }
             if (previous != null && previous.clusterId().equals(clusterId)) {
                 archive.recordRevocations(previous, table);
             }
@@ -338,6 +396,21 @@ public final class TokenSynchronizer implements ConnectionHandler {
                 saveCopy();
             }
         }
+    }
+
+    private void writeMarker() {
+        if (closed) {
+            return;
+        }
+        var _ = markerWriter
+                .get()
+                .whenComplete((_, error) -> loop.execute(() -> {
+                    markerWritten = error == null;
+                    if (error != null) {
+                        LOG.warn("Cannot record the revocation of token 0 in the bucket: {}", error.toString());
+                        loop.schedule(SAVE_RETRY_DELAY_NANOS, this::writeMarker);
+                    }
+                }));
     }
 
     private void saveCopy() {
@@ -358,6 +431,10 @@ public final class TokenSynchronizer implements ConnectionHandler {
                     }
                     saving = false;
                     durableCopy = saved;
+                    if (!markerWriteStarted && !saved.table().hasInitialToken()) {
+                        markerWriteStarted = true;
+                        writeMarker();
+                    }
                     if (!saved.equals(copy)) {
                         saveCopy();
                     }

@@ -52,6 +52,8 @@ class RevocationTest {
     private final Map<Integer, AccessControl> controls = new TreeMap<>();
     private final Map<Integer, TokenTableCopy> savedCopies = new TreeMap<>();
     private boolean savesFail;
+    private boolean markerWritesFail;
+    private boolean historyCurrent = true;
 
     /** Null until {@link #restartNodesWithABucket}, so that it hides no defect of the exchange between nodes. */
     private SimulatedObjectStore bucket;
@@ -342,6 +344,16 @@ class RevocationTest {
     }
 
     @Test
+    void staleVoterThatLeadsBeforeTheListingEndsDoesNotAcceptTheToken() {
+        restartNodesWithABucket();
+        bucket.setLatency(Latency.between(Duration.ofSeconds(3), Duration.ofSeconds(3)));
+
+        restartOnlyVotersWithoutTheRevocation();
+
+        assertNeverAcceptsToken(1, 2, 3);
+    }
+
+    @Test
     @ExpectedFailure(bug = "empty-voters-trust-stale-tokens", message = "Expecting value to be false")
     void emptyVotersDoNotAdoptTheTableOfAStaleVoterWithoutTheBucket() {
         restartOnlyVotersWithoutTheRevocation();
@@ -391,6 +403,107 @@ class RevocationTest {
 
         assertNeverAcceptsToken(1, 2, 3, 4);
         assertThat(listTokenIds()).containsExactly(TokenTable.INITIAL_TOKEN_ID, validToken.tokenId());
+    }
+
+    @Test
+    void onlyTheRevocationOfTheInitialTokenAwaitsItsMarker() {
+        createAdminToken();
+        markerWritesFail = true;
+        var initialRevocation = new RevokeToken(TokenTable.INITIAL_TOKEN_ID);
+        assertThat(cluster.callNode(cluster.getLeader(), initialRevocation)).isInstanceOf(Failure.class);
+
+        assertThat(cluster.callController(revocation)).isEqualTo(new Success());
+
+        markerWritesFail = false;
+        assertThat(cluster.callController(initialRevocation)).isEqualTo(new Success());
+    }
+
+    @Test
+    void revocationOfACopiedClusterDoesNotApplyToTheOriginal() {
+        revokeTokenInACopiedCluster();
+
+        NODE_IDS.forEach(this::startNode);
+
+        assertThat(cluster.world.tryRunUntil(
+                        () -> NODE_IDS.stream().anyMatch(nodeId -> findRefusal(nodeId) == ErrorCode.UNAUTHENTICATED),
+                        SEVERAL_LEASES))
+                .isFalse();
+        waitUntilAcceptedEverywhere(token);
+        startNode(6);
+        cluster.world.runFor(SEVERAL_LEASES);
+        assertThat(findRefusal(6)).isNull();
+        assertThat(listTokenIds()).contains(token.tokenId());
+    }
+
+    @Test
+    @ExpectedFailure(bug = "copy-revokes-tokens-of-original", message = "to contain")
+    void revocationOfACopiedClusterDoesNotApplyAfterADeclaredLoss() {
+        revokeTokenInACopiedCluster();
+        NODE_IDS.forEach(this::startNode);
+        waitUntilAcceptedEverywhere(token);
+
+        rollBackAndDeclareLoss(cluster.consensus.backUpStorage());
+
+        cluster.world.runFor(SEVERAL_LEASES);
+        assertThat(listTokenIds()).contains(token.tokenId());
+    }
+
+    @Test
+    @ExpectedFailure(bug = "copy-revokes-tokens-of-original", message = "Expecting value to be false")
+    void nodeOfARolledBackClusterRefusesTheRevokedTokenWithoutTheStoreRole() {
+        revokeTokenInACopiedCluster();
+        historyCurrent = false;
+        List.of(1, 2, 3, 4).forEach(this::startNode);
+        bucket = null;
+
+        startNode(5);
+
+        assertNeverAcceptsToken(5);
+    }
+
+    /** The nodes cannot tell whether they are the original or a rolled-back cluster until the operator decides. */
+    @Test
+    void divergedClusterRefusesTheRevokedTokenWithoutRemovingIt() {
+        revokeTokenInACopiedCluster();
+        historyCurrent = false;
+
+        NODE_IDS.forEach(this::startNode);
+
+        assertNeverAcceptsToken(1, 2, 3, 4, 5);
+        historyCurrent = true;
+        waitUntilAcceptedEverywhere(token);
+    }
+
+    @Test
+    void emptyVotersRenewNoLeaseOfARunningStaleVoterBeforeTheyHaveReadTheBucket() {
+        restartNodesWithABucket();
+        Runnable rollBack = cluster.consensus.backUpStorage();
+        cluster.isolateNode(cluster.nodes.get(3));
+        assertThat(cluster.callController(revocation)).isEqualTo(new Success());
+        Stream.of(1, 2, 4, 5)
+                .forEach(nodeId -> cluster.nodes.get(nodeId).process.kill());
+        cluster.consensus.setQuorumBlocked(true);
+        rollBack.run();
+        savedCopies.keySet().removeAll(List.of(1, 2));
+        bucket.setLatency(Latency.between(Duration.ofSeconds(1), Duration.ofSeconds(2)));
+        cluster.world.getNetwork().heal();
+
+        List.of(1, 2).forEach(this::startNode);
+
+        assertNeverAcceptsToken(1, 2, 3);
+        assertThat(TestCluster.VOTER_IDS).map(this::findRefusal).containsOnly(ErrorCode.UNAUTHENTICATED);
+    }
+
+    /** Leaves all nodes stopped, with the data from before the revocation. */
+    private void revokeTokenInACopiedCluster() {
+        restartNodesWithABucket();
+        Runnable rollBack = cluster.consensus.backUpStorage();
+        Map<Integer, TokenTableCopy> originalCopies = Map.copyOf(savedCopies);
+        assertThat(cluster.callController(revocation)).isEqualTo(new Success());
+        cluster.runUntil(() -> bucket.getKeys().size() == 1);
+        NODE_IDS.forEach(nodeId -> cluster.nodes.get(nodeId).process.kill());
+        rollBack.run();
+        savedCopies.putAll(originalCopies);
     }
 
     @Test
@@ -560,7 +673,11 @@ class RevocationTest {
                         savedCopies.get(nodeId),
                         copy -> savesFail
                                 ? CompletableFuture.failedFuture(new IOException("injected failure"))
-                                : CompletableFuture.completedFuture(savedCopies.put(nodeId, copy))));
+                                : CompletableFuture.completedFuture(savedCopies.put(nodeId, copy)),
+                        () -> markerWritesFail
+                                ? CompletableFuture.failedFuture(new IOException("injected failure"))
+                                : CompletableFuture.completedFuture(null),
+                        () -> historyCurrent));
     }
 
     private Token createAdminToken() {

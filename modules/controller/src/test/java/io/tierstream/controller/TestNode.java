@@ -30,7 +30,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** One incarnation of a node: a real agent, a real controller on a voter, and fake containers. */
 final class TestNode implements NodeAgent.Listener {
@@ -95,7 +97,11 @@ final class TestNode implements NodeAgent.Listener {
 
     /** Starts to synchronize the token table, and returns the access control that follows it. */
     AccessControl synchronizeTokens(
-            ObjectStore bucket, TokenTableCopy savedCopy, Function<TokenTableCopy, CompletableFuture<?>> saver) {
+            ObjectStore bucket,
+            TokenTableCopy savedCopy,
+            Function<TokenTableCopy, CompletableFuture<?>> saver,
+            Supplier<CompletableFuture<?>> markerWriter,
+            BooleanSupplier isHistoryCurrent) {
         var accessControl = new AccessControl(Bytes.EMPTY, Bytes.ofUtf8("slice key"), loop::getNanos);
         accessControl.setRevocationBucket(bucket);
         new TokenSynchronizer(
@@ -106,7 +112,9 @@ final class TestNode implements NodeAgent.Listener {
                 config.getVoterAddresses(),
                 accessControl,
                 savedCopy,
-                saver);
+                saver,
+                markerWriter,
+                isHistoryCurrent);
         return accessControl;
     }
 

@@ -172,12 +172,9 @@ public final class NodeAssembly {
                 spec.controller().getVoterAddresses(),
                 accessControl,
                 savedCopy,
-                copy -> CompletableFuture.runAsync(() -> diskWriter.accept(copy), resources.workers())
-                        .thenComposeAsync(
-                                _ -> bucket == null || copy.table().hasInitialToken()
-                                        ? CompletableFuture.completedFuture(null)
-                                        : bucket.recordInitialTokenRevocation(),
-                                controlLoop)));
+                copy -> CompletableFuture.runAsync(() -> diskWriter.accept(copy), resources.workers()),
+                () -> bucket == null ? CompletableFuture.completedFuture(null) : bucket.recordInitialTokenRevocation(),
+                () -> bucket != null && bucket.isStartedAsOwner() && !storeRoleDropped));
     }
 
     /** Closes the components. {@code callback} runs once every loop has the task that closes its own. */

@@ -29,6 +29,7 @@ public final class AccessControl {
     private volatile long leaseEndNanos;
     private final UnknownTokens unknownTokens = new UnknownTokens();
     private volatile Index index = new Index(-1, Map.of());
+    private volatile Set<Long> suspendedTokenIds = Set.of();
     private volatile @Nullable ObjectStore revocationBucket;
 
     private record Index(long version, Map<Long, TokenTable.Entry> entriesById) {}
@@ -74,6 +75,11 @@ public final class AccessControl {
         leaseEndNanos = endNanos;
     }
 
+    /** Replaces the tokens that may have been revoked, which get a retryable refusal. */
+    public void setSuspendedTokenIds(Set<Long> tokenIds) {
+        suspendedTokenIds = tokenIds;
+    }
+
     /** Names the bucket that keeps the cluster's revocations. A store calls it before it synchronizes the table. */
     public void setRevocationBucket(ObjectStore bucket) {
         revocationBucket = bucket;
@@ -114,7 +120,7 @@ public final class AccessControl {
                     token.tokenId() == TokenTable.INITIAL_TOKEN_ID ? initialSecretHash : entry.secretHash();
             if (MessageDigest.isEqual(
                     expectedHash.getArray(), Token.hashSecret(token.secret()).getArray())) {
-                checkLease();
+                checkLease(token.tokenId());
                 return entry.info();
             }
         }
@@ -135,8 +141,16 @@ public final class AccessControl {
                 ErrorCode.UNAUTHENTICATED, "tokenId=%d is revoked, or its secret is wrong".formatted(tokenId));
     }
 
-    /** Throws {@code UNAVAILABLE} if the lease has ended. */
-    void checkLease() {
+    /** Throws {@code UNAVAILABLE} if the lease has ended, or the token is suspended. */
+    void checkLease(long tokenId) {
+        Set<Long> tokenIds = suspendedTokenIds;
+        if (!tokenIds.isEmpty() && tokenIds.contains(tokenId)) {
+            throw new TierstreamException(
+                    ErrorCode.UNAVAILABLE,
+                    ("the bucket records a revocation of tokenId=%d that this node lacks, so it refuses the token until the"
+                                    + " controller leader and the bucket have confirmed that its data directory is current")
+                            .formatted(tokenId));
+        }
         if (nanoClock.getAsLong() - leaseEndNanos >= 0) {
             throw new TierstreamException(
                     ErrorCode.UNAVAILABLE,

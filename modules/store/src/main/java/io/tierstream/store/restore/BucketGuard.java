@@ -177,6 +177,11 @@ public final class BucketGuard implements BucketAccess {
         return firstView.thenCompose(_ -> Objects.requireNonNull(revocation).createMarker(clusterId));
     }
 
+    /** Returns whether this cluster owns the bucket, and its containers have had the time to compare their logs with it. */
+    public boolean isStartedAsOwner() {
+        return !startingUp && getKnownOwner().clusterId().equals(clusterId);
+    }
+
     /** Returns whether the bucket may yet be refused at start-up. An outage ends this wait too. Call it on the loop. */
     public boolean isFirstCheckPending() {
         return firstCheckPending && startingUp;
@@ -262,6 +267,17 @@ public final class BucketGuard implements BucketAccess {
         return revocation == null ? CompletableFuture.completedFuture(null) : revocation.checkCluster(clusterId);
     }
 
+    /** An earlier owner runs for a salvage, with its own tokens. {@code checkUpload} still refuses its restore. */
+    private CompletableFuture<Void> checkInitialTokenUnlessSalvaging() {
+        return checkInitialToken()
+                .exceptionallyCompose(error -> BucketOwner.NONE
+                        .hasSuccessor(bucket, clusterId)
+                        .thenCompose(
+                                earlierOwner -> earlierOwner && Completions.hasCode(error, ErrorCode.FOREIGN_BUCKET)
+                                        ? CompletableFuture.completedFuture(null)
+                                        : CompletableFuture.failedFuture(error)));
+    }
+
     /** An outage decides nothing, so the node serves from its journal meanwhile. */
     private void checkPeriodically() {
         var _ = refreshOwner()
@@ -269,7 +285,7 @@ public final class BucketGuard implements BucketAccess {
                         ? examineOwnerlessBucket()
                         : CompletableFuture.completedFuture(owner))
                 .thenCompose(owner -> isRestoreSource(owner)
-                        ? checkInitialToken().thenApply(_ -> owner)
+                        ? checkInitialTokenUnlessSalvaging().thenApply(_ -> owner)
                         : CompletableFuture.completedFuture(owner))
                 .whenComplete((owner, error) -> loop.execute(() -> {
                     if (stopped) {

@@ -67,7 +67,7 @@ final class RevocationMarker {
                         ErrorCode.FOREIGN_BUCKET,
                         ("clusterId=%s revoked token 0 of this security.directory, which a restore from bucket %s would make valid again."
                                         + " Run `tierstream security init` with --new-admin-token, copy the nodes' directories, and start"
-                                        + " all nodes with empty data directories")
+                                        + " all nodes with new, empty data directories. Keep any that have untiered events")
                                 .formatted(revokerId.orElseThrow(), bucket.getUrl("")));
             }
         });

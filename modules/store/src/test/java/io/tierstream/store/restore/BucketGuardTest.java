@@ -81,6 +81,34 @@ class BucketGuardTest {
         assertThat(bucket.getKeys()).doesNotContain("owner/1");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void onlyAnEarlierOwnerKeepsRunningWithARevokedInitialToken(boolean earlierOwner) {
+        node.kill();
+        addOwner(earlierOwner ? "new" : "other", false);
+        addOwner("restored", false);
+        awaitCompletion(new RevocationMarker(otherClient, SECRET_HASH).createMarker("restored"));
+        SimulatedProcess process = world.startProcess("next");
+        var refusals = new ArrayList<Exception>();
+        var nextGuard = new BucketGuard(
+                bucket.createClient(process),
+                process.createEventLoop(),
+                true,
+                "restored",
+                SECRET_HASH,
+                refusals::add,
+                _ -> {});
+
+        nextGuard.onViewChanged(createView(1));
+        world.runFor(Duration.ofSeconds(20));
+        CompletableFuture<BucketOwner> claim = owner.createNext(nextGuard.openBucket(1), "new", true);
+        awaitCompletion(claim);
+
+        assertThat(refusals).hasSize(earlierOwner ? 0 : 1);
+        assertThat(claim.exceptionNow()).hasMessageContaining("clusterId=restored revoked token 0");
+        assertThat(nextGuard.isStartedAsOwner()).isFalse();
+    }
+
     @Test
     void recordsTheRevocationAgainAfterItHasReachedOnlyAnOldCopyOfTheBucket() {
         restoreCluster();
