@@ -13,11 +13,18 @@ import io.tierstream.client.Event;
 import io.tierstream.client.ReaderOptions;
 import io.tierstream.client.admin.AdminOperations;
 import io.tierstream.client.cluster.ClusterClient;
+import io.tierstream.protocol.message.ClockMessage.ClockSample;
+import io.tierstream.protocol.message.ClockMessage.ClusterTime;
+import io.tierstream.protocol.message.ClockMessage.ReportClock;
+import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.message.Message.Request;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.Problem;
 import io.tierstream.protocol.model.ProblemCode;
 import io.tierstream.protocol.model.StreamConfig;
+import io.tierstream.protocol.rpc.RequestChannel;
 import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.protocol.runtime.Service;
 import io.tierstream.simulation.cluster.SimulatedNode;
 import io.tierstream.testkit.ExpectedFailure;
 import io.tierstream.testkit.SimulatedProcess;
@@ -26,6 +33,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -47,6 +56,9 @@ class ClockFaultTest {
             new ScriptedCluster(1, 3, StreamConfig.DEFAULT.withRetention(RETENTION.toMillis(), 0), KEYS);
     private final List<SimulatedNode> nodes = script.cluster.getNodes();
     private final EventLoop correctLoop = script.world.startProcess("clock").createEventLoop();
+    private final List<RequestChannel> channels = nodes.stream()
+            .map(node -> new RequestChannel(correctLoop, node.getAddress(), Service.CONTROLLER))
+            .toList();
     private final List<Long> sendTimesMicros = new ArrayList<>();
 
     @ParameterizedTest
@@ -355,6 +367,96 @@ class ClockFaultTest {
         assertThat(listProblemCodes()).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {2, 6, 40})
+    void ignoresTheDelayOfTheFirstReportToANewLeader(int delaySeconds) {
+        ReportClock report = captureReport();
+        script.world.runFor(Duration.ofSeconds(delaySeconds));
+        replaceLeader(report);
+
+        assertAppendTimesFollowTheCorrectClock();
+    }
+
+    /** Such an estimate remains on a node that was cut off while the cluster time ran slower. */
+    @Test
+    void ignoresALaterReportWithAnEstimateInTheFuture() {
+        ReportClock report = captureReport();
+        replaceLeader(report);
+        ClusterTime estimate = Objects.requireNonNull(report.clusterTime());
+        long futureMicros = estimate.timeMicros() + Duration.ofMinutes(4).toNanos() / 1000;
+        sendToAllNodes(
+                new ReportClock(
+                        report.nodeId(),
+                        report.sentNanos(),
+                        futureMicros,
+                        new ClusterTime(estimate.version(), futureMicros)),
+                _ -> {});
+
+        assertAppendTimesFollowTheCorrectClock();
+    }
+
+    @Test
+    void ignoresTheFastClockOfANewLeader() {
+        ReportClock report = captureReport();
+        replaceLeader(report);
+        getLeader().getProcess().jumpWallClock(CLOCK_ERROR);
+
+        assertAppendTimesFollowTheCorrectClock();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "late-clock-report-stamps-past", message = "Expecting actual:\\s+-\\d{6,7}L")
+    void ignoresTheDelayOfTheFirstReportToANewLeaderWithASlowClock() {
+        ReportClock report = captureReport();
+        script.world.runFor(Duration.ofSeconds(6));
+        replaceLeader(report);
+        getLeader().getProcess().jumpWallClock(CLOCK_ERROR.negated());
+
+        assertAppendTimesFollowTheCorrectClock();
+    }
+
+    private SimulatedNode getLeader() {
+        return nodes.get(script.cluster.getConsensus().getLeaderId() - 1);
+    }
+
+    private ReportClock captureReport() {
+        List<ReportClock> reports = new ArrayList<>();
+        script.world.getNetwork().addObserver((_, _, _, message) -> {
+            if (message instanceof Request(long _, ReportClock report)) {
+                reports.add(report);
+            }
+        });
+        script.world.runUntil(() -> !reports.isEmpty(), Duration.ofSeconds(1));
+        return reports.getFirst();
+    }
+
+    /** Kills the leader, and delivers {@code report} as the first one to its successor, as a retransmission can. */
+    private void replaceLeader(ReportClock report) {
+        getLeader().getProcess().kill();
+        List<Message> responses = new ArrayList<>();
+        for (int attempt = 0; responses.stream().noneMatch(ClockSample.class::isInstance); attempt++) {
+            assertThat(attempt).isLessThan(20_000);
+            sendToAllNodes(report, responses::add);
+            script.world.runFor(Duration.ofNanos(250_000));
+        }
+    }
+
+    private void sendToAllNodes(ReportClock report, Consumer<Message> callback) {
+        correctLoop.execute(() -> channels.forEach(
+                channel -> channel.sendRequest(report, Duration.ofSeconds(1).toNanos(), callback)));
+    }
+
+    private void assertAppendTimesFollowTheCorrectClock() {
+        for (int round = 0; round < 30; round++) {
+            sendTimesMicros.add(correctLoop.getWallTimeMicros());
+            script.appendKeys(KEYS);
+            script.world.runFor(Duration.ofMillis(100));
+        }
+        script.flushWriter();
+
+        assertAllEventsHaveCorrectTimes(-20_000);
+    }
+
     private boolean isStampedAhead(Event event) {
         return event.appendTimeMicros() > correctLoop.getWallTimeMicros() + CLOCK_ERROR.toNanos() / 2000;
     }
@@ -385,6 +487,10 @@ class ClockFaultTest {
     }
 
     private void assertAllEventsHaveCorrectTimes() {
+        assertAllEventsHaveCorrectTimes(-TOLERANCE_MICROS);
+    }
+
+    private void assertAllEventsHaveCorrectTimes(long minErrorMicros) {
         List<Event> events = script.readEvents();
         assertThat(events.size()).isEqualTo(sendTimesMicros.size() * KEYS.size());
         for (Bytes key : KEYS) {
@@ -393,7 +499,7 @@ class ClockFaultTest {
                     .toList();
             for (int index = 0; index < keyEvents.size(); index++) {
                 assertThat(keyEvents.get(index).appendTimeMicros() - sendTimesMicros.get(index))
-                        .isBetween(-TOLERANCE_MICROS, TOLERANCE_MICROS);
+                        .isBetween(minErrorMicros, TOLERANCE_MICROS);
             }
         }
     }

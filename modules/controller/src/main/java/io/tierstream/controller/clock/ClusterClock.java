@@ -34,6 +34,7 @@ import org.slf4j.LoggerFactory;
  * The cluster time, for one leadership. Confined to its event loop.
  *
  * <p>It advances with the leader's monotonic clock, and a new leader takes it over from any node that has kept running.
+ * That node's report may be old, so for some seconds the estimates of further reports can raise the time.
  * It follows the wall clocks of a majority while they are plausible: forward by steps, which are committed first, and
  * backward by running slower. Otherwise it continues without them, until they return or an operator confirms them.
  */
@@ -55,6 +56,9 @@ public final class ClusterClock {
     /** While it is ahead, the cluster time loses this much in each tick. */
     private static final long SLEW_MICROS = TICK_NANOS / 1000 / 10;
 
+    /** Long enough for each node to find a new leader. */
+    private static final long TAKEOVER_NANOS = TimeUnit.SECONDS.toNanos(10);
+
     private final EventLoop loop;
     private final ControllerConfig config;
     private final MetadataState state;
@@ -66,8 +70,14 @@ public final class ClusterClock {
     /** The cluster time minus the monotonic time; null until it is known. */
     private @Nullable Long offsetMicros;
 
+    /** Not null while the time may lag by the unknown age of the report that it was taken from. */
+    private @Nullable Takeover takeover;
+
     private boolean committing;
     private boolean closed;
+
+    /** Since {@code version}, the time has been set only forward. */
+    private record Takeover(long version, long startNanos) {}
 
     public ClusterClock(EventLoop loop, ControllerConfig config, MetadataState state, Proposer proposer) {
         this.loop = loop;
@@ -109,9 +119,16 @@ public final class ClusterClock {
         if (offsetMicros == null && !committing) {
             if (logged != null && estimate != null && estimate.version() == logged.version()) {
                 offsetMicros = Math.max(estimate.timeMicros(), logged.timeMicros()) - loop.getNanos() / 1000;
+                takeover = new Takeover(logged.version(), loop.getNanos());
             } else {
                 startWithoutEstimate(logged);
             }
+        } else if (takeover != null && estimate != null && estimate.version() >= takeover.version) {
+            // A delay only makes an estimate earlier. The wall clock limits one that is too late, and adds nothing
+            // itself.
+            offsetMicros = Math.max(
+                    Objects.requireNonNull(offsetMicros),
+                    Math.min(estimate.timeMicros(), loop.getWallTimeMicros()) - loop.getNanos() / 1000);
         }
         return new ClockSample(
                 report.sentNanos(),
@@ -139,6 +156,7 @@ public final class ClusterClock {
         }
         long nowMicros = offsetMicros == null ? getLoggedState().timeMicros() : getTimeMicros();
         LOG.info("An operator has confirmed time={} at clusterTime={}", toInstant(newMicros), toInstant(nowMicros));
+        takeover = null;
         commitTime(getLoggedState().applyStep(nowMicros, newMicros, false).confirmDowntime(), reply);
     }
 
@@ -208,6 +226,9 @@ public final class ClusterClock {
             return;
         }
         if (offsetMicros != null && !committing) {
+            if (takeover != null && loop.getNanos() - takeover.startNanos >= TAKEOVER_NANOS) {
+                takeover = null;
+            }
             followMajority(offsetMicros);
         }
         loop.schedule(TICK_NANOS, this::runTick);
@@ -232,6 +253,7 @@ public final class ClusterClock {
         if (median == null || isPlausible(median, nowMicros)) {
             problem.clearProblem();
         } else if (hasUndoneDowntime(median, nowMicros, logged)) {
+            takeover = null;
             commitStep(nowMicros, median.highMicros(), false, _ -> {});
             return;
         } else {
@@ -276,7 +298,9 @@ public final class ClusterClock {
         proposer.submitCommand(new Command.RecordClock(newState), result -> {
             committing = false;
             if (result instanceof Success) {
-                offsetMicros = newOffsetMicros;
+                offsetMicros = takeover == null
+                        ? newOffsetMicros
+                        : Math.max(Objects.requireNonNull(offsetMicros), newOffsetMicros);
             }
             callback.accept(result);
         });
