@@ -17,6 +17,7 @@ import io.tierstream.protocol.model.WriterSession;
 import io.tierstream.store.index.IndexEntry;
 import io.tierstream.store.index.IndexEntry.ObjectEntry;
 import io.tierstream.store.index.PageReference;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -174,8 +175,15 @@ public sealed interface StoreRecord {
 
     /** The segments with ids in [{@code fromSegmentId}, {@code toSegmentId}), other than {@code keptIds}. */
     record SegmentRemoval(long fromSegmentId, long toSegmentId, List<Long> keptIds) {
+        /** Sorts {@code keptIds}, which callers and earlier formats have in any order. */
+        public SegmentRemoval {
+            keptIds = keptIds.stream().sorted().toList();
+        }
+
         public boolean containsSegment(long segmentId) {
-            return segmentId >= fromSegmentId && segmentId < toSegmentId && !keptIds.contains(segmentId);
+            return segmentId >= fromSegmentId
+                    && segmentId < toSegmentId
+                    && Collections.binarySearch(keptIds, segmentId) < 0;
         }
     }
 
