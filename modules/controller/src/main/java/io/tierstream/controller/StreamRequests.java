@@ -132,9 +132,14 @@ final class StreamRequests {
         return waiters.getOrDefault(streamId, Map.of()).values().stream().anyMatch(Waiter::blocked);
     }
 
-    /** Replies once the containers have confirmed the stream's deletion, and its truncations up to {@code timeMicros}. */
+    /**
+     * Replies once the containers have confirmed the stream's deletion, and its truncations up to {@code timeMicros}. A request
+     * that is behind the start time has no operation of its own, so it waits for the one that includes it.
+     */
     void awaitExpiry(long streamId, long timeMicros, Consumer<Message> reply) {
-        replyAfterPhases(streamId, timeMicros, () -> catalog.isExpiring(streamId, timeMicros), new Success(), reply);
+        long coveringMicros = catalog.findCoveringTruncationTime(streamId, timeMicros);
+        replyAfterPhases(
+                streamId, timeMicros, () -> catalog.isExpiring(streamId, coveringMicros), new Success(), reply);
     }
 
     /** Replies with {@code layout} once the stream's containers have its settings, so that their next manifests do. */

@@ -145,6 +145,18 @@ public final class StreamCatalog {
                         });
     }
 
+    /** Returns the time of the first unconfirmed truncation at or after {@code timeMicros}, or without one {@code timeMicros}. */
+    public long findCoveringTruncationTime(long streamId, long timeMicros) {
+        return operations.values().stream()
+                .filter(operation -> operation.streamId() == streamId
+                        && (operation.phase() == Phase.EXPIRE || operation.phase() == Phase.EXPIRE_DEFERRED))
+                .mapToLong(
+                        operation -> Objects.requireNonNull(operation.start()).timeMicros())
+                .filter(startMicros -> startMicros >= timeMicros)
+                .min()
+                .orElse(timeMicros);
+    }
+
     /** Returns whether a container of {@code stream} may have settings that are older than {@code configVersion}. */
     public boolean isConfiguring(long streamId, long configVersion) {
         StreamState stream = findStream(streamId);
