@@ -65,6 +65,10 @@ final class LoadedCluster {
         return script.awaitResult(script.admin.getClusterStatus());
     }
 
+    void drainNode(int nodeId) {
+        script.awaitResult(script.admin.setNodeDraining(nodeId, true));
+    }
+
     /** Returns the controller's leader, or else a follower. */
     SimulatedNode chooseVoter(boolean isLeader) {
         int leaderIndex = cluster.getConsensus().getLeaderId() - 1;

@@ -39,6 +39,15 @@ public final class OwnerConnection implements ConnectionHandler, ViewTracker.Lis
     /** How long a slow direct route stays unused. It answers polls promptly again as soon as it is idle. */
     private static final long BYPASS_NANOS = TimeUnit.SECONDS.toNanos(60);
 
+    /** How many forwarders may be left as slow. An idle route overtakes a busy one, so slow routes would alternate forever. */
+    private static final int MAX_SLOW_FORWARDER_COUNT = 2;
+
+    /** A whole message that arrives this long after a comparison was due shows a usable route, and resets that count. */
+    private static final long STABLE_ROUTE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    /** The longest transfer of one message that is discarded to leave a slow forwarder. */
+    private static final long MAX_DISCARDED_TRANSFER_NANOS = TimeUnit.SECONDS.toNanos(10);
+
     private final EventLoop loop;
     private final ViewTracker viewTracker;
     private final int containerId;
@@ -56,6 +65,9 @@ public final class OwnerConnection implements ConnectionHandler, ViewTracker.Lis
 
     /** Whether the last progress was a part of a message, which a change of the route would discard. */
     private boolean transferring;
+
+    private long transferStartNanos;
+    private int slowForwarderCount;
 
     private long nextComparisonNanos;
     private long bypassEndNanos;
@@ -157,6 +169,9 @@ public final class OwnerConnection implements ConnectionHandler, ViewTracker.Lis
         }
         recordProgress(source);
         transferring = false;
+        if (progressNanos - nextComparisonNanos >= STABLE_ROUTE_NANOS) {
+            slowForwarderCount = 0;
+        }
         silenceTimeoutNanos = INITIAL_SILENCE_TIMEOUT_NANOS;
         backoff.reset();
         listener.onMessage(message);
@@ -208,6 +223,11 @@ public final class OwnerConnection implements ConnectionHandler, ViewTracker.Lis
         if (listener.isWaiting() && loop.getNanos() - silenceStartNanos >= PROBE_SILENCE_NANOS) {
             viewTracker.probeNode(destination.address());
         }
+        // A saturated forwarder is always transferring, and need not delay a poll.
+        if (transferring && canReturnToDirectRoute(destination)) {
+            rerouteConnection("the direct route is available", destination);
+            return;
+        }
         // A transfer that saturates the link makes view polls time out, although the owner is reachable.
         boolean keepRoute = loop.getNanos() - progressNanos < RouteSelector.FORWARDING_DELAY_NANOS
                 && (destination.equals(route) || transferring || loop.getNanos() - bypassEndNanos < 0);
@@ -217,15 +237,28 @@ public final class OwnerConnection implements ConnectionHandler, ViewTracker.Lis
         }
     }
 
+    private boolean canReturnToDirectRoute(Route destination) {
+        if (destination.equals(route) || loop.getNanos() - bypassEndNanos < 0 || !canDiscardTransfer()) {
+            return false;
+        }
+        viewTracker.probeNode(destination.address());
+        return !viewTracker.getRouteSelector().hasOutage(destination.address());
+    }
+
     private void handleTransfer(Connection source) {
         recordProgress(source);
+        if (!transferring) {
+            transferStartNanos = progressNanos;
+        }
         transferring = true;
         Route destination = findDestination();
-        if (destination != null && destination.equals(route)) {
-            viewTracker.probeNode(destination.address());
+        if (destination != null && route != null) {
+            viewTracker.probeNode(route.address());
             if (loop.getNanos() - nextComparisonNanos >= 0
                     && viewTracker.compareRoutes(
-                            destination.address(), forwarder -> bypassDirectRoute(source, destination, forwarder))) {
+                            destination.address(),
+                            route.address(),
+                            firstHop -> leaveSlowRoute(source, destination, firstHop))) {
                 nextComparisonNanos = loop.getNanos() + COMPARISON_INTERVAL_NANOS;
             }
         }
@@ -233,13 +266,37 @@ public final class OwnerConnection implements ConnectionHandler, ViewTracker.Lis
         viewTracker.requestPoll();
     }
 
-    private void bypassDirectRoute(Connection slowConnection, Route destination, Address forwarder) {
-        if (slowConnection.equals(connection)) {
+    private void leaveSlowRoute(Connection slowConnection, Route destination, Address firstHop) {
+        boolean direct = destination.equals(route);
+        if (!slowConnection.equals(connection) || (!direct && !canLeaveForwarder())) {
+            return;
+        }
+        if (direct) {
             bypassEndNanos = loop.getNanos() + BYPASS_NANOS;
-            disconnect("the direct route is slow", false);
-            if (!closed && connection == null) {
-                openConnection(viewTracker.getRouteSelector().createForwardedRoute(forwarder, destination));
-            }
+        } else {
+            slowForwarderCount++;
+        }
+        if (firstHop.equals(destination.address())) {
+            rerouteConnection("the forwarder is slow", destination);
+        } else {
+            RouteSelector routes = viewTracker.getRouteSelector();
+            routes.setForwarder(destination.address(), firstHop);
+            rerouteConnection("the route is slow", routes.createForwardedRoute(firstHop, destination));
+        }
+    }
+
+    private boolean canLeaveForwarder() {
+        return slowForwarderCount < MAX_SLOW_FORWARDER_COUNT && canDiscardTransfer();
+    }
+
+    private boolean canDiscardTransfer() {
+        return loop.getNanos() - transferStartNanos <= MAX_DISCARDED_TRANSFER_NANOS;
+    }
+
+    private void rerouteConnection(String reason, Route newRoute) {
+        disconnect(reason, false);
+        if (!closed && connection == null) {
+            openConnection(newRoute);
         }
     }
 
@@ -266,6 +323,7 @@ public final class OwnerConnection implements ConnectionHandler, ViewTracker.Lis
         route = newRoute;
         connection = loop.connect(newRoute.address(), newRoute.service(), this);
         transferProgress = 0;
+        transferStartNanos = loop.getNanos();
         connection.send(new ExpectCluster(viewTracker.getView().clusterId()));
         silenceStartNanos = loop.getNanos();
         listener.onConnected();

@@ -7,8 +7,10 @@ import io.tierstream.protocol.rpc.Route;
 import io.tierstream.protocol.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -27,6 +29,7 @@ public final class RouteSelector implements Route.Selector {
     private final Map<Address, Member> runningMembers = new HashMap<>();
     private final Map<Address, Long> answerNanosByAddress = new HashMap<>();
     private final Map<Address, Outage> outages = new HashMap<>();
+    private final Set<Integer> ownerIds = new HashSet<>();
     private List<Member> members = List.of();
 
     /** The failed polls of one node since its last answer. */
@@ -36,6 +39,8 @@ public final class RouteSelector implements Route.Selector {
 
         @Nullable
         Address forwarder;
+
+        boolean silenceReported;
 
         Outage(Member member, long startNanos) {
             this.member = member;
@@ -51,6 +56,8 @@ public final class RouteSelector implements Route.Selector {
 
     void onViewChanged(ClusterView view) {
         members = view.members();
+        ownerIds.clear();
+        view.containers().forEach(ownership -> ownerIds.add(ownership.nodeId()));
         runningMembers.clear();
         members.stream()
                 .filter(Member::isRunning)
@@ -78,7 +85,7 @@ public final class RouteSelector implements Route.Selector {
         }
         prober.accept(destination.address());
         if (outage.forwarder == null || !canForward(outage.forwarder, outage)) {
-            outage.forwarder = chooseNode(address -> canForward(address, outage));
+            outage.forwarder = chooseNode(address -> canForward(address, outage), !outage.silenceReported);
         }
         return outage.forwarder == null ? destination : createForwardedRoute(outage.forwarder, destination);
     }
@@ -94,31 +101,65 @@ public final class RouteSelector implements Route.Selector {
                 destination.service().toForwardedService(member.node().nodeId()));
     }
 
-    /** The forwarder may be cut off from the destination too, so the next route draws one again. */
+    /** The forwarder may be cut off from the destination too, so the next route draws one again, from all nodes. */
     @Override
     public void reportSilence(Route destination) {
         prober.accept(destination.address());
         Outage outage = outages.get(destination.address());
         if (outage != null) {
             outage.forwarder = null;
+            outage.silenceReported = true;
         }
     }
 
-    /** Returns a running node other than {@code destination} whose last poll has not failed, or null. */
-    @Nullable
-    Address chooseOtherNode(Address destination) {
-        return chooseNode(address ->
-                !address.equals(destination) && runningMembers.containsKey(address) && !outages.containsKey(address));
+    /** Returns whether the last poll of {@code address} has failed. */
+    boolean hasOutage(Address address) {
+        return outages.containsKey(address);
     }
 
-    private @Nullable Address chooseNode(Predicate<Address> isEligible) {
-        List<Address> candidates = new ArrayList<>();
+    /**
+     * Returns a route to {@code destination} that starts neither at {@code slowAddress} nor at a node with an outage, or null.
+     * It prefers the direct route.
+     */
+    @Nullable
+    Route chooseAlternativeRoute(Route destination, Address slowAddress) {
+        if (!destination.address().equals(slowAddress) && !hasOutage(destination.address())) {
+            return destination;
+        }
+        Address forwarder = chooseNode(
+                address -> !address.equals(slowAddress) && runningMembers.containsKey(address) && !hasOutage(address),
+                true);
+        return forwarder == null || !runningMembers.containsKey(destination.address())
+                ? null
+                : createForwardedRoute(forwarder, destination);
+    }
+
+    /** Makes {@link #selectRoute} use {@code forwarder} for the present outage of {@code destination}, if there is one. */
+    void setForwarder(Address destination, Address forwarder) {
+        Outage outage = outages.get(destination);
+        if (outage != null) {
+            outage.forwarder = forwarder;
+        }
+    }
+
+    /** {@code preferOwners} avoids the nodes without containers, among which is a node on probation for its slow link. */
+    private @Nullable Address chooseNode(Predicate<Address> isEligible, boolean preferOwners) {
+        List<Member> candidates = new ArrayList<>();
         for (Member member : members) {
             if (isEligible.test(member.node().address())) {
-                candidates.add(member.node().address());
+                candidates.add(member);
             }
         }
-        return candidates.isEmpty() ? null : candidates.get(loop.getRandom().nextInt(candidates.size()));
+        Predicate<Member> isOwner = member -> ownerIds.contains(member.node().nodeId());
+        if (preferOwners && candidates.stream().anyMatch(isOwner)) {
+            candidates.removeIf(isOwner.negate());
+        }
+        return candidates.isEmpty()
+                ? null
+                : candidates
+                        .get(loop.getRandom().nextInt(candidates.size()))
+                        .node()
+                        .address();
     }
 
     private boolean canForward(Address address, Outage outage) {

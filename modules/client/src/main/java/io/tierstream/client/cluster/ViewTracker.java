@@ -142,29 +142,29 @@ public final class ViewTracker {
     }
 
     /**
-     * If the poll of {@code address} is overdue, polls that node through another one too, and returns true. {@code onFaster} receives
-     * the forwarder if its answer overtakes that poll, which shows that the slow link is neither the client's nor the node's own.
+     * If the poll of {@code firstHop}, which is {@code destination} or a forwarder to it, is overdue, polls {@code destination} on another
+     * route too, and returns true. {@code onFaster} receives the first hop of that route if its answer overtakes the overdue poll,
+     * which shows that the slow link is neither the client's nor the destination's own.
      */
-    boolean compareRoutes(Address address, Consumer<Address> onFaster) {
+    boolean compareRoutes(Address destination, Address firstHop, Consumer<Address> onFaster) {
         Source source = sources.stream()
-                .filter(candidate -> candidate.channel.getAddress().equals(address))
+                .filter(candidate -> candidate.channel.getAddress().equals(firstHop))
                 .findFirst()
                 .orElse(null);
         if (closed || source == null || !source.polling || loop.getNanos() - source.pollNanos < OVERDUE_POLL_NANOS) {
             return false;
         }
-        Address forwarder = routes.chooseOtherNode(address);
-        if (forwarder == null) {
+        Route route = routes.chooseAlternativeRoute(new Route(destination, Service.CONTROLLER), firstHop);
+        if (route == null) {
             return false;
         }
         long pollNanos = source.pollNanos;
-        Route route = routes.createForwardedRoute(forwarder, new Route(address, Service.CONTROLLER));
         var channel = new RequestChannel(loop, route.address(), route.service());
         channel.sendRequest(new GetView(), POLL_TIMEOUT_NANOS, result -> {
             result.release();
             channel.close();
-            if (result instanceof View && route.isForwarded() && source.polling && source.pollNanos == pollNanos) {
-                onFaster.accept(forwarder);
+            if (result instanceof View && source.polling && source.pollNanos == pollNanos) {
+                onFaster.accept(route.address());
             }
         });
         return true;
