@@ -377,8 +377,10 @@ public final class PartitionWriter {
         }
     }
 
+    /** The answer for a removed segment has the segments of other partitions too. */
     private void learnSegment(SegmentInfo candidate) {
-        if (candidate.segmentId() > segment.segmentId()) {
+        if (candidate.segmentId() > segment.segmentId()
+                && Partitions.getPartition(candidate) == Partitions.getPartition(segment)) {
             segment = candidate;
         }
     }

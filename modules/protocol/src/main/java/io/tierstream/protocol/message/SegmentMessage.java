@@ -167,7 +167,8 @@ public sealed interface SegmentMessage extends Message {
 
     /**
      * Asks for the successors of a segment, even one that has left memory. Unlike {@link GetSegmentTails}, it takes the right to
-     * append. The result is a {@link SegmentList}, which is empty unless the segment is sealed and belongs to {@code streamId}.
+     * append. The result is a {@link SegmentList}. For a segment that is removed, unknown or of another stream, it has the segments
+     * with greater ids in the first retained layout of {@code streamId}, whatever their key ranges.
      */
     @TypeId(90)
     record GetSuccessors(long streamId, long segmentId) implements SegmentMessage {}

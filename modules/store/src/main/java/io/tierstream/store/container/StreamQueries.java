@@ -42,8 +42,12 @@ final class StreamQueries {
     /** The caller's right was checked for {@code streamId}, so a segment of another stream counts as unknown. */
     SegmentList getSuccessors(long streamId, long segmentId) {
         Segment segment = state.findSegment(segmentId);
-        return new SegmentList(
-                segment == null || segment.getStream().streamId() != streamId ? List.of() : segment.getSuccessors());
+        if (segment != null && segment.getStream().streamId() == streamId && !state.isRemoved(segmentId, segment)) {
+            return new SegmentList(segment.getSuccessors());
+        }
+        return new SegmentList(state.getRetention().getStart(streamId).segments().stream()
+                .filter(start -> start.segmentId() > segmentId)
+                .toList());
     }
 
     StreamTotals getTotals(long streamId) {
