@@ -33,4 +33,4 @@ The default budget has room for the largest heap, so it starts no cycle. Small b
 events are uploaded in parallel.
 
 **Limit.** The heap keeps 40% free, so over about 0.45 GiB of live data can still exceed a budget of 1.5 GiB when buffers are full. The limits on deduplication state,
-untiered windows and journal entries allow more than that together. This is a calculation; no run has shown it.
+untiered windows and journal entries allow more than that together. [A failover has shown it](failover-exceeds-memory-budget.md).

@@ -3,6 +3,7 @@ package io.tierstream.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.server.MemoryGovernor.Shares;
+import io.tierstream.testkit.ExpectedFailure;
 import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -45,6 +46,19 @@ class MemoryGovernorTest {
                 .isGreaterThan(2048 * MIB);
         assertThat(MemoryGovernor.computeHeapLimitBytes(2048 * MIB, 64 * MIB)).isEqualTo(960 * MIB);
         assertThat(MemoryGovernor.computeHeapLimitBytes(256 * MIB, 64 * MIB)).isEqualTo(512 * MIB);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "failover-exceeds-memory-budget", message = "the memory that the node may use")
+    void keepsASmallBudgetWithTheHeapOfATakeover() {
+        long heapBytes = 850 * MIB;
+
+        long bufferBytes =
+                MemoryGovernor.divideBudget(SMALL_BUDGET_BYTES, heapBytes).bufferBytes();
+
+        assertThat(heapBytes + MemoryGovernor.JVM_NATIVE_BYTES + bufferBytes)
+                .as("the memory that the node may use")
+                .isLessThanOrEqualTo(SMALL_BUDGET_BYTES);
     }
 
     @Test
