@@ -1,21 +1,18 @@
-# With five replicas, containers stalled if their nodes reached only the controller's leader
+# With five replicas, containers stall if their nodes reach only the controller's leader
 
-**Found by** a model tester of the core, on separate processes.
+**Open.** **Found by** a model tester of the core, on separate processes.
 
 **Symptom.** Four of five nodes reached only the controller's leader. Their containers stalled until the partition healed, although the leader had a journal majority. No event was lost.
 
-**Cause.** Each of those owners reaches two journals, and needs three. The controller did not know that, and only probation could move the containers.
-Probation covers at most half of the stores, so that overload cannot move all containers to one.
+**Cause.** Each of those owners reaches two journals, and needs three. The leader gets its heartbeats, so only probation could move its containers.
+`ProbationTracker` puts at most half of the stores on probation, and uses the voters' reports of reachability only if at most half of the nodes are unreachable.
 
-**Fix.** If a container is blocked, and the nodes that answer its store's heartbeats are no journal majority, `JournalProber` probes the journal nodes. After 2 s without
-a majority, the store's heartbeats carry the problem `journals_unreachable`, until it reaches one. `ContainerPlanner` gives such a store no container while another is up.
-`IsolatedStores` moves only its blocked containers, and only while another store works. Neither heartbeats nor probes wait for a disk, appends or the object store.
+**Reverted attempt** (commit `6bb112df`). A store with a blocked container probed the journals, and its containers moved if it reached no majority for 2 s.
+On five processes, a partition of 40 s then stalled keys for 3.9 to 4.7 s instead of 42 s. A model tester of that fix found that the only working store received all containers:
 
-On five processes behind proxies, a partition of 40 s stalled keys for 42 s before the fix, and for 3.9 to 4.7 s in three runs with it. The containers spread again 4 s after its end.
+- With deduplication state at its limit and a heap of 384 MiB, it ended with `OutOfMemoryError` in 2 of 2 runs. That also stopped the controller and the keys that had worked.
+- With the default heap, it was overloaded and put on probation. All containers moved to an isolated store and back, and the stall outlasted the partition by 10 s.
 
-**Tests.** `StarPartitionTest`, `IsolatedStoreTest`.
+That is worse than the wait. A fix must know how much state and load a store can take over.
 
-**Cost.** One store can own all containers during such a partition. An isolated store opens up to two connections a second to each journal node. The protocol has one more problem code.
-
-**Limits.** A store without containers does not probe, so it learns of the partition when it receives one, which stalls for 2 s more. If no store reaches a majority
-of a container's replicas, the container waits.
+**Tests.** `StarPartitionTest.appendsWithFiveReplicasCompleteDuringThePartition` is expected to fail. Its neighbours show that the appends complete after the partition, and with three replicas during it.

@@ -66,7 +66,6 @@ public final class NodeAgent {
     private List<Integer> unreachableNodeIds = List.of();
     private @Nullable StatePosition statePosition;
     private List<Address> savedVoterAddresses = List.of();
-    private @Nullable JournalProber journalProber;
 
     /** The latest refusal after which the agent asked the voters for their cluster. */
     private @Nullable Refusal queriedRefusal;
@@ -151,11 +150,6 @@ public final class NodeAgent {
         return later;
     }
 
-    /** Makes the heartbeats report when this store reaches no majority of {@code replicationFactor} journals. */
-    public void monitorJournals(int replicationFactor) {
-        journalProber = new JournalProber(loop, self.address(), replicationFactor);
-    }
-
     /** While {@code warmingUp}, the controller moves no container to this node for the sake of balance. */
     public void setWarmingUp(boolean warmingUp) {
         this.warmingUp = warmingUp;
@@ -182,9 +176,6 @@ public final class NodeAgent {
     public void close() {
         closed = true;
         links.forEach(VoterLink::disconnect);
-        if (journalProber != null) {
-            journalProber.stopProbing();
-        }
         if (server != null) {
             server.close();
         }
@@ -220,9 +211,6 @@ public final class NodeAgent {
     private void sendHeartbeats() {
         if (!closed) {
             List<ContainerStatus> statuses = List.copyOf(listener.getContainerStatuses());
-            if (journalProber != null && view != null) {
-                journalProber.checkJournals(view, statuses);
-            }
             refreshProblems();
             WorkReport work = listener.getWorkReport();
             links.forEach(link -> link.sendHeartbeat(statuses, work));
@@ -479,9 +467,6 @@ public final class NodeAgent {
         public void onMessage(Connection source, Message message) {
             message.release();
             unansweredCount = 0;
-            if (journalProber != null) {
-                journalProber.recordAnswer(address);
-            }
             if (source.equals(connection)) {
                 unacknowledgedCount = 0;
                 closeSilentConnection();

@@ -259,7 +259,6 @@ public final class NodeAssembly {
                     this::dropStoreRole);
             listener.onBucketOpened(bucket::openBucket);
             store = createStore(bucket);
-            nodeAgent.monitorJournals(spec.journal().replicationFactor());
             history = new LoopConfined<>(
                     createLoop(HISTORY_LOOP_NAME),
                     loop -> new HistoryService(loop, resources.registry(), objectStore, spec.history()));

@@ -33,11 +33,7 @@ final class LoadedCluster {
     private long maxLatencyNanos;
 
     LoadedCluster(long seed, int nodeCount, int bytesPerSecond) {
-        this(seed, nodeCount, 3, bytesPerSecond);
-    }
-
-    LoadedCluster(long seed, int nodeCount, int replicationFactor, int bytesPerSecond) {
-        script = new ScriptedCluster(seed, nodeCount, replicationFactor, StreamConfig.DEFAULT, KEYS);
+        script = new ScriptedCluster(seed, nodeCount, StreamConfig.DEFAULT, KEYS);
         world = script.world;
         cluster = script.cluster;
         writer = script.awaitResult(new WriterFactory(script.writerClient, Duration.ZERO)

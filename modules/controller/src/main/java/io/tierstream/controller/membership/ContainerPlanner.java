@@ -35,12 +35,8 @@ final class ContainerPlanner {
         }
     }
 
-    /** Isolated stores get containers only if no other store is up. Among the rest, the same holds for stores on probation. */
-    ContainerPlanner(
-            Collection<Member> members,
-            List<Ownership> containers,
-            IntPredicate isIsolated,
-            IntPredicate isOnProbation) {
+    /** Stores on probation get containers only if no other store is up. */
+    ContainerPlanner(Collection<Member> members, List<Ownership> containers, IntPredicate isOnProbation) {
         this.members = members;
         this.containers = containers;
         for (Member member : members) {
@@ -48,10 +44,8 @@ final class ContainerPlanner {
                 stores.put(member.node().nodeId(), new Store(member.node(), new ArrayList<>()));
             }
         }
-        for (IntPredicate isExcluded : List.of(isIsolated, isOnProbation)) {
-            if (!stores.keySet().stream().allMatch(isExcluded::test)) {
-                stores.keySet().removeIf(isExcluded::test);
-            }
+        if (!stores.keySet().stream().allMatch(isOnProbation::test)) {
+            stores.keySet().removeIf(isOnProbation::test);
         }
         for (Ownership container : containers) {
             Store owner = stores.get(container.nodeId());
@@ -65,7 +59,7 @@ final class ContainerPlanner {
      * Assigns the containers that are new or have lost their owner. A store that restarted before its failure was noticed
      * keeps its containers, under new epochs. With no store up nothing changes, since the last owner may still run.
      */
-    List<Assignment> planRequiredAssignments(Predicate<Ownership> keepsOwner) {
+    List<Assignment> planRequiredAssignments(Predicate<Ownership> isUnreachable) {
         int totalCapacity = members.stream()
                 .filter(member -> member.state() != NodeState.LOST
                         && member.node().roles().contains(Role.STORE))
@@ -78,7 +72,7 @@ final class ContainerPlanner {
                     ? stores.get(containers.get(containerId).nodeId())
                     : null;
             if (owner == null) {
-                if (containerId < containers.size() && keepsOwner.test(containers.get(containerId))) {
+                if (containerId < containers.size() && isUnreachable.test(containers.get(containerId))) {
                     continue;
                 }
                 owner = Collections.min(stores.values(), Comparator.comparingDouble(store -> store.getUtilization(1)));

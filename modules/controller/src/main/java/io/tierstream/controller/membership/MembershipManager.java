@@ -11,7 +11,6 @@ import io.tierstream.protocol.model.ClusterView.Member;
 import io.tierstream.protocol.model.ClusterView.NodeState;
 import io.tierstream.protocol.model.ContainerStatus;
 import io.tierstream.protocol.model.NodeInfo;
-import io.tierstream.protocol.model.ProblemCode;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -77,12 +76,9 @@ public final class MembershipManager {
             lastChangeNanosByNode.put(member.node().nodeId(), detector.getClockNanos());
         }
 
-        var isolated = new IsolatedStores(cluster, detector, members.values());
-        var unreachable = new UnreachableContainers(cluster, detector);
-        var planner =
-                new ContainerPlanner(members.values(), view.containers(), isolated::contains, probation::isOnProbation);
-        List<Assignment> assignments = planner.planRequiredAssignments(ownership -> unreachable.contains(ownership)
-                || (isolated.keepsContainer(ownership) && !probation.isOnProbation(ownership.nodeId())));
+        var planner = new ContainerPlanner(members.values(), view.containers(), probation::isOnProbation);
+        List<Assignment> assignments =
+                planner.planRequiredAssignments(new UnreachableContainers(cluster, detector)::contains);
         boolean drainInSteps = drainScheduler.isDrainInSteps(view, changedMembers, detector.getClockNanos());
         if (changedMembers.isEmpty() && assignments.isEmpty()) {
             Assignment move = planBalancingMove(view, planner, liveSessions);
@@ -112,7 +108,7 @@ public final class MembershipManager {
         closed = true;
     }
 
-    /** A slow or isolated owner could not write a checkpoint in time. */
+    /** A slow owner could not write a checkpoint in time. */
     private boolean hasWorkingOwner(ClusterView view, int containerId, Map<Integer, NodeSession> liveSessions) {
         if (containerId >= view.containers().size()) {
             return false;
@@ -121,8 +117,7 @@ public final class MembershipManager {
         NodeSession owner = liveSessions.get(ownership.nodeId());
         return owner != null
                 && owner.getNode().incarnation() == ownership.incarnation()
-                && !probation.isSlow(ownership.nodeId())
-                && !detector.hasProblem(ownership.nodeId(), ProblemCode.JOURNALS_UNREACHABLE);
+                && !probation.isSlow(ownership.nodeId());
     }
 
     /** After a restart of all voters, those that did not elect this leader catch up moments later. */

@@ -25,7 +25,7 @@ class ContainerPlannerTest {
                 IntStream.range(0, 4).mapToObj(id -> new Ownership(id, 1, 1, 1)).toList();
         int[] segmentCounts = {firstCount, secondCount, 0, 0};
 
-        var move = new ContainerPlanner(members, containers, _ -> false, _ -> false)
+        var move = new ContainerPlanner(members, containers, _ -> false)
                 .findImbalance(_ -> true)
                 .planMove(id -> segmentCounts[id]);
 
