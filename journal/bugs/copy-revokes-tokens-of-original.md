@@ -19,8 +19,9 @@ Otherwise it suspends the token, with a retryable error, until a leader has answ
 
 - The copy's revocations apply to an original that declares, or has ever declared, a loss of its log. Deleting the copy's objects under `revoked/` avoids that, and the suspensions.
 - If all directories are rolled back, a later revocation is not enforced by nodes without the store role, nor if the bucket has no later manifest. The second case has the same disks and objects as the original of a copy.
+  Stores enforce it only [once their listing has ended](rolled-back-accepts-token-before-listing.md).
 
 **Tests.** In `RevocationTest`, `revocationOfACopiedClusterDoesNotApplyToTheOriginal` and `divergedClusterRefusesTheRevokedTokenWithoutRemovingIt`.
 `revocationOfACopiedClusterDoesNotApplyAfterADeclaredLoss` and `nodeOfARolledBackClusterRefusesTheRevokedTokenWithoutTheStoreRole` are expected to fail.
 
-**Cost.** Each store of the original refuses the copy's revoked tokens for about 10 s at each start, and for longer if it starts without a leader.
+**Cost.** Each store of the original refuses the copy's revoked tokens for about 10 s at each start, and while it reaches no leader.

@@ -9,7 +9,7 @@
 **Cause.** `TokenSynchronizer.selectInitialCopy` trusts a single copy once all voters have answered. They have the same disks and hear the same whether or not the revocation happened.
 
 **Fix.** `RevocationArchive`. When a token leaves a store's copy, the store uploads `revoked/CLUSTER_ID/TOKEN_ID-HASH` in the background. Each store lists those objects
-once at its start. [After a loss](copy-revokes-tokens-of-original.md) it removes their tokens from its copy, from which the removal reaches the other nodes and the log. It refuses tokens until then, but for at most 10 s,
+at its start, and [again while no leader answers](copied-tokens-file-renews-stale-lease.md). [After a loss](copy-revokes-tokens-of-original.md) it removes their tokens from its copy, from which the removal reaches the other nodes and the log. It refuses tokens until the first listing ends, but for at most 10 s,
 and with a saved copy only until the leader answers. A diverged copy of a cluster has lost the store role, and so uploads nothing.
 
 | Rejected | Why |

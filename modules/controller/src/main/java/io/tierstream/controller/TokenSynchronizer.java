@@ -88,6 +88,12 @@ public final class TokenSynchronizer implements ConnectionHandler {
     /** The tokens of the copy that the archive lists. A copy of this cluster, which has its id, may have revoked them. */
     private Set<Long> archivedTokenIds = Set.of();
 
+    private boolean listingArchive;
+
+    /** One lease after the last listing's end or the last request that a leader has answered. */
+    private long nextListingNanos;
+
+    private long suspensionEndNanos;
     private boolean leaderAnswered;
     private boolean markerWriteStarted;
     private boolean markerWritten;
@@ -129,6 +135,8 @@ public final class TokenSynchronizer implements ConnectionHandler {
         this.restarted = savedCopy != null;
         this.poller = new TokenTablePoller(loop);
         this.leaseEndNanos = loop.getNanos();
+        this.nextListingNanos = loop.getNanos();
+        this.suspensionEndNanos = loop.getNanos();
         // Stands for the holders of the leases that this node has granted before its restart. It never confirms.
         grantNanosByHolder.put(ClusterView.NO_NODE, loop.getNanos());
         this.registration = registry.register(Service.TOKEN_TABLE, loop, _ -> this);
@@ -137,6 +145,7 @@ public final class TokenSynchronizer implements ConnectionHandler {
         if (archive != null) {
             awaitingArchive = true;
             loop.schedule(ARCHIVE_TIMEOUT_NANOS, () -> awaitingArchive = false);
+            listingArchive = true;
             archive.loadRevocations(this::applyArchive);
         }
         if (savedCopy != null) {
@@ -213,7 +222,20 @@ public final class TokenSynchronizer implements ConnectionHandler {
         return member != null && member.node().roles().contains(NodeInfo.Role.STORE);
     }
 
+    /** A node that no leader answers may have missed a revocation, and a stale node may renew its lease. No client waits. */
+    private void reloadArchiveIfDue() {
+        if (archive != null && !listingArchive && loop.getNanos() - nextListingNanos >= 0) {
+            listingArchive = true;
+            leaderAnswered = false;
+            // A new leader answers before the view shows a declared loss, and a paused leader still answers itself.
+            suspensionEndNanos = loop.getNanos() + ARCHIVE_TIMEOUT_NANOS;
+            archive.loadRevocations(this::applyArchive);
+        }
+    }
+
     private void applyArchive() {
+        listingArchive = false;
+        nextListingNanos = loop.getNanos() + LEASE_NANOS;
         if (copy != null && archive != null) {
             archivedTokenIds = archive.findRevokedTokenIds(copy);
             enforceArchive();
@@ -237,8 +259,9 @@ public final class TokenSynchronizer implements ConnectionHandler {
     }
 
     private void publishSuspensions() {
-        accessControl.setSuspendedTokenIds(
-                leaderAnswered && isHistoryCurrent.getAsBoolean() ? Set.of() : archivedTokenIds);
+        boolean logCurrent =
+                leaderAnswered && loop.getNanos() - suspensionEndNanos >= 0 && isHistoryCurrent.getAsBoolean();
+        accessControl.setSuspendedTokenIds(logCurrent ? Set.of() : archivedTokenIds);
     }
 
     private List<Address> getVoters() {
@@ -257,6 +280,7 @@ public final class TokenSynchronizer implements ConnectionHandler {
                 controller.offerTokenTable(copy);
             }
         }
+        reloadArchiveIfDue();
         enforceArchive();
         publishLease();
         getVoters().forEach(this::pollNode);
@@ -292,6 +316,7 @@ public final class TokenSynchronizer implements ConnectionHandler {
                 }
                 if (status.leader()) {
                     leaderAnswered = true;
+                    nextListingNanos = endNanos;
                     accessControl.onLeaderAnswered(requestNanos);
                 }
                 if (restarted && status.leader()) {

@@ -494,6 +494,83 @@ class RevocationTest {
         assertThat(TestCluster.VOTER_IDS).map(this::findRefusal).containsOnly(ErrorCode.UNAUTHENTICATED);
     }
 
+    @Test
+    void runningStaleVoterRefusesTheTokenAfterItsCopyIsGivenToAnEmptyVoter() {
+        restartNodesWithABucket();
+
+        startVoter1WithTheCopyOfStaleVoter3();
+
+        assertNeverAcceptsToken(1, 3);
+        var request = new DeclareNodeLost(cluster.createToken(), 2);
+        List.of(1, 3).forEach(voterId -> cluster.callNode(cluster.nodes.get(voterId), request));
+        cluster.consensus.setQuorumBlocked(false);
+        assertNeverAcceptsToken(1, 3);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "copied-tokens-file-renews-stale-lease", message = "Expecting value to be false")
+    void runningStaleVoterRefusesTheTokenBeforeItsListingEnds() {
+        restartNodesWithABucket();
+        bucket.setLatency(Latency.between(Duration.ofSeconds(4), Duration.ofSeconds(4)));
+
+        startVoter1WithTheCopyOfStaleVoter3();
+
+        assertNeverAcceptsToken(3);
+    }
+
+    @Test
+    void runningNodesAcceptTheTokenWithoutALeaderDuringAnOutage() {
+        restartNodesWithABucket();
+        bucket.setOutage(true);
+
+        TestCluster.VOTER_IDS.forEach(
+                nodeId -> cluster.nodes.get(nodeId).process.kill());
+
+        assertThat(cluster.world.tryRunUntil(() -> findRefusal(4) != null || findRefusal(5) != null, SEVERAL_LEASES))
+                .isFalse();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "rolled-back-accepts-token-before-listing", message = "Expecting value to be false")
+    void rolledBackClusterRefusesTheRevokedTokenBeforeItsListingEnds() {
+        revokeTokenInACopiedCluster();
+        historyCurrent = false;
+        bucket.setLatency(Latency.between(Duration.ofSeconds(3), Duration.ofSeconds(3)));
+
+        NODE_IDS.forEach(this::startNode);
+
+        assertNeverAcceptsToken(1, 2, 3, 4, 5);
+    }
+
+    @Test
+    void restartedClusterAcceptsTheTokenDuringAnOutageOnceItHasALeader() {
+        restartNodesWithABucket();
+        stopNodesAndBlockQuorum();
+        bucket.setOutage(true);
+        NODE_IDS.forEach(this::startNode);
+        cluster.world.runFor(Duration.ofSeconds(1));
+
+        cluster.consensus.setQuorumBlocked(false);
+
+        cluster.world.runUntil(
+                () -> NODE_IDS.stream().allMatch(nodeId -> findRefusal(nodeId) == null), Duration.ofSeconds(5));
+    }
+
+    /** Voter 3 keeps running, and all other nodes are lost with the revocation. */
+    private void startVoter1WithTheCopyOfStaleVoter3() {
+        Runnable rollBack = cluster.consensus.backUpStorage();
+        cluster.isolateNode(cluster.nodes.get(3));
+        assertThat(cluster.callController(revocation)).isEqualTo(new Success());
+        cluster.runUntil(() -> bucket.getKeys().size() == 1);
+        Stream.of(1, 2, 4, 5)
+                .forEach(nodeId -> cluster.nodes.get(nodeId).process.kill());
+        cluster.consensus.setQuorumBlocked(true);
+        rollBack.run();
+        savedCopies.put(1, savedCopies.get(3));
+        cluster.world.getNetwork().heal();
+        startNode(1);
+    }
+
     /** Leaves all nodes stopped, with the data from before the revocation. */
     private void revokeTokenInACopiedCluster() {
         restartNodesWithABucket();
