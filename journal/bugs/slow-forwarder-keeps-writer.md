@@ -9,7 +9,7 @@
 **Fix.**
 
 - A forwarder that owns containers is preferred, since a node on probation owns none. After a silent forwarder, all nodes are drawn again.
-- A connection returns to the direct route as soon as the owner answers a poll and no [bypass](writer-stays-on-slow-client-link.md) runs.
+- A connection returns to the direct route as soon as the owner answers a poll and no [bypass](writer-stays-on-slow-client-link.md) runs. During a transfer, it does so [at most once a minute](flapping-path-starves-large-event.md).
 - A forwarder whose poll is overdue is compared with another route, at most twice until a route has delivered messages for about 3 s.
 
 Neither move discards a message that has been in transfer for over 10 s.

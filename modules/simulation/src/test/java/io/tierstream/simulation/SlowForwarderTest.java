@@ -3,11 +3,18 @@ package io.tierstream.simulation;
 import static io.tierstream.simulation.ScriptedCluster.WRITER_ADDRESS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierstream.client.WriterOptions;
+import io.tierstream.client.writer.StreamWriter;
+import io.tierstream.client.writer.WriterFactory;
+import io.tierstream.protocol.event.EventRecord;
 import io.tierstream.protocol.model.Address;
+import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.runtime.Service;
 import io.tierstream.testkit.SimulatedNetwork;
+import io.tierstream.testkit.SimulatedWorld;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -43,7 +50,7 @@ class SlowForwarderTest {
     void writerReturnsFromASaturatedForwarderThatDelaysNoPoll(long seed) {
         startForwarding(seed, () -> network.blockLink(WRITER_ADDRESS, owner));
 
-        limitEachConnection(forwarder, 125_000);
+        limitEachConnection(load.world, forwarder, 125_000);
         load.runLoad(Duration.ofSeconds(1));
         network.unblockLink(WRITER_ADDRESS, owner);
         load.runLoad(Duration.ofSeconds(20));
@@ -57,7 +64,7 @@ class SlowForwarderTest {
     void writerReturnsInTheMiddleOfARequest() {
         startForwarding(1, () -> network.blockLink(WRITER_ADDRESS, owner));
 
-        limitEachConnection(forwarder, 2_000);
+        limitEachConnection(load.world, forwarder, 2_000);
         load.runLoad(Duration.ofMillis(200));
         network.unblockLink(WRITER_ADDRESS, owner);
         load.runLoad(Duration.ofSeconds(10));
@@ -74,7 +81,7 @@ class SlowForwarderTest {
         load.drainNode(4);
         load.runLoad(Duration.ofSeconds(10));
 
-        limitEachConnection(nodes.get(3), 125_000);
+        limitEachConnection(load.world, nodes.get(3), 125_000);
         for (int round = 0; round < 3; round++) {
             network.blockLink(WRITER_ADDRESS, nodes.get(round));
             load.runLoad(Duration.ofSeconds(8));
@@ -104,6 +111,31 @@ class SlowForwarderTest {
         assertThat(load.countMissingEvents()).isZero();
     }
 
+    /** One of the three nodes is the owner. An event takes 7.5 s, which is longer than either state of the path. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void writerDeliversALargeEventWhileOneOfItsPathsFlaps(int nodeIndex) {
+        var script = new ScriptedCluster(1, 3, StreamConfig.DEFAULT, List.of());
+        network = script.world.getNetwork();
+        List<Address> nodes = script.cluster.getAddresses();
+        nodes.forEach(node -> limitEachConnection(script.world, node, 200_000));
+        StreamWriter writer = script.awaitResult(new WriterFactory(script.writerClient, Duration.ZERO)
+                .openWriter(ScriptedCluster.STREAM_NAME, WriterOptions.DEFAULT));
+        byte[] value = new byte[1_500_000];
+        script.world.getRandom().nextBytes(value);
+
+        writer.append(0, EventRecord.encode(new byte[1], value, EventRecord.NO_EVENT_TIME, List.of()), (_, _) -> {}, 0);
+        CompletableFuture<?> flush = writer.flush();
+        for (int period = 0; period < 5; period++) {
+            network.blockLink(WRITER_ADDRESS, nodes.get(nodeIndex));
+            script.world.runFor(Duration.ofSeconds(6));
+            network.unblockLink(WRITER_ADDRESS, nodes.get(nodeIndex));
+            script.world.runFor(Duration.ofSeconds(3));
+        }
+
+        assertThat(flush).isCompleted();
+    }
+
     /** Runs {@code ownerPathFault}, and drains the {@link #forwarder}, so that no direct route uses its path. */
     private void startForwarding(long seed, Runnable ownerPathFault) {
         load = new LoadedCluster(seed, 4, 1_000_000);
@@ -123,8 +155,8 @@ class SlowForwarderTest {
     }
 
     /** Models fair queueing: a new limit has an empty queue, so no connection waits for another. */
-    private void limitEachConnection(Address node, long bytesPerSecond) {
+    private void limitEachConnection(SimulatedWorld world, Address node, long bytesPerSecond) {
         network.limitPathBandwidth(WRITER_ADDRESS, node, bytesPerSecond);
-        load.world.schedule(20_000, () -> limitEachConnection(node, bytesPerSecond));
+        world.schedule(20_000, () -> limitEachConnection(world, node, bytesPerSecond));
     }
 }

@@ -48,6 +48,9 @@ public final class OwnerConnection implements ConnectionHandler, ViewTracker.Lis
     /** The longest transfer of one message that is discarded to leave a slow forwarder. */
     private static final long MAX_DISCARDED_TRANSFER_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+    /** Between two returns to the direct route that discard a transfer. If that route flaps, the second transfer completes. */
+    private static final long RETURN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(60);
+
     private final EventLoop loop;
     private final ViewTracker viewTracker;
     private final int containerId;
@@ -71,6 +74,7 @@ public final class OwnerConnection implements ConnectionHandler, ViewTracker.Lis
 
     private long nextComparisonNanos;
     private long bypassEndNanos;
+    private long nextReturnNanos;
     private long silenceTimeoutNanos = INITIAL_SILENCE_TIMEOUT_NANOS;
     private boolean closed;
 
@@ -116,6 +120,7 @@ public final class OwnerConnection implements ConnectionHandler, ViewTracker.Lis
         this.progressNanos = loop.getNanos();
         this.nextComparisonNanos = progressNanos;
         this.bypassEndNanos = progressNanos;
+        this.nextReturnNanos = progressNanos;
         viewTracker.addListener(this);
     }
 
@@ -224,7 +229,8 @@ public final class OwnerConnection implements ConnectionHandler, ViewTracker.Lis
             viewTracker.probeNode(destination.address());
         }
         // A saturated forwarder is always transferring, and need not delay a poll.
-        if (transferring && canReturnToDirectRoute(destination)) {
+        if (transferring && loop.getNanos() - nextReturnNanos >= 0 && canReturnToDirectRoute(destination)) {
+            nextReturnNanos = loop.getNanos() + RETURN_INTERVAL_NANOS;
             rerouteConnection("the direct route is available", destination);
             return;
         }
