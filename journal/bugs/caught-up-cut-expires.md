@@ -5,7 +5,7 @@
 **Cause.** A new start took the latest lineage mark before its time, and the mark's ancestors were removed, with the position at their end.
 
 **Fix.** The start takes the latest mark that an expired event follows (`RetentionManager.findStartMark`). A position in an ancestor of that mark
-precedes this event, unless it has a key filter. No position is moved, so no event can be skipped, and existing cuts benefit. If the
+precedes this event, unless it has a key filter or [its ranges have advanced independently](unfiltered-cut-expires-in-empty-segment.md). No position is moved, so no event can be skipped, and existing cuts benefit. If the
 measurement times out, an earlier mark is taken, which only keeps more lineage.
 
 For a key filter whose segment is removed because events of other keys have expired, see [other-range-expires-position](other-range-expires-position.md).

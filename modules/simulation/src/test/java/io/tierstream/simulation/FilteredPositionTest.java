@@ -12,6 +12,7 @@ import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.cluster.Failures;
 import io.tierstream.client.group.GroupMember;
 import io.tierstream.client.group.GroupOperations;
+import io.tierstream.client.reader.CutVerifier;
 import io.tierstream.client.reader.EventBatch;
 import io.tierstream.client.reader.StreamCut;
 import io.tierstream.client.reader.StreamReader;
@@ -27,17 +28,22 @@ import io.tierstream.protocol.message.RetentionMessage.TruncateStream;
 import io.tierstream.protocol.model.AncestorEnds;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.LineageMark;
 import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.model.SegmentPosition;
+import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.testkit.ExpectedFailure;
 import io.tierstream.testkit.Latency;
 import io.tierstream.testkit.SimulatedObjectStore;
 import io.tierstream.testkit.SimulatedProcess;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -460,6 +466,153 @@ class FilteredPositionTest {
         assertCutAndGroupExpired(filter);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void unfilteredPositionContinuesIfOnlyProcessedEventsHaveExpired(boolean removesOnlySuccessors) {
+        splitKeyRange();
+        createLineageMarks();
+        appendEvent("z", 0);
+        moveUnfilteredPositionPastLastSegment();
+        if (removesOnlySuccessors) {
+            refuseUploadsOfFirstContainer();
+        }
+        truncateAndAppendSelectedEvent();
+
+        assertThat(readFromCut(ReaderOptions.DEFAULT)).hasSize(1);
+        assertThat(pollGroup(ReaderOptions.DEFAULT)).hasSize(1);
+        assertThat(pollGroup("new", GroupOptions.DEFAULT.withStart(cut))).hasSize(1);
+        scenario.awaitResult(
+                new GroupOperations(client, process.getWorkers()).resetGroup(STREAM_NAME, GROUP_NAME, cut));
+        assertThat(scenario.fetchGroupLag(STREAM_NAME)).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void partitionedPositionExpiresOnlyWithAnUnreadEvent(boolean hasUnreadEvent) {
+        scenario.deleteStream(STREAM_NAME);
+        scenario.awaitResult(
+                scenario.getAdmin().createStream(STREAM_NAME, StreamConfig.DEFAULT.withPartitions(2), List.of()));
+        scenario.appendEvents(STREAM_NAME);
+        scenario.moveGroupToTail(STREAM_NAME);
+        var operations = new GroupOperations(client, process.getWorkers());
+        cut = scenario.awaitResult(operations.describeGroup(STREAM_NAME, GROUP_NAME))
+                .getCut();
+        List<Event> events = scenario.readEvents(STREAM_NAME);
+        long movedId = scenario.readEvents(STREAM_NAME, KEY_FILTER).getFirst().segmentId();
+        int movedIndex = cut.getSegments().getFirst().segmentId() == movedId ? 0 : 1;
+        Event otherEvent = events.stream()
+                .filter(event -> event.segmentId() != movedId)
+                .findFirst()
+                .orElseThrow();
+        for (int count = 0; count < 2 * LineageMark.INTERVAL_EPOCHS; count++) {
+            scenario.awaitResult(scenario.getAdmin().movePartitions(STREAM_NAME, List.of(movedIndex)));
+            scenario.world.runFor(Duration.ofMillis(500));
+            if (hasUnreadEvent && count == 1) {
+                appendEvent("a", 0);
+            }
+        }
+        appendEvent(new String(Objects.requireNonNull(otherEvent.key()), StandardCharsets.UTF_8), 0);
+        List<SegmentPosition> positions = new ArrayList<>(cut.positions());
+        SegmentPosition other = positions.get(1 - movedIndex);
+        positions.set(1 - movedIndex, new SegmentPosition(other.segment(), other.offset() + 1));
+        cut = new GroupStart.Cut(cut.streamId(), positions);
+        scenario.awaitResult(operations.resetGroup(STREAM_NAME, GROUP_NAME, cut));
+        truncateAndAppendSelectedEvent();
+
+        assertThat(listEndsKeys()).hasSize(1);
+        if (hasUnreadEvent) {
+            assertCutAndGroupExpired(ReaderOptions.DEFAULT);
+        } else {
+            assertThat(readFromCut(ReaderOptions.DEFAULT)).hasSize(1);
+            assertThat(pollGroup(KEY_FILTER)).hasSize(1);
+        }
+    }
+
+    @Test
+    void unfilteredCutPassesEventsBeforeItsFromTimeWhileBucketReadsAreSlow() {
+        createLineageMarks();
+        appendEvent("z", 0);
+        long appendTimeMicros = readFromCut(ReaderOptions.DEFAULT).getFirst().appendTimeMicros();
+        cut = new GroupStart.Cut(cut.streamId(), cut.positions(), appendTimeMicros + 1);
+        truncateAndAppendSelectedEvent();
+        scenario.getCluster().getObjectStore().setReadDelay(_ -> TimeUnit.MILLISECONDS.toNanos(1200));
+
+        assertThat(readFromCut(ReaderOptions.DEFAULT)).hasSize(1);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "bucket-error-expires-time-cut", message = "segmentId=\\d+ has expired")
+    void unfilteredCutContinuesWhileItsAncestorEndsTakeLongerThanTheirTimeout() {
+        createLineageMarks();
+        appendEvent("z", 0);
+        moveUnfilteredPositionPastLastSegment();
+        truncateAndAppendSelectedEvent();
+        scenario.getCluster()
+                .getObjectStore()
+                .setReadDelay(key -> key.contains("/ends-") ? TimeUnit.SECONDS.toNanos(6) : 0);
+
+        assertThat(readFromCut(ReaderOptions.DEFAULT)).hasSize(1);
+    }
+
+    @Test
+    void unfilteredExpiryIsReportedPromptlyWithoutTheObjectStore() {
+        expireAnotherKeyRange();
+        scenario.setObjectStoreOutage(true);
+
+        for (Runnable operation : List.<Runnable>of(
+                () -> readFromCut(ReaderOptions.DEFAULT),
+                () -> pollGroup(ReaderOptions.DEFAULT),
+                () -> pollGroup("new", GroupOptions.DEFAULT.withStart(cut)))) {
+            Instant startTime = scenario.getWallTime();
+            assertThatThrownBy(operation::run).satisfies(FilteredPositionTest::checkExpiryCode);
+            assertThat(Duration.between(startTime, scenario.getWallTime())).isLessThan(Duration.ofSeconds(6));
+        }
+    }
+
+    @Test
+    @ExpectedFailure(bug = "unfiltered-cut-expires-in-empty-segment", message = "segmentId=\\d+ has expired")
+    void unfilteredGroupIsDescribedIfOnlyProcessedEventsHaveExpired() {
+        createLineageMarks();
+        appendEvent("z", 0);
+        moveUnfilteredPositionPastLastSegment();
+        truncateAndAppendSelectedEvent();
+
+        assertThat(scenario.fetchGroupLag(STREAM_NAME)).isEqualTo(1);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "moved-cut-needs-uploads", message = "FindAncestorEnds")
+    void cutContinuesAfterARestartWhileUploadsAreRefused() {
+        expireAnotherKeyRange();
+        appendEvent("a", SELECTED_TIME_SECONDS);
+        scenario.getCluster().getObjectStore().setUploadRefusal(_ -> true);
+        scenario.getCluster().getNodes().forEach(node -> node.restart());
+        scenario.world.runFor(Duration.ofSeconds(10));
+
+        assertThat(scenario.awaitResult(CutVerifier.verifyCut(
+                        client,
+                        scenario.awaitResult(client.fetchCurrentLayout(STREAM_NAME, false)).stream(),
+                        cut,
+                        KeyRange.ofKey(Bytes.ofUtf8("a")))))
+                .isNotEqualTo(cut);
+    }
+
+    /** Advances the cut and the group by one event in the segment of key "z" only. */
+    private void moveUnfilteredPositionPastLastSegment() {
+        SegmentPosition last = cut.positions().getLast();
+        cut = new GroupStart.Cut(
+                cut.streamId(),
+                List.of(cut.positions().getFirst(), new SegmentPosition(last.segment(), last.offset() + 1)));
+        scenario.awaitResult(
+                new GroupOperations(client, process.getWorkers()).resetGroup(STREAM_NAME, GROUP_NAME, cut));
+    }
+
+    private void refuseUploadsOfFirstContainer() {
+        scenario.world.runFor(Duration.ofSeconds(5));
+        int containerId = cut.getSegments().getFirst().containerId();
+        scenario.getCluster().getObjectStore().setUploadRefusal(key -> key.contains("/container-" + containerId + "/"));
+    }
+
     private List<String> listEndsKeys() {
         return scenario.getCluster().getObjectStore().getKeys().stream()
                 .filter(key -> key.contains("/ends-"))
@@ -494,11 +647,8 @@ class FilteredPositionTest {
         splitKeyRange();
         createLineageMarks();
         appendEvent("z", 0);
-        scenario.world.runFor(Duration.ofSeconds(5));
         SegmentInfo segment = cut.getSegments().getFirst();
-        scenario.getCluster()
-                .getObjectStore()
-                .setUploadRefusal(key -> key.contains("/container-" + segment.containerId() + "/"));
+        refuseUploadsOfFirstContainer();
         truncateAndAppendSelectedEvent();
         assertThat(scenario.awaitResult(StreamCut.fetchTails(client, List.of(segment))))
                 .hasSize(1);

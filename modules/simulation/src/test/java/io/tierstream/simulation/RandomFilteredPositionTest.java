@@ -10,13 +10,16 @@ import io.tierstream.client.ReaderOptions;
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.cluster.Failures;
 import io.tierstream.client.group.GroupMember;
+import io.tierstream.client.group.GroupOperations;
 import io.tierstream.client.reader.EventFilter;
+import io.tierstream.client.reader.StreamCut;
 import io.tierstream.client.reader.StreamReader;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.Routing;
 import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.model.SegmentPosition;
 import io.tierstream.testkit.SimulatedProcess;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -35,7 +38,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Compares key-filtered cuts and groups with a model, under random appends, scales and truncations. A position returns all
+ * Compares unfiltered and key-filtered cuts and groups with a model, under random appends, scales and truncations. A position returns all
  * its selected events or expires, and it expires only with an unread event in a segment that overlaps its filter.
  */
 class RandomFilteredPositionTest {
@@ -99,6 +102,15 @@ class RandomFilteredPositionTest {
                 }
             }
             appendEvent(scenario.choices.chooseBoolean(0.25) ? scenario.choices.chooseOne(KEYS) : UNSELECTED_KEY);
+            for (Position earlier : List.copyOf(positions.subList(positions.size() - 2, positions.size()))) {
+                Position position = advanceUnselectedKey(earlier);
+                positions.add(position);
+                String groupName = createGroupName();
+                GroupOptions options = createGroupOptions(position);
+                scenario.awaitResult(new GroupOperations(client, process.getWorkers())
+                        .resetGroup(STREAM_NAME, groupName, position.cut));
+                groupChecks.add(() -> checkOutcome(position, () -> readGroup(groupName, options)));
+            }
             truncateStream();
             if (scenario.choices.chooseBoolean(0.5)) {
                 appendEvents();
@@ -174,7 +186,40 @@ class RandomFilteredPositionTest {
         return new Position(cut, scenario.choices.chooseOne(FILTERS), listIndexes(unread), events.size());
     }
 
+    /** Returns an unfiltered position like {@code position}, but at the tail of the segment of {@code UNSELECTED_KEY}. */
+    private Position advanceUnselectedKey(Position position) {
+        SegmentPosition tail = scenario
+                .awaitResult(client.fetchCurrentLayout(STREAM_NAME, false)
+                        .thenCompose(layout -> StreamCut.resolveTail(client, layout.stream())))
+                .getPositions()
+                .stream()
+                .filter(candidate -> candidate.segment().range().contains(UNSELECTED_KEY))
+                .findAny()
+                .orElseThrow();
+        List<SegmentPosition> advanced = position.cut.positions().stream()
+                .map(current -> current.segment().equals(tail.segment()) ? tail : current)
+                .toList();
+        assertThat(advanced).contains(tail);
+        return new Position(
+                new GroupStart.Cut(position.cut.streamId(), advanced, position.cut.fromMicros()),
+                ReaderOptions.DEFAULT,
+                listUnreadIndexes(position).stream()
+                        .filter(index -> !tail.segment().range().contains(events.get(index).key))
+                        .toList(),
+                events.size());
+    }
+
+    private List<Integer> listUnreadIndexes(Position position) {
+        return Stream.concat(
+                        position.unreadIndexes.stream(),
+                        IntStream.range(position.nextIndex, events.size()).boxed())
+                .toList();
+    }
+
     private void checkCut(Position position) {
+        checkOutcome(
+                new Position(position.cut, ReaderOptions.DEFAULT, position.unreadIndexes, position.nextIndex),
+                () -> scenario.readEvents(STREAM_NAME, ReaderOptions.DEFAULT.withFromCut(position.cut)));
         for (ReaderOptions filter : FILTERS) {
             checkOutcome(
                     new Position(position.cut, filter, position.unreadIndexes, position.nextIndex),
@@ -185,10 +230,7 @@ class RandomFilteredPositionTest {
 
     private void checkOutcome(Position position, Supplier<List<Event>> read) {
         KeyRange range = new EventFilter(position.filter, Routing.ORDERED).getRoutingRange();
-        List<Integer> unreadIndexes = Stream.concat(
-                        position.unreadIndexes.stream(),
-                        IntStream.range(position.nextIndex, events.size()).boxed())
-                .toList();
+        List<Integer> unreadIndexes = listUnreadIndexes(position);
         try {
             assertThat(listIndexes(read.get()))
                     .as("the events after %s", position)

@@ -116,7 +116,7 @@ public final class GroupOperations {
      */
     private CompletableFuture<CreateGroup> prepareFilteredCreation(
             StreamGroups stream, GroupKey key, GroupOptions options, Throwable error) {
-        if (!(options.start() instanceof GroupStart.Cut cut)) {
+        if (!(options.start() instanceof GroupStart.Cut cut) || !hasKeyFilter(stream, options)) {
             return CompletableFuture.failedFuture(error);
         }
         var filter =

@@ -77,10 +77,10 @@ record StreamGroups(ClusterClient cluster, Layout initialLayout) {
         return cluster.callContainer(getContainerId(), new DescribeGroup(createKey(groupName)), GroupSnapshot.class);
     }
 
-    /** Moves a group with the keys of {@code filter} past the segments that were removed for events of other key ranges. */
+    /** Moves a group with the keys of {@code filter} past the removed segments that had no unread event in their range. */
     CompletableFuture<Void> skipCaughtUpSegments(String groupName, EventFilter filter) {
         KeyRange range = filter.getRoutingRange();
-        if (range.equals(KeyRange.ALL) || initialLayout.startTimeMicros() == Long.MIN_VALUE) {
+        if (initialLayout.startTimeMicros() == Long.MIN_VALUE) {
             return CompletableFuture.completedFuture(null);
         }
         var start = new SegmentFrontier(KeyRange.ALL, initialLayout.segments());
@@ -90,7 +90,7 @@ record StreamGroups(ClusterClient cluster, Layout initialLayout) {
                     .noneMatch(segment -> segment.range().overlaps(range) && start.hasFinished(segment))) {
                 return CompletableFuture.completedFuture(null);
             }
-            return CutVerifier.fetchAncestorEnds(cluster, initialLayout)
+            return CutVerifier.fetchAncestorEnds(cluster, initialLayout, range)
                     .thenCompose(ends -> sendCommand(new SkipCaughtUpSegments(
                             createKey(groupName), filter.createGroupFilter(), initialLayout.segments(), range, ends)));
         });

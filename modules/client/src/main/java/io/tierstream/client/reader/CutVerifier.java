@@ -20,15 +20,20 @@ import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.SegmentPosition;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.runtime.Timer;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 
 /** Checks a cut that an application has supplied against the stream. */
 public final class CutVerifier {
+    /** Limits the delay of {@code DATA_EXPIRED} for a position of all keys while the object store does not answer. */
+    private static final long UNFILTERED_ENDS_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
     private CutVerifier() {}
 
     /**
@@ -52,9 +57,7 @@ public final class CutVerifier {
         }
         return checkContainers(cluster, stream, cut)
                 .thenCompose(ignored -> checkSegmentIds(cluster, stream, cut))
-                .thenCompose(ignored -> range.equals(KeyRange.ALL) && cut.fromMicros() == Long.MIN_VALUE
-                        ? checkOffsets(cluster, cut, range)
-                        : checkPositions(cluster, stream, cut, range))
+                .thenCompose(ignored -> checkPositions(cluster, stream, cut, range))
                 .exceptionallyCompose(failure -> {
                     TierstreamException error = Failures.unwrapError(failure);
                     if (error.getCode() != ErrorCode.DATA_EXPIRED || cut.fromMicros() == Long.MIN_VALUE) {
@@ -66,20 +69,37 @@ public final class CutVerifier {
                             .thenCompose(advanced -> checkPositions(cluster, stream, advanced, range));
                 })
                 .exceptionallyCompose(failure ->
-                        skipCaughtUpSegments(cluster, stream, cut, range, range, Failures.unwrapError(failure)));
-    }
-
-    /** Returns the ends of the segments that precede {@code start}, the layout at a stream's start. */
-    public static CompletableFuture<AncestorEnds> fetchAncestorEnds(ClusterClient cluster, Layout start) {
-        var request = new FindAncestorEnds(
-                start.stream().streamId(),
-                new LineageMark(start.startTimeMicros(), start.segments()).getSegmentIdLimit());
-        return cluster.callContainer(start.homeContainerId(), request, FoundAncestorEnds.class)
-                .thenApply(FoundAncestorEnds::ends);
+                        skipCaughtUpSegments(cluster, stream, cut, range, range, Failures.unwrapError(failure)))
+                .exceptionallyCompose(failure -> Failures.unwrapError(failure).getCode() == ErrorCode.DATA_EXPIRED
+                                && range.equals(KeyRange.ALL)
+                                && cut.fromMicros() == Long.MIN_VALUE
+                        ? checkOffsets(cluster, cut, range) // Without the object store, the segments are not removed.
+                        : CompletableFuture.failedFuture(failure));
     }
 
     /**
-     * Moves {@code cut}, in {@code range}, past the segments that were removed for events outside {@code selectedRange}, if
+     * Returns the ends of the segments that precede {@code start}, the layout at a stream's start. If {@code selectedRange} is
+     * all keys, a failure or timeout gives ends without entries, which move no position.
+     */
+    public static CompletableFuture<AncestorEnds> fetchAncestorEnds(
+            ClusterClient cluster, Layout start, KeyRange selectedRange) {
+        var request = new FindAncestorEnds(
+                start.stream().streamId(),
+                new LineageMark(start.startTimeMicros(), start.segments()).getSegmentIdLimit());
+        CompletableFuture<AncestorEnds> ends = cluster.callContainer(
+                        start.homeContainerId(), request, FoundAncestorEnds.class)
+                .thenApply(FoundAncestorEnds::ends);
+        if (!selectedRange.equals(KeyRange.ALL)) {
+            return ends;
+        }
+        var emptyEnds = new AncestorEnds(request.segmentIdLimit(), List.of());
+        CompletableFuture<AncestorEnds> result = ends.exceptionally(ignored -> emptyEnds);
+        Timer timer = cluster.getLoop().schedule(UNFILTERED_ENDS_TIMEOUT_NANOS, () -> result.complete(emptyEnds));
+        return result.whenComplete((ignoredEnds, ignoredError) -> timer.cancel());
+    }
+
+    /**
+     * Moves {@code cut}, in {@code range}, past the removed segments without an unread event in {@code selectedRange}, if
      * they caused {@code error} in {@link #verifyCut}. The result is equivalent only for the keys of {@code selectedRange}.
      */
     public static CompletableFuture<GroupStart.Cut> skipCaughtUpSegments(
@@ -89,11 +109,12 @@ public final class CutVerifier {
             KeyRange range,
             KeyRange selectedRange,
             TierstreamException error) {
-        if (error.getCode() != ErrorCode.DATA_EXPIRED || selectedRange.equals(KeyRange.ALL)) {
+        if (error.getCode() != ErrorCode.DATA_EXPIRED) {
             throw error;
         }
         return cluster.fetchCurrentLayout(stream.name(), true)
-                .thenCompose(start -> fetchAncestorEnds(cluster, StreamStarts.checkSameStream(stream, start))
+                .thenCompose(start -> fetchAncestorEnds(
+                                cluster, StreamStarts.checkSameStream(stream, start), selectedRange)
                         .thenApply(ends -> skipAncestors(
                                 cut,
                                 new LineageMark(start.startTimeMicros(), start.segments()),
@@ -101,7 +122,10 @@ public final class CutVerifier {
                                 (position, segments) -> {
                                     KeyRange keys = position.segment().range().intersect(selectedRange);
                                     return keys == null || ends.isCaughtUp(position, keys, cut.fromMicros(), segments);
-                                })))
+                                }))
+                        .thenCompose(advanced -> selectedRange.equals(KeyRange.ALL)
+                                ? checkUnreadEvents(cluster, advanced, start.startTimeMicros(), error)
+                                : CompletableFuture.completedFuture(advanced)))
                 .thenCompose(advanced -> checkPositions(cluster, stream, advanced, range));
     }
 
@@ -126,8 +150,8 @@ public final class CutVerifier {
     }
 
     /**
-     * Replaces the ancestors of {@code mark} in {@code range} by the segments of the mark that overlap them, which the cut
-     * cannot have started. A segment of an earlier generation stays, since a restore may have lost it and its events.
+     * Replaces the ancestors of {@code mark} in {@code range} by the segments of the mark that overlap them, at the cut's
+     * offset or 0. A segment of an earlier generation stays, since a restore may have lost it and its events.
      * So does a first segment that a restored mark omits or widens, which is not older than all that overlap it.
      * So does a position that {@code canSkip} rejects, given its replacements.
      */
@@ -139,6 +163,7 @@ public final class CutVerifier {
         long idLimit = mark.getSegmentIdLimit();
         long firstId = Generations.getFirstId(Generations.getGeneration(idLimit - 1));
         SegmentMap marked = SegmentMap.of(mark.segments());
+        Map<Long, Long> offsets = cut.getOffsets();
         Set<SegmentPosition> positions = new LinkedHashSet<>();
         for (SegmentPosition position : cut.positions()) {
             SegmentInfo segment = position.segment();
@@ -148,12 +173,34 @@ public final class CutVerifier {
                     && segment.segmentId() < idLimit
                     && marked.findSegments(keys).stream().allMatch(later -> later.segmentId() > segment.segmentId())
                     && canSkip.test(position, marked.findSegments(keys))) {
-                marked.findSegments(keys).forEach(descendant -> positions.add(new SegmentPosition(descendant, 0)));
+                marked.findSegments(keys)
+                        .forEach(descendant -> positions.add(
+                                new SegmentPosition(descendant, offsets.getOrDefault(descendant.segmentId(), 0L))));
             } else {
                 positions.add(position);
             }
         }
         return new GroupStart.Cut(cut.streamId(), List.copyOf(positions), cut.fromMicros(), cut.streamNonce());
+    }
+
+    /**
+     * Returns {@code cut}, or fails with {@code error} if a tail shows an unread event before {@code startMicros}. The containers
+     * detect any other expired event when it is read.
+     */
+    private static CompletableFuture<GroupStart.Cut> checkUnreadEvents(
+            ClusterClient cluster, GroupStart.Cut cut, long startMicros, TierstreamException error) {
+        Map<Long, Long> offsets = cut.getOffsets();
+        return StreamCut.fetchTails(cluster, cut.getSegments()).thenApply(tails -> {
+            for (SegmentTail tail : tails) {
+                long offset = offsets.getOrDefault(tail.segmentId(), 0L);
+                long firstMicros = tail.usage().firstAppendTimeMicros();
+                long unreadMicros = offset == 0 && firstMicros > 0 ? firstMicros : tail.lastAppendTimeMicros();
+                if (offset < tail.endOffset() && unreadMicros >= cut.fromMicros() && unreadMicros < startMicros) {
+                    throw error;
+                }
+            }
+            return cut;
+        });
     }
 
     /** Returns {@code cut} if its positions in {@code range} exist, and are not about to be removed. */

@@ -127,8 +127,8 @@ public sealed interface GroupMessage extends Message {
 
     /**
      * Like {@link SkipExpiredSegments}, but before a join, and also for segments in {@code selectedRange} whose positions have
-     * reached {@code ends}. It has no effect if one has not, or unless the group has stored the keys of {@code filter}. The result
-     * is {@code Success}.
+     * reached {@code ends}. It has no effect if one has not, or unless {@code selectedRange} is all keys or the group has
+     * stored the keys of {@code filter}. The result is {@code Success}.
      */
     @TypeId(723)
     record SkipCaughtUpSegments(

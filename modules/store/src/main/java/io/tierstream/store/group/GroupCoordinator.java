@@ -240,10 +240,11 @@ final class GroupCoordinator {
     void skipCaughtUpSegments(SkipCaughtUpSegments request) {
         GroupFilter filter = getGroup().getFilter();
         List<SegmentInfo> expiredSegments = getGroup().findExpiredSegments(request.startSegments());
-        if (expiredSegments.isEmpty()
-                || filter == null
-                || filter.exactKey() != request.filter().exactKey()
-                || !filter.keyPrefix().equals(request.filter().keyPrefix())) {
+        boolean coversSelectedKeys = request.selectedRange().equals(KeyRange.ALL)
+                || (filter != null
+                        && filter.exactKey() == request.filter().exactKey()
+                        && filter.keyPrefix().equals(request.filter().keyPrefix()));
+        if (expiredSegments.isEmpty() || !coversSelectedKeys) {
             return;
         }
         var start = new SegmentFrontier(KeyRange.ALL, request.startSegments());
