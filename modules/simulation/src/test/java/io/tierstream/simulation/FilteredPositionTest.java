@@ -1,6 +1,7 @@
 package io.tierstream.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tierstream.client.Event;
@@ -595,6 +596,25 @@ class FilteredPositionTest {
                         cut,
                         KeyRange.ofKey(Bytes.ofUtf8("a")))))
                 .isNotEqualTo(cut);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "position-expires-after-restore", message = "segmentId=\\d+ has expired")
+    void cutFromBeforeARestoreContinuesAfterAnEventOfAnotherKeyRangeHasExpired() {
+        scenario.awaitResult(scenario.getAdmin().flushStream(STREAM_NAME));
+        scenario.world.runFor(Duration.ofSeconds(10));
+        scenario.replaceCluster(3);
+        scenario.restoreCluster();
+        scenario.waitUntilReady();
+        assertThatCode(() -> readFromCut(KEY_FILTER))
+                .withFailMessage("the restore lost the cut")
+                .doesNotThrowAnyException();
+        createLineageMarks();
+        scenario.appendEvents(STREAM_NAME, List.of(Bytes.ofUtf8("z")));
+        truncateStream();
+        scenario.appendEvents(STREAM_NAME, List.of(Bytes.ofUtf8("a")));
+
+        assertThat(readFromCut(KEY_FILTER)).hasSize(1);
     }
 
     /** Advances the cut and the group by one event in the segment of key "z" only. */
