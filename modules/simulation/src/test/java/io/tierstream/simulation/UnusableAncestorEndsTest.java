@@ -1,0 +1,130 @@
+package io.tierstream.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierstream.client.Event;
+import io.tierstream.client.GroupOptions;
+import io.tierstream.client.GroupStart;
+import io.tierstream.client.ReaderOptions;
+import io.tierstream.client.cluster.ClusterClient;
+import io.tierstream.client.group.GroupMember;
+import io.tierstream.client.group.GroupOperations;
+import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.LineageMark;
+import io.tierstream.testkit.ExpectedFailure;
+import io.tierstream.testkit.SimulatedProcess;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A caught-up, key-filtered position in a removed segment should continue after a restore or a fault of the object store. */
+class UnusableAncestorEndsTest {
+    private static final String STREAM_NAME = "fleet";
+    private static final String GROUP_NAME = "group";
+    private static final String EXPIRY_PATTERN = "segmentId=\\d+.* expired";
+    private static final ReaderOptions KEY_FILTER = ReaderOptions.DEFAULT.withKey("a");
+
+    private final RestoreScenario scenario = new RestoreScenario(1, Duration.ofSeconds(1), 3);
+    private final SimulatedProcess process = scenario.world.startProcess("reader");
+
+    private GroupStart.Cut cut;
+
+    @BeforeEach
+    void createCaughtUpPositions() {
+        scenario.createStream(STREAM_NAME, 2);
+        appendEvent("a");
+        scenario.moveGroupToTail(STREAM_NAME);
+        assertThat(pollGroup()).isEmpty();
+        cut = scenario.awaitResult(new GroupOperations(createClient(), process.getWorkers())
+                        .describeGroup(STREAM_NAME, GROUP_NAME))
+                .getCut();
+        flushStream();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "position-expires-after-restore", message = EXPIRY_PATTERN)
+    void groupContinuesAfterARestore() {
+        scenario.replaceCluster(3);
+        scenario.restoreCluster();
+        assertThat(readFromCut()).isEmpty();
+        expireAnotherKeyRange();
+        appendEvent("a");
+
+        assertThat(pollGroup()).hasSize(1);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "failed-scan-expires-position", message = EXPIRY_PATTERN)
+    void cutContinuesAfterATruncationWhoseScanHasTimedOut() {
+        expireAnotherKeyRange();
+        List<String> endsKeys = scenario.getCluster().getObjectStore().getKeys().stream()
+                .filter(key -> key.contains("/ends-"))
+                .toList();
+        scenario.getCluster()
+                .getObjectStore()
+                .setReadDelay(key -> endsKeys.contains(key) ? TimeUnit.SECONDS.toNanos(40) : 0);
+        expireAnotherKeyRange();
+        scenario.getCluster().getObjectStore().setReadDelay(_ -> 0);
+        appendEvent("a");
+
+        assertThat(readFromCut()).hasSize(1);
+    }
+
+    /** The control of the expected failures. */
+    @Test
+    void cutAndGroupContinueAfterTwoTruncations() {
+        expireAnotherKeyRange();
+        expireAnotherKeyRange();
+        appendEvent("a");
+
+        assertThat(readFromCut()).hasSize(1);
+        assertThat(pollGroup()).hasSize(1);
+    }
+
+    /** Removes the segment of key "a", which has no unread event. */
+    private void expireAnotherKeyRange() {
+        List<Bytes> boundaries = List.of(Bytes.ofUtf8("am"));
+        for (int count = 0; count < LineageMark.INTERVAL_EPOCHS; count++) {
+            scenario.awaitResult(scenario.getAdmin().scaleStream(STREAM_NAME, boundaries, List.of()));
+            scenario.awaitResult(scenario.getAdmin().scaleStream(STREAM_NAME, List.of(), boundaries));
+            scenario.world.runFor(Duration.ofMillis(500));
+        }
+        appendEvent("z");
+        flushStream();
+        scenario.truncateStream(STREAM_NAME);
+        scenario.world.runFor(Duration.ofSeconds(10));
+    }
+
+    private void appendEvent(String key) {
+        scenario.appendEvents(STREAM_NAME, List.of(Bytes.ofUtf8(key)));
+    }
+
+    private void flushStream() {
+        scenario.awaitResult(scenario.getAdmin().flushStream(STREAM_NAME));
+        scenario.world.runFor(Duration.ofSeconds(3));
+    }
+
+    private ClusterClient createClient() {
+        return new ClusterClient(
+                process.createEventLoop(), scenario.getCluster().getAddresses(), Duration.ofSeconds(30));
+    }
+
+    private List<Event> readFromCut() {
+        return ScriptedCluster.readEvents(
+                scenario.world, createClient(), process.getWorkers(), STREAM_NAME, KEY_FILTER.withFromCut(cut));
+    }
+
+    private List<Event> pollGroup() {
+        GroupMember member = scenario.awaitResult(GroupMember.join(
+                createClient(),
+                process.getWorkers(),
+                STREAM_NAME,
+                GROUP_NAME,
+                GroupOptions.DEFAULT.withSelection(KEY_FILTER)));
+        List<Event> events = scenario.awaitResult(member.poll(TimeUnit.SECONDS.toNanos(10)));
+        scenario.awaitResult(member.close());
+        return events;
+    }
+}
