@@ -7,7 +7,8 @@ An unfiltered one gets [`DATA_EXPIRED`](bucket-error-expires-time-cut.md).
 
 **Cause.** `RetentionService` answers `FindAncestorEnds` only after `Catalog.awaitWritable`, which needs the new owner's manifest upload.
 
-**Rejected, on paper.** Without that wait, the ends of a copied or rolled-back cluster could move a position past an unread event.
+**Reverted attempt.** Without that wait, the cut continued in the simulator. But the key of the ends names only a stream id and a segment id limit, which a copy of the cluster can share.
+So, on paper, the ends of a copied or rolled-back cluster could move a position past an unread event.
 A safe fix records the hash of the ends with the stream's start, which changes a Raft command, snapshots and manifests. It was not attempted.
 
 **Test.** `FilteredPositionTest.cutContinuesAfterARestartWhileUploadsAreRefused` is an expected failure.

@@ -7,7 +7,10 @@ another range expires. The position gets a permanent `DATA_EXPIRED`.
 
 **Cause.** `AncestorEnds.isCaughtUp` and `CutVerifier.skipAncestors` refuse every position of an earlier generation than the mark's, since the restore may have lost its segment.
 
-**Not attempted.** A position that equals an interval's end exactly could be accepted, which would not cover one in an empty segment. A mistake there skips events
-silently, and no time remained to test it against restores that lose or widen segments.
+**Reverted attempt.** `isCaughtUp` accepted a position of an earlier generation that equals the end of each of its intervals, and the group continued.
+But the ends describe only the restored events. A group at the end of a segment whose next event the restore had lost continued too, where it now gets `DATA_EXPIRED`.
+That group also continues if no truncation intervenes, so the attempt added no new kind of skip. It did not cover a position in an empty segment,
+and was not tested against restores that lose or widen segments. Cuts would need the same change in `skipAncestors`.
 
 **Test.** `FilteredPositionTest.cutFromBeforeARestoreContinuesAfterAnEventOfAnotherKeyRangeHasExpired` is an expected failure.
+So is `UnusableAncestorEndsTest.groupContinuesAfterARestore`.
