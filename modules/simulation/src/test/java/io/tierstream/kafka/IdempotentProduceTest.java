@@ -15,6 +15,7 @@ import io.tierstream.protocol.runtime.Service;
 import io.tierstream.simulation.cluster.SimulatedNode;
 import io.tierstream.store.config.CatalogConfig;
 import io.tierstream.store.config.StoreConfig;
+import io.tierstream.testkit.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -58,6 +59,24 @@ class IdempotentProduceTest {
 
         assertThat(produceValues(0, 1, 1)).isEqualTo(REQUEST_TIMED_OUT);
         assertThat(listeners.readValues()).isEmpty();
+    }
+
+    @Test
+    @ExpectedFailure(
+            bug = "kafka-producer-needs-voters-on-new-node",
+            message = "the batch at a listener without a layout")
+    void continuesWithoutVotersAtAListenerThatHasNotServedTheTopic() {
+        listeners = new SimulatedListeners(1, true);
+        assertThat(produceValues(0, 0, 0)).isEqualTo(NONE);
+        listeners
+                .cluster
+                .getAddresses()
+                .forEach(node -> listeners.world.getNetwork().blockService(node, Service.CONTROLLER));
+        assertThat(produceValues(0, 1, 1)).isEqualTo(NONE);
+
+        assertThat(produceValues(1, 2, 2))
+                .as("the batch at a listener without a layout")
+                .isEqualTo(NONE);
     }
 
     /** An expired sequence leaves no state, so it is the same as an unknown one. */

@@ -20,6 +20,7 @@ import io.tierstream.client.reader.StreamReader;
 import io.tierstream.client.writer.StreamWriter;
 import io.tierstream.client.writer.WriterFactory;
 import io.tierstream.protocol.event.EventRecord;
+import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.message.GroupMessage.CreateGroup;
 import io.tierstream.protocol.message.Message.Request;
 import io.tierstream.protocol.message.Message.Success;
@@ -618,6 +619,29 @@ class FilteredPositionTest {
     }
 
     /** Advances the cut and the group by one event in the segment of key "z" only. */
+    @Test
+    void cutThatLacksAKeyRangeIsRefusedAfterItsSegmentHasMergedWithThatRange() {
+        scenario.deleteStream(STREAM_NAME);
+        List<Bytes> boundaries = List.of(Bytes.ofUtf8("a1"), Bytes.ofUtf8("c"));
+        scenario.awaitResult(scenario.getAdmin().createStream(STREAM_NAME, StreamConfig.DEFAULT, boundaries));
+        Layout layout = scenario.awaitResult(client.fetchCurrentLayout(STREAM_NAME, false));
+        appendEvent("z", 0);
+        scenario.awaitResult(scenario.getAdmin().scaleStream(STREAM_NAME, List.of(), boundaries.subList(1, 2)));
+        createLineageMarks();
+        appendEvent("a", 0);
+        cut = new GroupStart.Cut(
+                layout.stream().streamId(),
+                List.of(
+                        new SegmentPosition(layout.segments().get(0), 1),
+                        new SegmentPosition(layout.segments().get(1), 0)));
+
+        truncateAndAppendSelectedEvent();
+
+        assertThatThrownBy(() -> readFromCut(ReaderOptions.DEFAULT)).hasMessageContaining("no segment covers key='c'");
+        assertThatThrownBy(() -> pollGroup("new", GroupOptions.DEFAULT.withStart(cut)))
+                .hasMessageContaining("no segment covers key='c'");
+    }
+
     private void moveUnfilteredPositionPastLastSegment() {
         SegmentPosition last = cut.positions().getLast();
         cut = new GroupStart.Cut(

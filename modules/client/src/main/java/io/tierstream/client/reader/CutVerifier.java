@@ -38,7 +38,7 @@ public final class CutVerifier {
 
     /**
      * Returns {@code cut} or, if segments with only events before its {@code fromMicros} have been removed, an equivalent
-     * cut without them. Fails with {@code INVALID_ARGUMENT} if it is of another stream or cluster, or beyond the end of a
+     * cut without them. Fails with {@code INVALID_ARGUMENT} if it is of another stream or cluster, does not cover {@code range}, or is beyond the end of a
      * segment in {@code range}.
      */
     public static CompletableFuture<GroupStart.Cut> verifyCut(
@@ -55,6 +55,8 @@ public final class CutVerifier {
                     "the cut belongs to a stream of another cluster, with nonce=%d, but stream='%s' has nonce=%d"
                             .formatted(cut.streamNonce(), stream.name(), stream.nonce()));
         }
+        // Moving the cut to merged segments would hide that it lacks a part of the range.
+        new SegmentFrontier(range, cut.getSegments());
         return checkContainers(cluster, stream, cut)
                 .thenCompose(ignored -> checkSegmentIds(cluster, stream, cut))
                 .thenCompose(ignored -> checkPositions(cluster, stream, cut, range))
