@@ -166,3 +166,8 @@ That includes JVM starts.
 
 The five machines had two symmetric partitions and a one-way one, power loss of one node and twice of all nodes, and the replacement of a voter's
 machine. Power loss discarded unsynced writes.
+
+## The check of `f356fac3`
+
+`bin/check-promises --seconds 780 --secure --rate 4000 --seed 2701` ran on 10 cores, with 27 faults, 3,191,887 events and 9,294 segments. It found no violation.
+The run ended before the fault `repeated_kills`. Clusters of both releases, with untiered events, cuts, groups and tokens, were upgraded and then restored on separate processes.

@@ -12,4 +12,7 @@ more from a connection than its predecessor did. `UnpackQueue` still resumes all
 **Test.** `WriterFlowTest.movesToTheNewOwnerOfAKilledNodeAndResendsTheBacklogWithoutAProbe`. It replaces a test that required the whole backlog in one request,
 and keeps its limit of 60 ms.
 
+**Limit.** The case needs its cores. On 32 idle ones, the rate went from 191,000 to 156,000 events/s, without a probation. On 22 that five other clusters shared, the rate held, but one
+node went on probation. On six shared ones, it fell from 230,000 to 13,000, with three probations. No event failed in any of these runs.
+
 **Cost.** A backlog of more than four requests needs further round trips after a failover.
