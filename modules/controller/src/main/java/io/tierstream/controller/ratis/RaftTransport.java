@@ -84,6 +84,16 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
         }
     }
 
+    /** Empty unless this voter leads. Ratis's role report has the same times, but throws if the leadership ends meanwhile. */
+    List<Integer> listSilentFollowerIds(long maxSilenceMillis) {
+        return appenders.values().stream()
+                .filter(appender -> appender.isRunning()
+                        && appender.getFollower().getLastRpcResponseTime().elapsedTimeMs() > maxSilenceMillis)
+                .map(appender -> Integer.parseInt(appender.getFollowerId().toString()))
+                .sorted()
+                .toList();
+    }
+
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         if (System.nanoTime() - suspensionEndNanos < 0) {

@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +29,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
@@ -317,8 +319,10 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
         if (!division.getInfo().isAlive() || division.getInfo().getLeaderId() == null) {
             getLogFailure().checkFreeSpace();
         }
-        boolean writable = division.getInfo().isAlive() && !getLogFailure().hasFailed();
-        unsyncedIndex = writable ? findUnsyncedIndex(division.getRaftLog()) : ConsensusLog.NO_ENTRY;
+        unsyncedIndex = getLogFailure().hasFailed()
+                ? ConsensusLog.NO_ENTRY
+                : readIfAlive(division, () -> findUnsyncedIndex(division.getRaftLog()))
+                        .orElse(ConsensusLog.NO_ENTRY);
         if (getLogFailure().hasFailed()) {
             reopenFailedServer(bridge);
             return;
@@ -329,7 +333,11 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
             return;
         }
         if (!recovery.isRecovered()) {
-            recovery.recordState(readOwnState(division));
+            Optional<VoterState> ownState = readIfAlive(division, () -> readOwnState(division));
+            if (ownState.isEmpty()) {
+                return;
+            }
+            recovery.recordState(ownState.get());
             for (Address address : recovery.getAddressesToQuery()) {
                 queryVoter(address, RaftMethod.GET_VOTER_STATE);
                 if (recovery.needsBarrier()) {
@@ -344,6 +352,18 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
                 && (recovery.isStandby()
                         || recovery.isBoundReached(division.getStateMachine().getLastAppliedTermIndex()))) {
             bridge.runOnLoop(() -> caughtUp = true);
+        }
+    }
+
+    /** Ratis can close a server on another thread during the read, which then throws. */
+    private static <T> Optional<T> readIfAlive(RaftServer.Division division, Supplier<T> reader) {
+        try {
+            return division.getInfo().isAlive() ? Optional.of(reader.get()) : Optional.empty();
+        } catch (RuntimeException exception) {
+            if (division.getInfo().isAlive()) {
+                throw exception;
+            }
+            return Optional.empty();
         }
     }
 
@@ -499,14 +519,7 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
 
         @Override
         public List<Integer> getSilentVoterIds() {
-            RaftServer.Division division = openDivision;
-            if (division == null || !division.getInfo().isLeader()) {
-                return List.of();
-            }
-            return division.getInfo().getRoleInfoProto().getLeaderInfo().getFollowerInfoList().stream()
-                    .filter(follower -> follower.getLastRpcElapsedTimeMs() > MAX_SILENCE_MILLIS)
-                    .map(follower -> Integer.parseInt(follower.getId().getId().toStringUtf8()))
-                    .toList();
+            return transport.listSilentFollowerIds(MAX_SILENCE_MILLIS);
         }
 
         @Override

@@ -1,0 +1,86 @@
+package io.tierstream.controller.ratis;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.lang.reflect.Field;
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.ratis.server.RaftServer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Ratis changes its state on its own threads, between any two reads of it. Reflection makes those races deterministic. */
+class RatisStateChangeTest {
+    @TempDir
+    Path directory;
+
+    private RatisCluster cluster;
+    private RatisCluster.Voter leader;
+    private RaftServer.Division division;
+
+    @BeforeEach
+    void startLeader() throws Exception {
+        cluster = new RatisCluster(directory, 1);
+        cluster.startVoters(1);
+        cluster.commitEntries("a");
+        leader = cluster.awaitLeader();
+        division = (RaftServer.Division) readField(leader.consensus, "openDivision");
+    }
+
+    @AfterEach
+    void closeCluster() {
+        cluster.close();
+    }
+
+    /** A reader that has seen the leader's role and state can see the term that has just ended that leadership. */
+    @Test
+    void listsSilentVotersWhileALaterTermEndsTheLeadership() throws Exception {
+        var term = (AtomicLong) readField(readField(division, "state"), "currentTerm");
+        synchronized (division) {
+            term.incrementAndGet();
+            try {
+                assertThat(leader.log.getSilentVoterIds()).isEmpty();
+            } finally {
+                term.decrementAndGet();
+            }
+        }
+    }
+
+    @Test
+    void reopensAServerThatAFailedWriteClosesDuringAPoll() throws Exception {
+        var logFailure = (LogFailureRecovery) readField(leader.consensus, "logFailure");
+        var closed = new AtomicBoolean();
+        Object closingDivision = Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {RaftServer.Division.class}, (_, method, arguments) -> {
+                    if (method.getName().equals("getRaftLog") && !closed.getAndSet(true)) {
+                        logFailure.recordFailure(new IOException("injected write failure"));
+                        division.close();
+                    }
+                    return method.invoke(division, arguments);
+                });
+        int changeCount = leader.leaderChangeCount;
+        findField(leader.consensus, "openDivision").set(leader.consensus, closingDivision);
+
+        cluster.waitUntil("the leadership ends", () -> leader.leaderChangeCount > changeCount);
+        cluster.commitEntries("b");
+        cluster.awaitEntries(List.of("a", "b"));
+        assertThat(closed).isTrue();
+        assertThat(cluster.fatalErrors).isEmpty();
+    }
+
+    private static Object readField(Object target, String name) throws ReflectiveOperationException {
+        return findField(target, name).get(target);
+    }
+
+    private static Field findField(Object target, String name) throws NoSuchFieldException {
+        Field field = target.getClass().getDeclaredField(name);
+        field.setAccessible(true);
+        return field;
+    }
+}
