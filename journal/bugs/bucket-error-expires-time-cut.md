@@ -4,10 +4,12 @@
 
 **Cause.** `RetentionService.findMark` answers without a mark after 1 s or one error, and `CutVerifier` took that for an expiry.
 
-**Fix.** The cut falls back to the ancestor ends, whose request is retried: see [unfiltered-cut-expires-in-empty-segment](unfiltered-cut-expires-in-empty-segment.md), also for the cost.
+**Fix.** The cut falls back to the ancestor ends, whose request is retried: see [unfiltered-cut-expires-in-empty-segment](unfiltered-cut-expires-in-empty-segment.md).
 
 **Test.** `FilteredPositionTest.unfilteredCutPassesEventsBeforeItsFromTimeWhileBucketReadsAreSlow`.
 
 **Open.** If the ends do not arrive within 5 s, an unfiltered position in a removed segment gets `DATA_EXPIRED`, and works again when the bucket does
 (`unfilteredCutContinuesWhileItsAncestorEndsTakeLongerThanTheirTimeout`). Only the bucket tells it from an expired position, whose error must not wait for an outage to end.
 Closing both cases needs the ends in the replicated state, which was not attempted.
+
+**Cost.** That of the linked fix.

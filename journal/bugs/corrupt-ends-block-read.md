@@ -11,3 +11,5 @@
 **Test.** `FilteredPositionTest.corruptAncestorEndsExpireAPosition`. `failedScanDoesNotLeaveTheAncestorEndsOfACopiedCluster` had used a corrupt object to make
 the scan fail. It now delays the read beyond the scan's timeout, and still fails if the scan saves nothing, or if conflicting ends are used.
 A second model developer confirmed both.
+
+**Cost.** A position that needs the corrupt object gets `DATA_EXPIRED`, even if no selected event has expired.

@@ -11,3 +11,5 @@
 **Rejected.** A first lease only from a majority of the voters would refuse the token of `cluster declare-lost` just when that command is needed.
 
 **Test.** `RevocationTest.returningNodesThatWereDeclaredLostDoNotRenewEachOthersLeases`.
+
+**Cost.** That of the shared fix: a store that starts without a leader accepts no token until it has read the bucket, or that read has timed out.

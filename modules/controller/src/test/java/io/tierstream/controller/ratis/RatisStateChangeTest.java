@@ -22,15 +22,13 @@ class RatisStateChangeTest {
 
     private RatisCluster cluster;
     private RatisCluster.Voter leader;
-    private RaftServer.Division division;
 
     @BeforeEach
-    void startLeader() throws Exception {
+    void startLeader() throws IOException {
         cluster = new RatisCluster(directory, 1);
         cluster.startVoters(1);
         cluster.commitEntries("a");
         leader = cluster.awaitLeader();
-        division = (RaftServer.Division) readField(leader.consensus, "openDivision");
     }
 
     @AfterEach
@@ -41,6 +39,7 @@ class RatisStateChangeTest {
     /** A reader that has seen the leader's role and state can see the term that has just ended that leadership. */
     @Test
     void listsSilentVotersWhileALaterTermEndsTheLeadership() throws Exception {
+        RaftServer.Division division = getDivision();
         var term = (AtomicLong) readField(readField(division, "state"), "currentTerm");
         synchronized (division) {
             term.incrementAndGet();
@@ -54,6 +53,7 @@ class RatisStateChangeTest {
 
     @Test
     void reopensAServerThatAFailedWriteClosesDuringAPoll() throws Exception {
+        RaftServer.Division division = getDivision();
         var logFailure = (LogFailureRecovery) readField(leader.consensus, "logFailure");
         var closed = new AtomicBoolean();
         Object closingDivision = Proxy.newProxyInstance(
@@ -72,6 +72,10 @@ class RatisStateChangeTest {
         cluster.awaitEntries(List.of("a", "b"));
         assertThat(closed).isTrue();
         assertThat(cluster.fatalErrors).isEmpty();
+    }
+
+    private RaftServer.Division getDivision() throws ReflectiveOperationException {
+        return (RaftServer.Division) readField(leader.consensus, "openDivision");
     }
 
     private static Object readField(Object target, String name) throws ReflectiveOperationException {
