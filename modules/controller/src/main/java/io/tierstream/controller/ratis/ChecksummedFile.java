@@ -2,12 +2,10 @@ package io.tierstream.controller.ratis;
 
 import io.tierstream.protocol.codec.Checksums;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import org.apache.ratis.util.AtomicFileOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /** A small file that ends with the CRC32C of its content, and is replaced atomically. Its methods block. */
@@ -20,9 +18,7 @@ public record ChecksummedFile(Path path) {
     }
 
     public void writeContent(byte[] content) throws IOException {
-        try (OutputStream output = new AtomicFileOutputStream(path.toFile())) {
-            output.write(appendChecksum(content));
-        }
+        RaftDirectory.replaceFile(path, appendChecksum(content));
     }
 
     private static byte[] appendChecksum(byte[] content) {

@@ -7,13 +7,16 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.stream.Stream;
 import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.apache.ratis.util.AtomicFileOutputStream;
 import org.apache.ratis.util.FileUtils;
 import org.apache.ratis.util.MD5FileUtil;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +36,7 @@ final class RaftDirectory {
     private final RaftMetadataFiles metadataFiles;
     private final List<RaftSegment> segments;
     private final List<RaftSegment> obsoleteSegments = new ArrayList<>();
+    private final List<Path> unverifiableSnapshots = new ArrayList<>();
     private @Nullable Path snapshotFile;
     private long snapshotEndIndex;
 
@@ -42,15 +46,8 @@ final class RaftDirectory {
         this.groupDirectory =
                 directory.resolve(RatisConsensus.GROUP_ID.getUuid().toString());
         this.metadataFiles = new RaftMetadataFiles(groupDirectory.resolve("current"));
-        for (Path file : listFiles("sm")) {
-            Matcher name = SimpleStateMachineStorage.SNAPSHOT_REGEX.matcher(
-                    file.getFileName().toString());
-            if (name.matches() && Long.parseLong(name.group(2)) >= snapshotEndIndex) {
-                snapshotFile = file;
-                snapshotEndIndex = Long.parseLong(name.group(2)) + 1;
-            }
-        }
         this.segments = RaftSegment.readSegments(listFiles("current"));
+        selectSnapshot();
         // Damage loses nothing in a segment whose entries are all in the snapshot.
         while (findLogDamage() != null && segments.getFirst().closedEndIndex() <= snapshotEndIndex) {
             obsoleteSegments.add(segments.removeFirst());
@@ -123,6 +120,50 @@ final class RaftDirectory {
         }
     }
 
+    /** Leaves {@code file} unchanged if the write fails. Closing the stream would then rename the partial content to it. */
+    static void replaceFile(Path file, byte[] content) throws IOException {
+        var output = new AtomicFileOutputStream(file.toFile());
+        try {
+            output.write(content);
+        } catch (IOException exception) {
+            output.abort();
+            throw exception;
+        }
+        output.close();
+    }
+
+    /** Selects the latest snapshot. One without a checksum can be partial, so it counts only if the log cannot replace it. */
+    private void selectSnapshot() throws IOException {
+        Map<Path, Long> uncheckedEndIndexes = new HashMap<>();
+        for (Path file : listFiles("sm")) {
+            Matcher name = SimpleStateMachineStorage.SNAPSHOT_REGEX.matcher(
+                    file.getFileName().toString());
+            if (name.matches()) {
+                long endIndex = Long.parseLong(name.group(2)) + 1;
+                if (MD5FileUtil.getDigestFileForFile(file.toFile()).length() == 0) {
+                    uncheckedEndIndexes.put(file, endIndex);
+                } else {
+                    selectIfLater(file, endIndex);
+                }
+            }
+        }
+        long replayEndIndex = findLogDamage() == null ? getEndIndex() : 0;
+        uncheckedEndIndexes.forEach((file, endIndex) -> {
+            if (endIndex <= replayEndIndex) {
+                unverifiableSnapshots.add(file);
+            } else {
+                selectIfLater(file, endIndex);
+            }
+        });
+    }
+
+    private void selectIfLater(Path file, long endIndex) {
+        if (endIndex > snapshotEndIndex) {
+            snapshotFile = file;
+            snapshotEndIndex = endIndex;
+        }
+    }
+
     /** Describes any damage except that of the open segment, or returns null. */
     private @Nullable String findDamage() throws IOException {
         if (snapshotFile != null) {
@@ -172,6 +213,10 @@ final class RaftDirectory {
     /** After a failed sync, the last entries can be in the page cache only, so their segment is written again. */
     private void repairFiles() throws IOException {
         metadataFiles.repairFiles();
+        for (Path file : unverifiableSnapshots) {
+            Files.deleteIfExists(MD5FileUtil.getDigestFileForFile(file.toFile()).toPath());
+            Files.deleteIfExists(file);
+        }
         for (RaftSegment segment : obsoleteSegments) {
             Files.delete(segment.file());
         }

@@ -2,7 +2,6 @@ package io.tierstream.controller.ratis;
 
 import java.io.File;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
@@ -28,7 +28,6 @@ import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
-import org.apache.ratis.util.AtomicFileOutputStream;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.MD5FileUtil;
 import org.jspecify.annotations.Nullable;
@@ -193,14 +192,24 @@ final class RatisStateMachine extends BaseStateMachine {
     private SingleFileSnapshotInfo writeSnapshot(TermIndex position, byte[] bytes) {
         File file = storage.getSnapshotFile(position.getTerm(), position.getIndex());
         try {
-            try (OutputStream output = new AtomicFileOutputStream(file)) {
-                output.write(bytes);
-            }
-            var fileInfo = new FileInfo(file.toPath(), MD5FileUtil.computeAndSaveMd5ForFile(file));
+            RaftDirectory.replaceFile(file.toPath(), bytes);
+            var fileInfo = new FileInfo(file.toPath(), saveChecksum(file));
             RaftDirectory.syncFile(file.toPath());
             return new SingleFileSnapshotInfo(fileInfo, position);
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
+    }
+
+    /** After a failed write, Ratis leaves an empty checksum file, with which it cannot list the snapshots. */
+    private static MD5Hash saveChecksum(File snapshotFile) throws IOException {
+        MD5Hash hash = MD5FileUtil.computeMd5ForFile(snapshotFile);
+        try {
+            MD5FileUtil.saveMD5File(snapshotFile, hash);
+        } catch (IOException exception) {
+            Files.deleteIfExists(MD5FileUtil.getDigestFileForFile(snapshotFile).toPath());
+            throw exception;
+        }
+        return hash;
     }
 }

@@ -106,6 +106,10 @@ final class RatisCluster implements AutoCloseable {
         return directory.resolve("voter-" + nodeId);
     }
 
+    Path getSnapshotDirectory(int nodeId) {
+        return getDirectory(nodeId).resolve(RatisConsensus.GROUP_ID.getUuid().toString(), "sm");
+    }
+
     List<Problem> listProblems() {
         return loop.getProblemRegistry().listProblems(0);
     }
@@ -242,9 +246,7 @@ final class RatisCluster implements AutoCloseable {
 
     /** Commits entries until the voter has a snapshot with its checksum. */
     void commitUntilSnapshot(int nodeId) {
-        File snapshotDirectory = getDirectory(nodeId)
-                .resolve(RatisConsensus.GROUP_ID.getUuid().toString(), "sm")
-                .toFile();
+        File snapshotDirectory = getSnapshotDirectory(nodeId).toFile();
         waitUntil("voter %d has a snapshot".formatted(nodeId), () -> {
             commitEntries("entry-" + awaitLeader().entries.size());
             return snapshotDirectory.list((_, name) -> name.endsWith(".md5")).length > 0;

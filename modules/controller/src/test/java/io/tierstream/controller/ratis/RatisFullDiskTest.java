@@ -1,12 +1,15 @@
 package io.tierstream.controller.ratis;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.tierstream.testkit.TemporaryFileSystem;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -48,6 +51,48 @@ class RatisFullDiskTest {
             cluster.awaitEntries(entries);
             cluster.waitUntil("the problems end", () -> cluster.listProblems().isEmpty());
             assertThat(cluster.fatalErrors).isEmpty();
+        }
+    }
+
+    /** The log segment is preallocated, so entries commit while the snapshot cannot be written. */
+    @Test
+    void failedSnapshotLeavesNoPartialFile() throws IOException {
+        try (var fileSystem = TemporaryFileSystem.tryMount(directory, 32 << 20)
+                        .orElseGet(() -> abort("cannot mount a tmpfs"));
+                var cluster = new RatisCluster(directory, 1)) {
+            cluster.startVoters(1);
+            cluster.commitEntries("first");
+            Path snapshotDirectory = cluster.getSnapshotDirectory(1);
+            FileTime idleTime = FileTime.fromMillis(0);
+            Files.setLastModifiedTime(snapshotDirectory, idleTime);
+
+            fileSystem.fillSpace();
+            cluster.waitUntil("the voter has tried to write a snapshot", () -> {
+                cluster.commitEntries("entry-" + cluster.awaitLeader().entries.size());
+                return snapshotDirectory.toFile().lastModified() != idleTime.toMillis();
+            });
+            List<String> entries = List.copyOf(cluster.awaitLeader().entries);
+            cluster.stopAllVoters();
+            fileSystem.releaseSpace();
+
+            assertThat(snapshotDirectory).isEmptyDirectory();
+            cluster.startVoters(1);
+            cluster.awaitEntries(entries);
+            cluster.commitUntilSnapshot(1);
+            assertThat(cluster.fatalErrors).isEmpty();
+        }
+    }
+
+    @Test
+    void checksummedFileKeepsItsContentAfterAFailedWrite() throws IOException {
+        try (var fileSystem =
+                TemporaryFileSystem.tryMount(directory, 1 << 20).orElseGet(() -> abort("cannot mount a tmpfs"))) {
+            var file = new ChecksummedFile(directory.resolve("tokens"));
+            file.writeContent(new byte[] {1});
+            fileSystem.fillSpace();
+
+            assertThatIOException().isThrownBy(() -> file.writeContent(new byte[] {2}));
+            assertThat(file.readContent()).containsExactly(1);
         }
     }
 

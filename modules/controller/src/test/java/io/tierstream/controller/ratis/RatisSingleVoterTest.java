@@ -18,6 +18,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restarts the only voter of a cluster on a damaged log. */
 class RatisSingleVoterTest {
@@ -170,6 +172,42 @@ class RatisSingleVoterTest {
 
         cluster.awaitEntries(
                 Stream.concat(expectedEntries.stream(), Stream.of("next")).toList());
+    }
+
+    /** A full disk left such files in format version 2. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void startsWithPartialSnapshotsThatItsLogCovers(boolean emptyChecksum) throws IOException {
+        cluster.stopAllVoters();
+        Files.createFile(cluster.getSnapshotDirectory(1).resolve("snapshot.1_1"));
+        Files.writeString(cluster.getSnapshotDirectory(1).resolve("snapshot.1_3"), "first,mid");
+        if (emptyChecksum) {
+            Files.createFile(cluster.getSnapshotDirectory(1).resolve("snapshot.1_3.md5"));
+        }
+
+        cluster.startVoters(1);
+        cluster.commitEntries("next");
+
+        cluster.awaitEntries(List.of("first", "middle", "last", "next"));
+    }
+
+    @Test
+    void keepsASnapshotWithoutAChecksumThatItsLogDoesNotCover() throws IOException {
+        cluster.commitEntry("next-segment", (1 << 20) - 100);
+        Path segment = findSegment("log_0-");
+        cluster.commitUntilSnapshot(1);
+        List<String> expectedEntries = List.copyOf(cluster.getVoter(1).entries);
+        cluster.stopAllVoters();
+        Files.deleteIfExists(segment);
+        try (var checksumFiles = Files.newDirectoryStream(cluster.getSnapshotDirectory(1), "*.md5")) {
+            for (Path file : checksumFiles) {
+                Files.delete(file);
+            }
+        }
+
+        cluster.startVoters(1);
+
+        cluster.awaitEntries(expectedEntries);
     }
 
     /** Stops the voter in the state of a crash after a write of two entries, and before either was applied. */
