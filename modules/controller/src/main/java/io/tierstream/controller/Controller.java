@@ -18,6 +18,7 @@ import io.tierstream.protocol.message.ControllerMessage.GetExtents;
 import io.tierstream.protocol.message.ControllerMessage.GetLayout;
 import io.tierstream.protocol.message.ControllerMessage.GetView;
 import io.tierstream.protocol.message.ControllerMessage.Heartbeat;
+import io.tierstream.protocol.message.ControllerMessage.LeaderRaftAddress;
 import io.tierstream.protocol.message.ControllerMessage.LeaderlessLayout;
 import io.tierstream.protocol.message.ControllerMessage.Redirect;
 import io.tierstream.protocol.message.ControllerMessage.View;
@@ -41,6 +42,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -150,6 +152,7 @@ public final class Controller {
     private void runTick() {
         if (!closed) {
             detector.advanceClock(loop.getNanos());
+            Optional.ofNullable(agent.getLeaderRaftAddress()).ifPresent(log::addRecoverySource);
             String awaited = log.getAwaitedCondition();
             agent.setAwaitedCondition(awaited);
             diskMonitor.recordUnsyncedIndex(log.getUnsyncedIndex(), detector.getClockNanos());
@@ -382,7 +385,7 @@ public final class Controller {
     private Redirect createRedirect() {
         refreshLatestView();
 
-        List<Address> voters = latestView.voterIds().isEmpty() ? config.getVoterAddresses() : latestView.voters();
+        List<Address> voters = latestView.voterIds().isEmpty() ? agent.listPossibleVoters() : latestView.voters();
         return new Redirect(voters, getVoterIds().indexOf(leaderNodeId));
     }
 
@@ -424,6 +427,11 @@ public final class Controller {
                 return;
             }
             boolean changed = detector.recordHeartbeat(connection, heartbeat);
+            if (leader != null
+                    && !heartbeat.awaited().isEmpty()
+                    && heartbeat.clusterId().equals(state.getView().clusterId())) {
+                connection.send(new LeaderRaftAddress(log.getAddress()));
+            }
             if (guard != null && leader != null) {
                 guard.exchangePositions(connection, heartbeat);
                 refreshLeadership();

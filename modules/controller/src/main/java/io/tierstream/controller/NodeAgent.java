@@ -4,6 +4,7 @@ import io.tierstream.controller.config.ControllerConfig;
 import io.tierstream.controller.membership.FailureDetector;
 import io.tierstream.protocol.message.ControllerMessage.GetView;
 import io.tierstream.protocol.message.ControllerMessage.Heartbeat;
+import io.tierstream.protocol.message.ControllerMessage.LeaderRaftAddress;
 import io.tierstream.protocol.message.ControllerMessage.Probation;
 import io.tierstream.protocol.message.ControllerMessage.Redirect;
 import io.tierstream.protocol.message.ControllerMessage.StatePosition;
@@ -34,6 +35,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,6 +63,7 @@ public final class NodeAgent {
     private @Nullable ClusterView view;
     private String awaited;
     private @Nullable Address raftAddress;
+    private @Nullable Address leaderRaftAddress;
     private List<Problem> problems = List.of();
     private List<Probation> probations = List.of();
     private List<Integer> unreachableNodeIds = List.of();
@@ -139,6 +142,19 @@ public final class NodeAgent {
         addresses.stream()
                 .filter(address -> !config.getVoterAddresses().contains(address))
                 .forEach(address -> links.add(new VoterLink(address)));
+    }
+
+    /** Returns where the voters may be while there is no view: the configured addresses, and then the saved ones. */
+    List<Address> listPossibleVoters() {
+        return Stream.concat(config.getVoterAddresses().stream(), savedVoterAddresses.stream())
+                .distinct()
+                .toList();
+    }
+
+    /** Returns the last one that a leader has sent while this node's voter was waiting, or null. */
+    @Nullable
+    Address getLeaderRaftAddress() {
+        return leaderRaftAddress;
     }
 
     /** Reports {@code position} from now on, unless a later one is known. Returns whether it does. */
@@ -368,7 +384,7 @@ public final class NodeAgent {
         @Override
         public void handleRequest(Message request, Consumer<Message> reply) {
             if (view == null) {
-                reply.accept(new Redirect(config.getVoterAddresses(), -1));
+                reply.accept(new Redirect(listPossibleVoters(), -1));
             } else {
                 reply.accept(request instanceof GetView ? new View(view) : new Redirect(view.voters(), -1));
             }
@@ -473,6 +489,8 @@ public final class NodeAgent {
             }
             if (message instanceof View(ClusterView newView)) {
                 acceptView(newView, address);
+            } else if (message instanceof LeaderRaftAddress(Address leaderAddress)) {
+                leaderRaftAddress = leaderAddress;
             } else if (message instanceof StatePosition position && acceptPosition(position)) {
                 listener.onPositionChanged(position);
             } else if (message instanceof Failure failure && !failure.code().isRetryable()) {

@@ -283,8 +283,8 @@ public final class TokenSynchronizer implements ConnectionHandler {
         reloadArchiveIfDue();
         enforceArchive();
         publishLease();
-        getVoters().forEach(this::pollNode);
         ClusterView view = agent.getView();
+        (view == null ? agent.listPossibleVoters() : view.voters()).forEach(this::pollNode);
         if (pollCount++ % VOTER_POLLS_PER_MEMBER_POLL == 0 && view != null) {
             TokenTablePoller.listNodes(view).forEach(node -> pollNode(node.address()));
         }

@@ -405,6 +405,15 @@ class MembershipTest {
     }
 
     @Test
+    void leaderSendsItsRaftAddressToANodeWhoseVoterWaits() {
+        var node = new TestNode(
+                cluster, 4, TestCluster.getAddress(4), cluster.getView().clusterId());
+        node.agent.setAwaitedCondition("controller voter 4 cannot vote until voters [7, 8] answer");
+
+        cluster.runUntil(() -> node.agent.getLeaderRaftAddress() != null);
+    }
+
+    @Test
     void refusesDuplicateNodeId() {
         cluster.startNode(4);
         cluster.awaitBalancedOwnership();

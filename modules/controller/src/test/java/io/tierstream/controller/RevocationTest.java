@@ -304,6 +304,18 @@ class RevocationTest {
     }
 
     @Test
+    void voterWithoutAQuorumGetsItsLeaseFromASavedAddressThatItsSettingsLack() {
+        stopNodesAndBlockQuorum();
+        TestNode node = cluster.startNodeWithVoters(1, 1, 2, 9);
+        node.agent.addSavedVoters(cluster.config.getVoterAddresses());
+        synchronizeTokens(node);
+        startNode(3);
+
+        cluster.runUntil(() -> findRefusal(1) == null);
+        assertThat(node.agent.getView()).isNull();
+    }
+
+    @Test
     void nonMemberThatListsItselfAsOneOfTwoVotersGetsNoLeaseFromAStaleVoter() {
         cluster.nodes.get(3).process.kill();
         assertThat(cluster.callController(revocation)).isEqualTo(new Success());

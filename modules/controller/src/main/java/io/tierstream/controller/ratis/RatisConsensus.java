@@ -523,6 +523,11 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
         }
 
         @Override
+        public void addRecoverySource(Address address) {
+            recovery.addSource(address);
+        }
+
+        @Override
         public void declareVoterLost(int nodeId) {
             recovery.declareLost(nodeId);
         }

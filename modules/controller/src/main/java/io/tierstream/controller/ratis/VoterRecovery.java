@@ -41,6 +41,7 @@ final class VoterRecovery {
     private final List<RaftVoter> configuredVoters;
     private final Map<Integer, VoterState> answers = new TreeMap<>();
     private final Set<Integer> lostIds = new HashSet<>();
+    private final Set<Address> sourceAddresses = new HashSet<>();
 
     /** The voters that have answered, but not the latest query. */
     private final Set<Integer> unreachableIds = new TreeSet<>();
@@ -75,13 +76,19 @@ final class VoterRecovery {
 
     /** Returns the Raft addresses of the nodes whose states are of use. */
     synchronized List<Address> getAddressesToQuery() {
+        Stream<Address> voterAddresses = Stream.concat(configuredVoters.stream(), getAllVoters().stream())
+                .filter(voter -> voter.nodeId() != nodeId)
+                .map(RaftVoter::address);
         return isStandby()
                 ? List.of()
-                : Stream.concat(configuredVoters.stream(), getAllVoters().stream())
-                        .filter(voter -> voter.nodeId() != nodeId)
-                        .map(RaftVoter::address)
+                : Stream.concat(voterAddresses, sourceAddresses.stream())
                         .distinct()
                         .toList();
+    }
+
+    /** Adds an address to query. Its answer counts by the same rule as any other. */
+    synchronized void addSource(Address address) {
+        sourceAddresses.add(address);
     }
 
     /** Returns whether sufficient answers show that this node is not a voter. Its bound applies if it is added later. */

@@ -245,6 +245,28 @@ class RatisReconfigurationTest {
     }
 
     @Test
+    void formerVoterRecoversFromAnAddedSourceAfterAllVotersThatItKnowsHaveLeft() throws IOException {
+        cluster.changeVoters(List.of(2, 3));
+        cluster.stopVoters(1);
+        cluster.startStandby(4);
+        cluster.changeVoters(List.of(2, 3, 4));
+        cluster.changeVoters(List.of(3, 4));
+        cluster.changeVoters(List.of(4));
+        cluster.stopVoters(2, 3);
+        cluster.startVoters(1);
+
+        RatisCluster.Voter formerVoter = cluster.getVoter(1);
+        formerVoter.runOnLoop(log -> log.addRecoverySource(cluster.getAddress(4)));
+
+        cluster.waitUntil(
+                "the former voter is a standby",
+                () -> formerVoter.log.getAwaitedCondition().isEmpty());
+        cluster.changeVoters(List.of(1, 4));
+        cluster.commitEntries("b");
+        cluster.awaitEntries(List.of("a", "b"));
+    }
+
+    @Test
     void standbyWithAHigherTermIsAdded() throws IOException {
         cluster.startStandby(4);
         cluster.reserveStandbyAddress(5);

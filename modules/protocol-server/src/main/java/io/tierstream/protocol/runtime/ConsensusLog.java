@@ -41,6 +41,9 @@ public interface ConsensusLog {
         return NO_ENTRY;
     }
 
+    /** Makes a restarted voter also ask {@code address} for the current voters, since all that it knows may be gone. */
+    default void addRecoverySource(Address address) {}
+
     /** Stops waiting for the data of a voter, on an operator's command. Has no effect while there is a leader. */
     void declareVoterLost(int nodeId);
 

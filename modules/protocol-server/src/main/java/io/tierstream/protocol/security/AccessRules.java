@@ -104,6 +104,7 @@ public final class AccessRules {
             GroupMessage.Assignment.class,
             ControllerMessage.Redirect.class,
             ControllerMessage.StatePosition.class,
+            ControllerMessage.LeaderRaftAddress.class,
             ControllerMessage.Heartbeat.class,
             ControllerMessage.View.class,
             ControllerMessage.ClusterStatus.class,

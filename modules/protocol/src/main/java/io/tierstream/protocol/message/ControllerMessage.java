@@ -87,6 +87,10 @@ public sealed interface ControllerMessage extends Message {
         }
     }
 
+    /** The leader's reply to a heartbeat with an awaited condition, whose sender may know none of the current voters. */
+    @TypeId(724)
+    record LeaderRaftAddress(Address address) implements ControllerMessage {}
+
     /**
      * A store that must own no containers.
      *
