@@ -8,7 +8,10 @@
 
 **Fix.** [The manual](../../docs/operations.md#object-store) has the operator recreate the marker and the containers' last objects, and truncate the streams. No code changed.
 
-**Test.** By hand, with three nodes and three buckets as separate processes, once with buckets of format version 2 and once of 3. Before the steps, a flush
+**Test.** `LostExtraBucketTest` follows the steps in the simulator: on running nodes, after a restart, and with markers of format version 2. It checks that the new bucket takes
+chunks, that status has no problem, and that exactly the events after the loss are read, also after a restart and a restore. It fails if step 2, 3 or 4 is omitted.
+
+Also by hand, with three nodes and three buckets as separate processes, once with buckets of format version 2 and once of 3. Before the steps, a flush
 timed out. After them, flushes succeeded, the new bucket took uploads, and a restart and a restore each returned all 600 events that the truncation had left.
 
 **Cost.** The truncation also expires the earlier events in the other buckets.
