@@ -12,11 +12,11 @@ the greatest segment id and end offset of the events in overlapping ancestors, m
 A position at or after them, for all segments of its keys, moves to offset 0 of these, where the containers check expiry as usual.
 `CutVerifier` moves a cut. For a group, a member asks the coordinator before it joins, which requires that the group has stored the same keys.
 
-The position still expires without that proof: if a request of the scan failed, an earlier release removed the segment, or the start has passed a restore
+The position still expires without that proof: if an earlier release removed the segment, or the start has passed a restore
 that followed the position. `group describe` fails until a member has joined.
 
-A first version saved nothing after a failed scan, so the ends of a [copied cluster](copy-leaves-lineage-mark.md) could make a cut skip an event.
-Such a scan now saves empty ends, and conflicting ends are ignored. Their keys have a hash, since objects are never overwritten. If no save succeeds, the start advances only in time, and keeps its segments.
+A first version took the mark but saved nothing after a failed scan, so the ends of a [copied cluster](copy-leaves-lineage-mark.md) could make a cut skip an event.
+The start now takes a mark only after a save, even of [empty ends](failed-scan-expires-position.md), and conflicting ends are ignored. Their keys have a hash, since objects are never overwritten. If no save succeeds, the start advances only in time, and keeps its segments.
 A scan that fails because a concurrent truncation has removed its segments saves nothing (`scanThatAConcurrentTruncationAbortsKeepsItsAncestorEnds`).
 
 **Tests.** In `FilteredPositionTest`, `cutInASealedSegmentContinuesAfterAnEventOfAnotherKeyRangeHasExpired`, `keyFilterContinuesAfterEachTruncationOfAnotherKeyRange`

@@ -363,7 +363,13 @@ class FilteredPositionTest {
                 Success.class));
 
         truncateAndAppendSelectedEvent();
+        bucket.setReadDelay(_ -> 0); // The start has not passed the mark, so the cut needs the delayed ends.
 
+        assertThatThrownBy(() -> readFromCut(KEY_FILTER)).satisfies(FilteredPositionTest::checkExpiryCode);
+        truncateAndAppendSelectedEvent();
+        assertThat(scenario.awaitResult(client.fetchCurrentLayout(STREAM_NAME, true))
+                        .segments())
+                .isEqualTo(mark.segments());
         assertThatThrownBy(() -> readFromCut(KEY_FILTER)).satisfies(FilteredPositionTest::checkExpiryCode);
     }
 

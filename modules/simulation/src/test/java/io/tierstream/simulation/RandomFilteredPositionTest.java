@@ -14,12 +14,18 @@ import io.tierstream.client.group.GroupOperations;
 import io.tierstream.client.reader.EventFilter;
 import io.tierstream.client.reader.StreamCut;
 import io.tierstream.client.reader.StreamReader;
+import io.tierstream.protocol.message.Message.Request;
+import io.tierstream.protocol.message.RetentionMessage.FindAncestorEnds;
+import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.Routing;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.SegmentPosition;
+import io.tierstream.protocol.runtime.Service;
+import io.tierstream.testkit.SimulatedNetwork;
+import io.tierstream.testkit.SimulatedObjectStore;
 import io.tierstream.testkit.SimulatedProcess;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,6 +34,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -76,6 +83,43 @@ class RandomFilteredPositionTest {
     @ParameterizedTest
     @MethodSource("listSeeds")
     void positionExpiresOnlyWithAnEventInItsSegmentsAndNeverSkipsOne(long seed) {
+        runRounds(seed, () -> scenario.truncateStream(STREAM_NAME));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void faultDuringTheScanExpiresNoPositionAndSkipsNoEvent(long seed) {
+        runRounds(seed, this::truncateWithScanFault);
+    }
+
+    /** From the start of the scan, the ancestor ends or one container may not answer for longer than a request's timeout. */
+    private void truncateWithScanFault() {
+        List<Integer> containerIds =
+                scenario.awaitResult(scenario.getAdmin().getLayout(STREAM_NAME)).containerIds();
+        Service service = Service.ofContainer(scenario.choices.chooseOne(containerIds));
+        SimulatedNetwork network = scenario.world.getNetwork();
+        SimulatedObjectStore bucket = scenario.getCluster().getObjectStore();
+        List<Address> addresses = scenario.getCluster().getAddresses();
+        Runnable faultAction = scenario.choices.chooseOne(List.of(
+                () -> {},
+                () -> bucket.setReadDelay(key -> key.contains("/ends-") ? TimeUnit.MINUTES.toNanos(1) : 0),
+                () -> addresses.forEach(address -> network.blockService(address, service))));
+        var injected = new AtomicBoolean();
+        network.addObserver((_, _, _, message) -> {
+            if (message instanceof Request(long _, FindAncestorEnds _) && !injected.getAndSet(true)) {
+                scenario.world.schedule(0, faultAction);
+                scenario.world.schedule(TimeUnit.SECONDS.toNanos(7), () -> {
+                    bucket.setReadDelay(_ -> 0);
+                    addresses.forEach(address -> network.unblockService(address, service));
+                });
+            }
+        });
+        scenario.truncateStream(STREAM_NAME);
+        injected.set(true);
+        scenario.world.runFor(Duration.ofSeconds(7));
+    }
+
+    private void runRounds(long seed, Runnable truncationAction) {
         scenario = new RestoreScenario(seed, Duration.ofSeconds(1), 3);
         process = scenario.world.startProcess("reader");
         client = new ClusterClient(
@@ -111,7 +155,7 @@ class RandomFilteredPositionTest {
                         .resetGroup(STREAM_NAME, groupName, position.cut));
                 groupChecks.add(() -> checkOutcome(position, () -> readGroup(groupName, options)));
             }
-            truncateStream();
+            truncateStream(truncationAction);
             if (scenario.choices.chooseBoolean(0.5)) {
                 appendEvents();
             }
@@ -159,9 +203,9 @@ class RandomFilteredPositionTest {
         scenario.world.runFor(Duration.ofMillis(200));
     }
 
-    private void truncateStream() {
+    private void truncateStream(Runnable truncationAction) {
         scenario.world.runFor(Duration.ofSeconds(1));
-        scenario.truncateStream(STREAM_NAME);
+        truncationAction.run();
         scenario.world.runFor(Duration.ofSeconds(5));
         expiredCount = events.size();
     }

@@ -56,7 +56,6 @@ class UnusableAncestorEndsTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "failed-scan-expires-position", message = EXPIRY_PATTERN)
     void cutContinuesAfterATruncationWhoseScanHasTimedOut() {
         expireAnotherKeyRange();
         List<String> endsKeys = scenario.getCluster().getObjectStore().getKeys().stream()

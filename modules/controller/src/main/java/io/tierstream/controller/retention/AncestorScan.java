@@ -2,6 +2,7 @@ package io.tierstream.controller.retention;
 
 import io.tierstream.controller.state.StreamState;
 import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.Message.Success;
 import io.tierstream.protocol.message.RetentionMessage.FindAncestorEnds;
 import io.tierstream.protocol.message.RetentionMessage.FoundAncestorEnds;
@@ -10,6 +11,7 @@ import io.tierstream.protocol.message.SegmentMessage.GetSegmentTails;
 import io.tierstream.protocol.message.SegmentMessage.SegmentTail;
 import io.tierstream.protocol.message.SegmentMessage.SegmentTails;
 import io.tierstream.protocol.model.AncestorEnds;
+import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.LineageMark;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.rpc.ContainerClient;
@@ -26,7 +28,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Visits the segments between a stream's start and a later mark, and saves the mark's {@link AncestorEnds}. After a failure or
- * timeout it saves ends without entries, so that every position in those segments expires, even if a copy of the cluster has
+ * timeout it saves nothing, so that the segments stay for a later scan. Only if the lineage is broken, which no later scan could
+ * pass, does it save ends without entries. Every position in those segments then expires, even if a copy of the cluster has
  * saved other ends. Confined to its event loop.
  */
 final class AncestorScan {
@@ -68,6 +71,10 @@ final class AncestorScan {
         LineageMark start = stream.getStart();
         var request = new FindAncestorEnds(stream.getInfo().streamId(), start.getSegmentIdLimit());
         sendRequest(stream.getHomeContainerId(), request, FoundAncestorEnds.class, found -> {
+            if (hasStartAdvanced()) {
+                callback.accept(false); // The ends may have been deleted before they were read.
+                return;
+            }
             Map<Long, AncestorEnds.Entry> startEntries = new TreeMap<>();
             found.ends().entries().forEach(entry -> startEntries.put(entry.segmentId(), entry));
             for (SegmentInfo segment : start.segments()) {
@@ -122,14 +129,24 @@ final class AncestorScan {
         containers.sendRequest(containerId, request, requestTimeoutNanos, result -> {
             if (resultType.isInstance(result)) {
                 handler.accept(resultType.cast(result));
-            } else {
+            } else if (result instanceof Failure failure && failure.code() == ErrorCode.DATA_EXPIRED) {
                 abortScan(result.toString());
+            } else {
+                LOGGER.warn(
+                        "The expired segments of stream='{}' stay until its next events expire: {}",
+                        stream.getInfo().name(),
+                        result);
+                callback.accept(false);
             }
         });
     }
 
+    private boolean hasStartAdvanced() {
+        return stream.getStart().getSegmentIdLimit() != startIdLimit;
+    }
+
     private void abortScan(String reason) {
-        if (stream.getStart().getSegmentIdLimit() != startIdLimit) {
+        if (hasStartAdvanced()) {
             callback.accept(
                     false); // A concurrent truncation has removed segments, and may have saved this mark's ends.
             return;
