@@ -8,6 +8,9 @@ then [applies its old position](position-without-epoch-skips.md) to a topic that
 **Cause.** An epoch has 23 bits for the stream id within its generation, and each loss [skips up to 2^20 ids](salvage-reuses-stream-ids.md).
 A restore starts a new generation, whose ids fit again.
 
+**Discarded attempt.** Mapping the ids after the eighth loss to 8,192 epochs for each loss made the test pass. It only moved the limit to the 40th loss, and lowered
+that of a cluster without losses from 8.39 to 7.87 million creations.
+
 **Rejected, not built.**
 
 - A smaller skip. A new stream could take the id, and return the events, of one in a long lost log.

@@ -10,6 +10,7 @@ import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Right;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.model.TokenInfo;
 import io.tierstream.protocol.runtime.Timer;
 import io.tierstream.protocol.security.EdgeSession;
 import io.tierstream.protocol.security.IdleConnectionLimiter;
@@ -52,8 +53,7 @@ final class Backend {
     private final SequenceGaps sequenceGaps;
     private final SearchPositions searchPositions = new SearchPositions();
     private final PeerProbe peerProbe;
-    private final SharedQuery<MetadataResponseData> topicListing = new SharedQuery<>();
-    private final SharedQuery<MetadataResponseData> topicListingWithEpochs = new SharedQuery<>();
+    private final Map<MetadataRequests.Fields, SharedQuery<MetadataResponseData>> topicListings = new HashMap<>();
     private final Map<PartitionKey, PartitionWriter> partitionWriters = new HashMap<>();
     private final Map<ProducerKey, KeyedProducer> keyedProducers = new LinkedHashMap<>(16, 0.75f, true);
     private Set<Long> recentStreamIds = new HashSet<>();
@@ -84,6 +84,10 @@ final class Backend {
 
     KafkaConfig getConfig() {
         return loop.getConfig();
+    }
+
+    TokenInfo getTokenInfo() {
+        return session.getTokenInfo();
     }
 
     boolean mayRead(String topic) {
@@ -165,8 +169,8 @@ final class Backend {
         return peerProbe;
     }
 
-    SharedQuery<MetadataResponseData> getTopicListing(boolean withEpochs) {
-        return withEpochs ? topicListingWithEpochs : topicListing;
+    SharedQuery<MetadataResponseData> getTopicListing(MetadataRequests.Fields fields) {
+        return topicListings.computeIfAbsent(fields, _ -> new SharedQuery<>());
     }
 
     SequenceGaps getSequenceGaps() {

@@ -130,7 +130,13 @@ final class GroupRequests {
                                         .distinct()
                                         .map(groupId -> describeGroup(coordinator, groupId, reservation))
                                         .toList()))
-                        .thenApply(groups -> new DescribeGroupsResponseData().setGroups(groups));
+                        .thenApply(groups -> {
+                            if (data.includeAuthorizedOperations()) {
+                                groups.forEach(
+                                        group -> group.setAuthorizedOperations(AuthorizedOperations.GROUP_OPERATIONS));
+                            }
+                            return new DescribeGroupsResponseData().setGroups(groups);
+                        });
             case DeleteGroupsRequestData data ->
                 Futures.collectResults(data.groupsNames().stream()
                                 .distinct()

@@ -29,6 +29,9 @@ import org.apache.kafka.common.requests.FindCoordinatorRequest;
 record MetadataRequests(Backend backend) {
     private static final int MAX_TOPIC_COUNT = 10_000;
 
+    /** The optional fields of a response. Requests for all topics share a response only if these are equal. */
+    record Fields(boolean epochs, boolean clusterOperations, boolean topicOperations) {}
+
     CompletableFuture<MetadataResponseData> describeCluster(MetadataRequestData request, short version) {
         if (request.topics() != null && request.topics().size() > MAX_TOPIC_COUNT) {
             throw Errors.INVALID_REQUEST.exception("topic count=%d exceeds the limit of %d"
@@ -43,7 +46,9 @@ record MetadataRequests(Backend backend) {
         Supplier<CompletableFuture<MetadataResponseData>> query = () -> backend.getPeerProbe()
                 .selectBrokers()
                 .thenCompose(brokers -> describeTopics(request, allTopics, brokers, withEpochs));
-        return allTopics ? backend.getTopicListing(withEpochs).fetchResult(query) : query.get();
+        var fields = new Fields(
+                withEpochs, request.includeClusterAuthorizedOperations(), request.includeTopicAuthorizedOperations());
+        return allTopics ? backend.getTopicListing(fields).fetchResult(query) : query.get();
     }
 
     private CompletableFuture<MetadataResponseData> describeTopics(
@@ -73,6 +78,13 @@ record MetadataRequests(Backend backend) {
                                     .setHost(node.address().host())
                                     .setPort(node.kafkaPort())
                                     .setRack(node.zone())));
+            if (request.includeClusterAuthorizedOperations()) {
+                response.setClusterAuthorizedOperations(AuthorizedOperations.encodeForCluster(backend.getTokenInfo()));
+            }
+            if (request.includeTopicAuthorizedOperations()) {
+                results.forEach(topic -> topic.setTopicAuthorizedOperations(
+                        AuthorizedOperations.encodeForTopic(backend.getTokenInfo(), topic.name())));
+            }
             response.topics().addAll(results);
             return response;
         });

@@ -19,6 +19,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeClusterOptions;
+import org.apache.kafka.clients.admin.DescribeConsumerGroupsOptions;
+import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.GroupListing;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -27,6 +30,7 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.GroupAuthorizationException;
 import org.apache.kafka.common.errors.SaslAuthenticationException;
@@ -233,6 +237,34 @@ class KafkaAccessTest {
                             .get())
                     .isEqualTo(committed);
             reader.deleteConsumerGroups(List.of("billing")).all().get();
+        }
+    }
+
+    /** kafka-python always requests them, and fails on the value that stands for an omitted field. */
+    @Test
+    void reportsTheAuthorizedOperationsIfTheyAreRequested() throws Exception {
+        try (var admin = Admin.create(getSettings(createToken("auditor", Right.READ, "private.")))) {
+            var topicOptions = new DescribeTopicsOptions().includeAuthorizedOperations(true);
+            var clusterOptions = new DescribeClusterOptions().includeAuthorizedOperations(true);
+            var groupOptions = new DescribeConsumerGroupsOptions().includeAuthorizedOperations(true);
+
+            assertThat(admin.describeTopics(List.of(TOPIC), topicOptions)
+                            .allTopicNames()
+                            .get()
+                            .get(TOPIC)
+                            .authorizedOperations())
+                    .containsOnly(AclOperation.READ, AclOperation.DESCRIBE, AclOperation.DESCRIBE_CONFIGS);
+            assertThat(admin.describeCluster(clusterOptions)
+                            .authorizedOperations()
+                            .get())
+                    .containsOnly(AclOperation.DESCRIBE);
+            assertThat(admin.describeConsumerGroups(List.of("audit"), groupOptions)
+                            .all()
+                            .get()
+                            .get("audit")
+                            .authorizedOperations())
+                    .containsOnly(AclOperation.READ, AclOperation.DESCRIBE, AclOperation.DELETE);
+            assertThat(admin.describeCluster().authorizedOperations().get()).isNull();
         }
     }
 
