@@ -16,6 +16,7 @@ import io.tierstream.protocol.message.RestoreMessage.ManifestStream;
 import io.tierstream.protocol.message.RestoreMessage.ManifestStreams;
 import io.tierstream.protocol.message.RestoreMessage.UnfinishedSegment;
 import io.tierstream.protocol.message.RestoreMessage.UnfinishedSegments;
+import io.tierstream.protocol.message.RetentionMessage.ExpireStream;
 import io.tierstream.protocol.message.SegmentMessage.CreateSegments;
 import io.tierstream.protocol.message.SegmentMessage.GetSegmentTails;
 import io.tierstream.protocol.message.SegmentMessage.SegmentTails;
@@ -127,7 +128,8 @@ final class StreamSalvager {
                             .exceptionally(_ -> null) // The other streams become readable all the same.
                             .thenCompose(
                                     _ -> runTasks(listing.listStreams(), parts -> copyStream(parts, containerCount)))
-                            .thenCompose(_ -> resolution);
+                            .thenCompose(_ -> resolution)
+                            .thenCompose(_ -> runTasks(listing.listDeletedStreamIds(), id -> deleteParts(id, listing)));
                 })
                 .thenCompose(
                         _ -> verifyLayouts().exceptionally(_ -> null)) // The next pass repeats and reports a failure.
@@ -159,7 +161,15 @@ final class StreamSalvager {
     /** Completes the deletions and creations that have reached only some containers. */
     private CompletableFuture<Void> resolveMissingParts(
             List<StreamInfo> createdStreams, StreamListing listing, int containerCount) {
-        return runTasks(createdStreams, info -> removeIfDeleted(info, listing))
+        List<StreamInfo> candidates = Stream.concat(
+                        createdStreams.stream(),
+                        getSalvage().getUnverifiedStreamIds().stream()
+                                .filter(listing::isDeleted)
+                                .map(streamId ->
+                                        state.getStreams().getStream(streamId).getInfo()))
+                .distinct()
+                .toList();
+        return runTasks(candidates, info -> removeIfDeleted(info, listing))
                 .thenCompose(
                         _ -> runTasks(listing.listStreams(), parts -> finishCreation(parts, listing, containerCount)))
                 .thenCompose(
@@ -171,7 +181,7 @@ final class StreamSalvager {
         var removal = new Command.RemoveStream(info.name(), info.streamId());
         StreamParts parts = listing.findParts(info.streamId());
         StreamState stream = state.getStreams().findStream(info.streamId());
-        if (parts == null || parts.hasDeletedPart()) {
+        if (parts == null || listing.isDeleted(info.streamId())) {
             return submitCommand(removal);
         } else if (stream == null || missingPartsResolved || !getSalvage().isFirstListingPending()) {
             return skipStep();
@@ -180,6 +190,16 @@ final class StreamSalvager {
                 .thenCompose(segments -> segments.stream().anyMatch(listing::wasCreated)
                         ? submitCommand(removal).thenRun(() -> {})
                         : skipStep());
+    }
+
+    /** The catalog lacks the containers that only the lost log knew, in which an open writer could continue to append. */
+    private CompletableFuture<Void> deleteParts(long streamId, StreamListing listing) {
+        if (state.getStreams().findStream(streamId) != null
+                || state.getStreams().isActivating(streamId)) {
+            return skipStep();
+        }
+        var request = new ExpireStream(streamId, null, state.getStreams().getCreatedBelowSegmentId());
+        return runTasks(listing.listLiveContainerIds(streamId), containerId -> callContainer(containerId, request));
     }
 
     /** Returns segments whose containers lack the whole stream. A container forgets a stream only after its deletion. */
@@ -229,7 +249,7 @@ final class StreamSalvager {
     /** Does nothing if the creation is known to have finished, because empty segments would then hide a deletion or a loss. */
     private CompletableFuture<?> finishCreation(StreamParts parts, StreamListing listing, int containerCount) {
         StreamInfo info = parts.findLatestInfo();
-        if (parts.hasDeletedPart() || !getSalvage().isLostStreamId(info.streamId()) || isNameReused(info)) {
+        if (!getSalvage().isLostStreamId(info.streamId()) || isNameReused(info)) {
             return skipStep();
         }
         LineageMark start = parts.findStart();
@@ -272,7 +292,7 @@ final class StreamSalvager {
     private CompletableFuture<?> copyStream(StreamParts parts, int containerCount) {
         StreamInfo info = parts.findLatestInfo();
         StreamState known = state.getStreams().findStream(info.streamId());
-        if (parts.hasDeletedPart() || (known == null && !getSalvage().isLostStreamId(info.streamId()))) {
+        if (known == null && !getSalvage().isLostStreamId(info.streamId())) {
             return skipStep();
         }
         LineageMark start = parts.findStart();

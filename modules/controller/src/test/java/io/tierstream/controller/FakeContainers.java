@@ -92,6 +92,7 @@ final class FakeContainers {
     final Map<Long, Integer> deletingContainerIdsByStream = new TreeMap<>();
 
     final Map<Integer, Long> createdBelowIdsByContainer = new TreeMap<>();
+    final Map<Integer, List<Long>> tombstoneStreamIdsByContainer = new TreeMap<>();
 
     /** The first segments, by stream id and container id. */
     private final Map<Long, Map<Integer, List<SegmentInfo>>> partialLayouts = new TreeMap<>();
@@ -220,7 +221,10 @@ final class FakeContainers {
             }
         }
         return new ManifestStreams(
-                null, List.copyOf(page.values()), createdBelowIdsByContainer.getOrDefault(containerId, 0L));
+                null,
+                List.copyOf(page.values()),
+                createdBelowIdsByContainer.getOrDefault(containerId, 0L),
+                tombstoneStreamIdsByContainer.getOrDefault(containerId, List.of()));
     }
 
     private FakeSegment getSegment(int containerId, long segmentId) {

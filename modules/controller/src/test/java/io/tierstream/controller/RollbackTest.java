@@ -255,8 +255,18 @@ class RollbackTest {
     }
 
     @Test
+    void removesAStreamFromBeforeAnEarlierLossThatHasATombstone() {
+        assertPurgedStreamIsRemovedInSecondSalvage(true);
+    }
+
+    /** The container has evicted the tombstone. */
+    @Test
     @ExpectedFailure(bug = "salvage-keeps-half-deleted-stream", message = "name=half")
     void removesAStreamFromBeforeAnEarlierLossThatOneContainerHasPurged() {
+        assertPurgedStreamIsRemovedInSecondSalvage(false);
+    }
+
+    private void assertPurgedStreamIsRemovedInSecondSalvage(boolean hasTombstone) {
         Layout layout = createStreamBeforeTheCopy();
         rollBackAndDeclareLoss();
         rollBack = cluster.consensus.backUpStorage();
@@ -264,6 +274,10 @@ class RollbackTest {
         cluster.world.runFor(Duration.ofSeconds(1));
         cluster.containers.handleRequest(
                 layout.homeContainerId(), new ExpireStream(layout.stream().streamId(), null, createdBelowId));
+        if (hasTombstone) {
+            cluster.containers.tombstoneStreamIdsByContainer.put(
+                    layout.homeContainerId(), List.of(layout.stream().streamId()));
+        }
         removeHomeSegments(layout);
 
         rollBackAndDeclareLoss();

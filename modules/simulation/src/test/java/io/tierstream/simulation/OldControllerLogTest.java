@@ -167,7 +167,7 @@ class OldControllerLogTest {
 
     /** With {@code scaledLater}, only the lost log knows that the stream has a segment in that container. */
     @ParameterizedTest
-    @CsvSource({"false, false", "false, true", "true, false"})
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
     void streamThatOneContainerHasPurgedDoesNotReturn(boolean createdLater, boolean scaledLater) {
         Runnable earlyRollBack = scenario.getCluster().getConsensus().backUpStorage();
         scenario.createStream(STREAM_NAME, scaledLater ? 1 : 6);
@@ -176,23 +176,45 @@ class OldControllerLogTest {
         while (getLayout().containerIds().size() == 1) {
             scenario.scaleStream(STREAM_NAME);
         }
-        scenario.awaitResult(scenario.getAdmin().flushStream(STREAM_NAME));
-        Layout layout = getLayout();
-        int purgingId = layout.containerIds().stream()
-                .filter(containerId -> containerId != layout.homeContainerId())
-                .findFirst()
-                .orElseThrow();
-        blockContainersExcept(purgingId);
-        var _ = scenario.getClient()
-                .callController(new DeleteStream(STREAM_NAME, layout.stream().streamId()), Success.class);
-        scenario.world.runFor(Duration.ofSeconds(30));
-        assertThat(listStoredStreams(purgingId)).isEmpty();
+        purgeStreamInOneContainer();
 
         restartCluster(createdLater ? earlyRollBack : lateRollBack, true);
 
-        assertThat(scenario.listStreams()).isEmpty();
-        restoreAfterLaterDeletion();
-        assertThat(scenario.listStreams()).as("the restored streams").isEmpty();
+        assertStreamIsDeleted();
+    }
+
+    @Test
+    void streamFromBeforeAnEarlierLossThatOneContainerHasPurgedDoesNotReturn() {
+        scenario.createStream(STREAM_NAME, 6);
+        scenario.appendEvents(STREAM_NAME);
+        restartCluster(() -> {}, true);
+        assertThat(scenario.listStreams()).containsExactly(STREAM_NAME);
+        Runnable rollBack = scenario.getCluster().getConsensus().backUpStorage();
+        purgeStreamInOneContainer();
+
+        restartCluster(rollBack, true);
+
+        assertStreamIsDeleted();
+    }
+
+    @Test
+    void streamThatTheOldLogIsCreatingAndOneContainerHasPurgedDoesNotReturn() {
+        blockContainersExcept(0);
+        var creation = scenario.getAdmin()
+                .createStream(
+                        STREAM_NAME,
+                        StreamConfig.DEFAULT,
+                        Stream.of("b", "c", "d", "e", "f").map(Bytes::ofUtf8).toList());
+        scenario.world.runFor(Duration.ofSeconds(1));
+        Runnable rollBack = scenario.getCluster().getConsensus().backUpStorage();
+        scenario.world.getNetwork().heal();
+        scenario.awaitResult(creation);
+        scenario.appendEvents(STREAM_NAME);
+        purgeStreamInOneContainer();
+
+        restartCluster(rollBack, true);
+
+        assertStreamIsDeleted();
     }
 
     /** The salvage also repeats the deletion of another stream, after which a container refuses to create earlier segments. */
@@ -277,6 +299,38 @@ class OldControllerLogTest {
         }
         scenario.replaceCluster(3);
         scenario.restoreCluster();
+    }
+
+    /** Delivers a deletion to only one container, which is not the stream's home, and waits until it has forgotten the stream. */
+    private void purgeStreamInOneContainer() {
+        scenario.awaitResult(scenario.getAdmin().flushStream(STREAM_NAME));
+        Layout layout = getLayout();
+        int purgingId = layout.containerIds().stream()
+                .filter(containerId -> containerId != layout.homeContainerId())
+                .findFirst()
+                .orElseThrow();
+        blockContainersExcept(purgingId);
+        var _ = scenario.getClient()
+                .callController(new DeleteStream(STREAM_NAME, layout.stream().streamId()), Success.class);
+        scenario.world.runFor(Duration.ofSeconds(30));
+        assertThat(listStoredStreams(purgingId)).isEmpty();
+    }
+
+    /** A stream that the salvage has kept would acknowledge appends, which the restore then drops. */
+    private void assertStreamIsDeleted() {
+        assertThat(scenario.listStreams()).isEmpty();
+        scenario.world.runFor(Duration.ofSeconds(1));
+        for (var owner : scenario.awaitResult(scenario.getAdmin().getClusterStatus())
+                .view()
+                .containers()) {
+            assertThat(listStoredStreams(owner.containerId()))
+                    .as(
+                            "the parts in containerId=%d, which accept an open writer's appends unless deleted",
+                            owner.containerId())
+                    .allMatch(ManifestStream::deleted);
+        }
+        restoreAfterLaterDeletion();
+        assertThat(scenario.listStreams()).as("the restored streams").isEmpty();
     }
 
     private Layout getLayout() {

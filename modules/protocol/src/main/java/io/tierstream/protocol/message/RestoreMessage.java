@@ -73,10 +73,14 @@ public sealed interface RestoreMessage extends Message {
      * One page, empty at the end. {@code completeBeforeMicros} is null if the container had no manifest.
      *
      * @param createdBelowSegmentId the greatest one that the container has received in an {@code ExpireStream}
+     * @param tombstoneStreamIds in the last page, the latest streams that an {@code ExpireStream} has deleted in the container
      */
     @TypeId(214)
     record ManifestStreams(
-            @Nullable Long completeBeforeMicros, List<ManifestStream> streams, long createdBelowSegmentId)
+            @Nullable Long completeBeforeMicros,
+            List<ManifestStream> streams,
+            long createdBelowSegmentId,
+            List<Long> tombstoneStreamIds)
             implements RestoreMessage {}
 
     /**

@@ -181,7 +181,8 @@ public final class RestoreService {
         return new ManifestStreams(
                 state.getRetention().getRestorePoint().completeBeforeMicros(),
                 page,
-                state.getRetention().getCreatedBelowSegmentId());
+                state.getRetention().getCreatedBelowSegmentId(),
+                page.isEmpty() ? state.getRetention().getTombstoneStreamIds() : List.of());
     }
 
     private UnfinishedSegments listUnfinishedSegments(long streamId) {

@@ -146,6 +146,9 @@ public final class RetentionService {
         long streamId = request.streamId();
         LineageMark start = request.start();
         if (start == null) {
+            if (context.state().findLiveStream(streamId) != null) {
+                appendRecord(new RetentionRecord.TombstoneAdded(streamId));
+            }
             dropStream(streamId);
         } else if (context.state().findLiveStream(streamId) != null
                 && start.timeMicros() > retention.getStart(streamId).timeMicros()) {

@@ -39,4 +39,8 @@ public sealed interface RetentionRecord {
     /** Lowers the time before which the last restore lacks no event. */
     @TypeId(5)
     record RestoreTimeLowered(long completeBeforeMicros) implements RetentionRecord {}
+
+    /** Adds a tombstone, which outlasts the stream's purge and proves to a salvage that the controller has deleted it. */
+    @TypeId(6)
+    record TombstoneAdded(long streamId) implements RetentionRecord {}
 }
