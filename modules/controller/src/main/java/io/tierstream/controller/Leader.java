@@ -56,6 +56,7 @@ import io.tierstream.protocol.message.SecurityMessage.ListTokens;
 import io.tierstream.protocol.message.SecurityMessage.RevokeToken;
 import io.tierstream.protocol.message.SecurityMessage.TokenTableCopy;
 import io.tierstream.protocol.message.SecurityMessage.Tokens;
+import io.tierstream.protocol.message.TableMessage.GetTable;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ClusterView.Member;
 import io.tierstream.protocol.model.ErrorCode;
@@ -83,10 +84,13 @@ final class Leader {
     /** Longer than the replacement of a leader with a stalled disk takes. */
     private static final long MAX_COMMIT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+    private static final long RESTORE_PROBE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
     private final EventLoop loop;
     private final int nodeId;
     private final MetadataState state;
     private final FailureDetector detector;
+    private final ContainerClient containers;
     private final StatusBuilder statusBuilder;
     private final Proposer proposer;
     private final MembershipManager membership;
@@ -116,6 +120,7 @@ final class Leader {
         this.nodeId = nodeId;
         this.state = state;
         this.detector = detector;
+        this.containers = containers;
         this.statusBuilder = new StatusBuilder(state.getCluster(), detector, probation);
         this.proposer = new Proposer(loop, log);
         this.membership = new MembershipManager(
@@ -166,7 +171,7 @@ final class Leader {
                 answerAfterBarrier(reply, () -> state.getCluster().getExtents(get.containerId(), get.ownerEpoch()));
             case GetStopCondition get ->
                 answerAfterBarrier(reply, () -> new StopCondition(stops.requestStop(get.nodeId())));
-            case CreateStream create -> streamRequests.createStream(create, reply);
+            case CreateStream create -> createStream(create, deadline, reply);
             case ScaleStream scale -> {
                 Validation.checkStreamName(scale.name());
                 runAfterBarrier(reply, () -> streamRequests.scaleStream(scale, deadline, reply));
@@ -284,6 +289,29 @@ final class Leader {
         updates.close();
         proposer.close();
         streamRequests.close();
+    }
+
+    /**
+     * Earlier releases do not log the end of a restore, so theirs is never pending in the view. A container refuses table requests
+     * until any restore has finished, so the first creation after a restore sends one.
+     */
+    private void createStream(CreateStream request, RequestDeadline deadline, Consumer<Message> reply) {
+        if (!state.getStreams().isRestoredWithoutCreation()
+                || state.getView().pendingRestore() != null
+                || state.getStreams().findStream(request.name()) != null) {
+            streamRequests.createStream(request, reply);
+            return;
+        }
+        containers.sendRequest(0, new GetTable(""), RESTORE_PROBE_TIMEOUT_NANOS, result -> {
+            if (result instanceof Failure || deadline.isExpired()) {
+                reply.accept(
+                        new Failure(
+                                ErrorCode.UNAVAILABLE,
+                                "containerId=0 has not confirmed that `tierstream restore` has finished; run it again, or see cluster status"));
+            } else {
+                Replies.runOrFail(reply, () -> streamRequests.createStream(request, reply));
+            }
+        });
     }
 
     /** The change is no command, so only its completion enters the request history. */

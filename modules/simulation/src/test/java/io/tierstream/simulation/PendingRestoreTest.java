@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tierstream.client.RestoreResult;
 import io.tierstream.client.partition.TableHandle;
+import io.tierstream.controller.state.Command;
+import io.tierstream.controller.state.MetadataFormat;
+import io.tierstream.protocol.codec.RecordCodec;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.message.Message.Success;
 import io.tierstream.protocol.message.RestoreMessage.AddRestoredStream;
@@ -20,7 +23,6 @@ import io.tierstream.protocol.message.TableMessage.UpdateTable;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.simulation.cluster.SimulatedNode;
-import io.tierstream.testkit.ExpectedFailure;
 import io.tierstream.testkit.Latency;
 import io.tierstream.testkit.SimulatedObjectStore;
 import java.time.Duration;
@@ -65,7 +67,6 @@ class PendingRestoreTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "creation-precedes-upgraded-restore", message = "the creation before the restore")
     void creationWaitsForARestoreThatAnEarlierReleaseBegan() {
         beginRestoreOfFormatVersion2();
 
@@ -77,9 +78,33 @@ class PendingRestoreTest {
     }
 
     @Test
+    void creationSucceedsAfterARestoreThatAnEarlierReleaseBegan() {
+        beginRestoreOfFormatVersion2();
+        CompletableFuture<Layout> creation = scenario.getAdmin().createStream("later", StreamConfig.DEFAULT, List.of());
+
+        scenario.restoreCluster();
+
+        assertThat(scenario.awaitResult(creation).stream().name()).isEqualTo("later");
+    }
+
+    @Test
+    void firstCreationAfterARestoreAndARestartNeedsNoObjectStore() {
+        scenario.replaceCluster(3);
+        scenario.restoreCluster();
+        scenario.world.runFor(Duration.ofSeconds(10));
+        scenario.stopCluster();
+        scenario.setObjectStoreOutage(true);
+        scenario.startCluster(scenario.getCluster());
+
+        scenario.createStream("later", 1);
+
+        assertThat(scenario.listStreams()).contains("later");
+    }
+
+    @Test
     void restoreOfAnEarlierReleaseFinishesAfterTheDeletionOfANamesake() {
         beginRestoreOfFormatVersion2();
-        scenario.createStream(STREAM_NAME, 6);
+        createNamesakeInEarlierRelease();
         scenario.appendEvents(STREAM_NAME);
         assertThatThrownBy(scenario::restoreCluster).hasMessageContaining("delete it, and restore again");
 
@@ -209,6 +234,23 @@ class PendingRestoreTest {
                 claim.generation(), claim.manifestContainerIds().getLast() + 1, null);
         scenario.awaitResult(scenario.getClient().callController(request, Success.class));
         scenario.world.runFor(Duration.ofSeconds(5));
+    }
+
+    /** Logs the creation directly, since this release refuses the request. */
+    private void createNamesakeInEarlierRelease() {
+        int containerCount = scenario.awaitResult(scenario.getAdmin().getClusterStatus())
+                .view()
+                .containers()
+                .size();
+        List<String> starts = List.of("", "b", "c", "d", "e", "f");
+        List<Command.NewSegment> segments = starts.stream()
+                .map(start -> new Command.NewSegment(Bytes.ofUtf8(start), starts.indexOf(start) % containerCount))
+                .toList();
+        byte[] command = RecordCodec.encodeToArray(
+                Command.class, new Command.AddStream(1, STREAM_NAME, StreamConfig.DEFAULT, segments, 0));
+        var entry = new MetadataFormat.Entry(1, List.of(Bytes.wrap(command)));
+        scenario.getCluster().getConsensus().proposeEntry(MetadataFormat.encode(MetadataFormat.Entry.class, entry));
+        scenario.world.runFor(Duration.ofSeconds(1));
     }
 
     /** Without the bucket, the nodes do not notice that they lack {@code restore.cluster-id}. */

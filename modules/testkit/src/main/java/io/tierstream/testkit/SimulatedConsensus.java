@@ -100,6 +100,11 @@ public final class SimulatedConsensus {
         }
     }
 
+    /** Proposes {@code entry} on the leader, which must exist, without the controller's checks. */
+    public void proposeEntry(byte[] entry) {
+        Objects.requireNonNull(leader).propose(entry);
+    }
+
     /** Copies the log and the snapshots, and returns the action that restores the copy while no voter is alive. */
     public Runnable backUpStorage() {
         List<byte[]> savedEntries = List.copyOf(committedEntries);

@@ -189,6 +189,12 @@ public final class StreamCatalog {
         return nextOperationId == Snapshot.EMPTY.nextOperationId && Generations.getGeneration(nextStreamId) == 0;
     }
 
+    /** Returns whether a restore has begun, and no stream has been created since. */
+    public boolean isRestoredWithoutCreation() {
+        long generation = Generations.getGeneration(nextStreamId);
+        return generation > 0 && nextStreamId == Generations.getFirstId(generation);
+    }
+
     /** Returns whether some stream of this generation may have been deleted. */
     public boolean mayHaveDeletedStreams() {
         return nextStreamId != streamsByName.size() + 1;
