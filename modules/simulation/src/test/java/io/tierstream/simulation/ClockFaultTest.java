@@ -38,6 +38,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Wrong wall clocks neither expire an event early nor reach its append time. */
@@ -47,6 +48,9 @@ class ClockFaultTest {
 
     /** Imitated by correct clocks that are this far ahead at their restart, while a slow clock resumes where it stopped. */
     private static final Duration DOWNTIME = CLOCK_ERROR;
+
+    /** Shorter than {@link #DOWNTIME}, so a backward jump of this size ends within it. */
+    private static final Duration CLOCK_JUMP = Duration.ofHours(1);
 
     private static final long TOLERANCE_MICROS = 2_000_000;
     private static final List<Bytes> KEYS =
@@ -368,6 +372,99 @@ class ClockFaultTest {
     }
 
     @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void ignoresABackwardJumpOfMostClocksAfterADowntime(boolean leaderRestarts) {
+        restartAfterDowntime();
+        jumpClocks(nodes.subList(0, 2), CLOCK_JUMP.negated());
+        if (leaderRestarts) {
+            restartLeader();
+        }
+
+        assertClusterTime(DOWNTIME);
+        assertThat(listProblemCodes()).contains(CLUSTER_TIME_SUSPECT);
+        jumpClocks(nodes.subList(0, 2), CLOCK_JUMP);
+        assertClusterTime(DOWNTIME);
+        assertThat(listProblemCodes()).doesNotContain(CLUSTER_TIME_SUSPECT, CLOCK_WRONG);
+    }
+
+    @Test
+    void ignoresABackwardJumpOfAllClocksADayAfterADowntime() {
+        restartAfterDowntime();
+        Duration offset = DOWNTIME;
+        // The cluster time follows these steps, which is quicker than simulating a day.
+        Duration step = Duration.ofSeconds(290);
+        while (offset.minus(DOWNTIME).toDays() < 1) {
+            nodes.forEach(node -> node.getProcess().jumpWallClock(step));
+            script.world.runFor(Duration.ofSeconds(1));
+            offset = offset.plus(step);
+        }
+        assertClusterTime(offset);
+
+        jumpClocks(nodes, CLOCK_JUMP.negated());
+
+        assertClusterTime(offset);
+        assertThat(listProblemCodes()).contains(CLUSTER_TIME_SUSPECT);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "all-clocks-jump-after-restart", message = "Expecting actual:\\s+1(4[34])\\d{8}L")
+    void ignoresABackwardJumpOfAllClocksSoonAfterADowntime() {
+        restartAfterDowntime();
+        jumpClocks(nodes, CLOCK_JUMP.negated());
+
+        assertClusterTime(DOWNTIME);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restoresAnUndoneDowntimeWhenTheClocksReturn(boolean leaderRestarts) {
+        restartAfterDowntime();
+        for (int round = 0; round < 2; round++) {
+            jumpClocks(nodes, CLOCK_JUMP.negated());
+            appendForSeconds(1);
+            if (leaderRestarts) {
+                restartLeader();
+            }
+            jumpClocks(nodes, CLOCK_JUMP);
+
+            assertClusterTime(DOWNTIME);
+            assertThat(listProblemCodes()).doesNotContain(CLUSTER_TIME_SUSPECT, CLOCK_WRONG);
+        }
+
+        assertThat(script.readEvents()).hasSize(sendTimesMicros.size() * KEYS.size());
+        script.world.runFor(RETENTION.plusSeconds(15));
+        assertThat(script.readEvents()).isEmpty();
+    }
+
+    /** The second jump would end within the earlier downtime. */
+    @Test
+    void restoresAnUndoneDowntimeAfterTwoBackwardJumps() {
+        restartAfterDowntime();
+        Duration offset = DOWNTIME.multipliedBy(2);
+        restartNodes(nodes, offset);
+        appendForSeconds(1);
+        jumpClocks(nodes, CLOCK_JUMP.negated());
+        jumpClocks(nodes, CLOCK_JUMP.negated());
+
+        jumpClocks(nodes, CLOCK_JUMP.multipliedBy(2));
+
+        assertClusterTime(offset);
+    }
+
+    /** A jump by another amount, or one that a clock contradicts, is no return to the undone time. */
+    @ParameterizedTest
+    @CsvSource({"3, 1", "3, 6", "2, 5"})
+    void ignoresAForwardJumpAfterTheCorrectionOfARestartWithFastClocks(int nodeCount, int jumpHours) {
+        restartAfterDowntime();
+        jumpClocks(nodes, CLOCK_ERROR.negated());
+        assertClusterTime(Duration.ZERO);
+
+        jumpClocks(nodes.subList(0, nodeCount), Duration.ofHours(jumpHours));
+
+        assertClusterTime(Duration.ZERO);
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {2, 6, 40})
     void ignoresTheDelayOfTheFirstReportToANewLeader(int delaySeconds) {
         ReportClock report = captureReport();
@@ -413,6 +510,31 @@ class ClockFaultTest {
         getLeader().getProcess().jumpWallClock(CLOCK_ERROR.negated());
 
         assertAppendTimesFollowTheCorrectClock();
+    }
+
+    private void restartAfterDowntime() {
+        appendForSeconds(1);
+        restartNodes(nodes, DOWNTIME);
+        appendForSeconds(1);
+    }
+
+    private void jumpClocks(List<SimulatedNode> jumpingNodes, Duration jump) {
+        jumpingNodes.forEach(node -> node.getProcess().jumpWallClock(jump));
+        script.world.runFor(Duration.ofSeconds(5));
+    }
+
+    /** The leader keeps its present clock. */
+    private void restartLeader() {
+        SimulatedNode leader = getLeader();
+        long offsetMicros = leader.getProcess().createEventLoop().getWallTimeMicros() - correctLoop.getWallTimeMicros();
+        restartNodes(List.of(leader), Duration.ofNanos(offsetMicros * 1000));
+        script.world.runFor(Duration.ofSeconds(10));
+    }
+
+    private void assertClusterTime(Duration expectedOffset) {
+        Instant time = script.awaitResult(script.admin.fetchClusterTime(Duration.ZERO));
+        assertThat(time.toEpochMilli() * 1000 - correctLoop.getWallTimeMicros())
+                .isCloseTo(expectedOffset.toNanos() / 1000, within(TOLERANCE_MICROS));
     }
 
     private SimulatedNode getLeader() {

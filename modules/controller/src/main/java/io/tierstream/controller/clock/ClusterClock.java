@@ -215,7 +215,7 @@ public final class ClusterClock {
         }
     }
 
-    /** Continues at {@code toMicros}. The step is undone if the clocks return, and adds to no event's age. */
+    /** Continues at {@code toMicros}. The step is undone if all clocks return within a day, and adds to no event's age. */
     private void assumeDowntime(long fromMicros, long toMicros, boolean provisional) {
         LOG.info("Assuming a downtime from {} to {}", toInstant(fromMicros), toInstant(toMicros));
         commitTime(getLoggedState().applyStep(fromMicros, toMicros, true).withProvisional(provisional), _ -> {});
@@ -252,9 +252,16 @@ public final class ClusterClock {
         Median median = reports.findMedian();
         if (median == null || isPlausible(median, nowMicros)) {
             problem.clearProblem();
-        } else if (hasUndoneDowntime(median, nowMicros, logged)) {
+        } else if (hasUndoneDowntime(median, nowMicros, logged) && isRejectedByAllClocks(nowMicros)) {
+            LOG.info(
+                    "Undoing an assumed downtime, from {} to {}", toInstant(nowMicros), toInstant(median.highMicros()));
             takeover = null;
-            commitStep(nowMicros, median.highMicros(), false, _ -> {});
+            commitTime(logged.undoDowntime(nowMicros, median.highMicros()), _ -> {});
+            return;
+        } else if (isPlausible(median, nowMicros + logged.undoneDowntimeMicros()) && isRejectedByAllClocks(nowMicros)) {
+            LOG.info(
+                    "Restoring an undone downtime, from {} to {}", toInstant(nowMicros), toInstant(median.lowMicros()));
+            commitTime(logged.redoDowntime(nowMicros, median.lowMicros()), _ -> {});
             return;
         } else {
             problem.raiseProblem(
@@ -275,8 +282,16 @@ public final class ClusterClock {
 
     /** Returns whether the clocks have been set back into the interval that was taken for downtime. */
     private static boolean hasUndoneDowntime(Median median, long nowMicros, ClockState logged) {
-        return nowMicros - median.highMicros() > MAX_PLAUSIBLE_OFFSET_MICROS
-                && nowMicros - median.highMicros() <= logged.getAssumedDowntimeMicros() + MAX_PLAUSIBLE_OFFSET_MICROS;
+        long jumpMicros = nowMicros - median.highMicros();
+        return jumpMicros > MAX_PLAUSIBLE_OFFSET_MICROS
+                && jumpMicros <= logged.getUndoableDowntimeMicros(nowMicros) + MAX_PLAUSIBLE_OFFSET_MICROS;
+    }
+
+    /** A jump of a majority can be a fault as well as a correction, so one clock that still confirms the time outweighs it. */
+    private boolean isRejectedByAllClocks(long nowMicros) {
+        return reports.listClocks().stream()
+                        .allMatch(clockMicros -> Math.abs(clockMicros - nowMicros) > MAX_PLAUSIBLE_OFFSET_MICROS)
+                && reports.isComplete(List.of());
     }
 
     private static boolean isPlausible(Median median, long timeMicros) {

@@ -16,39 +16,49 @@ import java.util.stream.LongStream;
  * @param steps the forward steps, oldest first
  * @param originMicros the time of the first start or of the last restore. Earlier events have the times of other clocks.
  * @param provisional whether the time started without clocks of a majority that agreed, and none have confirmed it since
+ * @param undoneDowntimeMicros the size of the last {@link #undoDowntime}, or 0 after {@link #redoDowntime} or a confirmation
  */
 public record ClockState(
         long version,
         long timeMicros,
         List<Step> steps,
         long originMicros,
-        @Since(3) boolean provisional) {
+        @Since(3) boolean provisional,
+        @Since(3) long undoneDowntimeMicros) {
     private static final int MAX_STEP_COUNT = 32;
 
     /** A store can stamp events with the earlier time for this long after a step. */
     private static final long PROPAGATION_MICROS = TimeUnit.SECONDS.toMicros(5);
 
+    /** This long after a downtime, a backward jump of the clocks is more likely a fault than a correction. */
+    private static final long UNDO_PERIOD_MICROS = TimeUnit.DAYS.toMicros(1);
+
     /**
      * The cluster time was set forward by {@code sizeMicros}, to {@code endMicros}.
      *
-     * @param assumedDowntime whether all nodes were stopped, and no operator has confirmed their clocks since
+     * @param assumedDowntime whether all nodes were stopped, and since then no operator has confirmed their clocks and
+     *     no downtime has been undone
      */
     public record Step(long endMicros, long sizeMicros, boolean assumedDowntime) {}
 
     public static ClockState createInitial(long timeMicros) {
-        return new ClockState(1, timeMicros, List.of(), timeMicros, false);
+        return new ClockState(1, timeMicros, List.of(), timeMicros, false, 0);
     }
 
     ClockState withOrigin(long newOriginMicros) {
-        return new ClockState(version, timeMicros, steps, newOriginMicros, provisional);
+        return new ClockState(version, timeMicros, steps, newOriginMicros, provisional, undoneDowntimeMicros);
     }
 
     public ClockState withTime(long newTimeMicros) {
-        return new ClockState(version, newTimeMicros, steps, originMicros, provisional);
+        return new ClockState(version, newTimeMicros, steps, originMicros, provisional, undoneDowntimeMicros);
     }
 
     public ClockState withProvisional(boolean newProvisional) {
-        return new ClockState(version, timeMicros, steps, originMicros, newProvisional);
+        return new ClockState(version, timeMicros, steps, originMicros, newProvisional, undoneDowntimeMicros);
+    }
+
+    private ClockState withUndoneDowntime(long newUndoneMicros) {
+        return new ClockState(version, timeMicros, steps, originMicros, provisional, newUndoneMicros);
     }
 
     public ClockState confirmDowntime() {
@@ -59,13 +69,35 @@ public record ClockState(
                         .map(step -> new Step(step.endMicros, step.sizeMicros, false))
                         .toList(),
                 originMicros,
-                false);
+                false,
+                0);
     }
 
     /** Returns the size of the latest step of assumed downtime, or 0. */
     public long getAssumedDowntimeMicros() {
         int index = findAssumedDowntime();
         return index < 0 ? 0 : steps.get(index).sizeMicros;
+    }
+
+    /** Returns the size of the latest assumed downtime if it is recent enough for {@link #undoDowntime}, or 0. */
+    public long getUndoableDowntimeMicros(long nowMicros) {
+        int index = findAssumedDowntime();
+        return index >= 0 && nowMicros - steps.get(index).endMicros <= UNDO_PERIOD_MICROS
+                ? steps.get(index).sizeMicros
+                : 0;
+    }
+
+    /** Sets the time back into the latest assumed downtime. No earlier one stays assumed, so one redo restores the time. */
+    public ClockState undoDowntime(long fromMicros, long toMicros) {
+        return applyStep(fromMicros, toMicros, false)
+                .confirmDowntime()
+                .withProvisional(provisional)
+                .withUndoneDowntime(fromMicros - toMicros);
+    }
+
+    /** Reverts {@link #undoDowntime} by a new step of assumed downtime. */
+    public ClockState redoDowntime(long fromMicros, long toMicros) {
+        return applyStep(fromMicros, toMicros, true).withUndoneDowntime(0);
     }
 
     /** Returns the state after the cluster time is set. A backward step shortens the latest assumed downtime. */
@@ -90,7 +122,8 @@ public record ClockState(
                 toMicros,
                 List.copyOf(newSteps),
                 originMicros - Math.max(fromMicros - toMicros, 0),
-                provisional);
+                provisional,
+                undoneDowntimeMicros);
     }
 
     /** Returns a time such that events with an earlier append time were appended at least {@code ageMicros} ago. */

@@ -40,6 +40,24 @@ class ClockStateTest {
     }
 
     @Test
+    void undoAndRedoOfADowntimeAddNoAge() {
+        long hourMicros = 3600 * SECOND_MICROS;
+        ClockState restarted = ClockState.createInitial(0).applyStep(0, 5 * hourMicros, true);
+        long undoMicros = 5 * hourMicros + 60 * SECOND_MICROS;
+        long redoMicros = undoMicros + 60 * SECOND_MICROS;
+
+        ClockState undone = restarted.undoDowntime(undoMicros, undoMicros - hourMicros);
+        ClockState redone = undone.redoDowntime(redoMicros - hourMicros, redoMicros);
+
+        assertThat(undone.undoneDowntimeMicros()).isEqualTo(hourMicros);
+        assertThat(undone.confirmDowntime().undoneDowntimeMicros()).isZero();
+        assertThat(redone.undoneDowntimeMicros()).isZero();
+        assertThat(redone.computeAgeCutoff(redoMicros, 30 * SECOND_MICROS))
+                .isEqualTo(redoMicros - hourMicros - 30 * SECOND_MICROS);
+        assertThat(redone.computeAgeCutoff(redoMicros, 120 * SECOND_MICROS)).isZero();
+    }
+
+    @Test
     void stepDelaysOnlyTheEventsBeforeIt() {
         ClockState state = ClockState.createInitial(0).applyStep(0, 1000 * SECOND_MICROS, false);
 
