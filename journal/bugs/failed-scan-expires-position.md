@@ -12,7 +12,7 @@ A slow read had the same effect when two truncations overlapped, as a client's r
 then found none, but still found the segments, which stay until the next index update. It saved other ends for the same mark, and conflicting ends are ignored.
 
 **Fix.** A failed scan saves nothing, and the start advances only in time, as after a failed save. That alone expires the events and deletes their chunks.
-A scan also saves nothing if the start has passed a mark before it has read the previous ends.
+A scan also saves nothing if the start has passed a mark before it saves ([deposed-leader-overwrites-ends](deposed-leader-overwrites-ends.md)).
 
 Ends without entries remain for a segment that is already removed or is not sealed, since no later scan could pass it. That occurred in none of 200 simulated restores
 with random scales and truncations.

@@ -22,6 +22,8 @@ import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.LineageMark;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.StreamConfig;
+import io.tierstream.testkit.SimulatedConsensus;
+import io.tierstream.testkit.SimulatedProcess;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -140,6 +142,39 @@ class FailedAncestorScanTest {
         appendEvent("a");
 
         assertThat(readFromCut()).hasSize(1);
+    }
+
+    /** The deposed leader's state keeps the previous start, whose segments its successor removes during the scan. */
+    @Test
+    void deposedLeaderSavesNoEnds() {
+        createCaughtUpCut(SHORT_MANIFEST_INTERVAL, StreamConfig.DEFAULT.withRetention(20_000, 0));
+        createLineageMarks();
+        appendEvent("z");
+        scenario.world.runFor(Duration.ofSeconds(60));
+        List<String> previousKeys = listKeys("/ends-");
+        var readCount = new AtomicInteger();
+        scenario.getCluster()
+                .getObjectStore()
+                .setReadDelay(key ->
+                        key.contains("/ends-") && readCount.getAndIncrement() == 0 ? TimeUnit.SECONDS.toNanos(2) : 0);
+        createLineageMarks();
+        appendEvent("z");
+        scenario.world.runUntil(() -> readCount.get() == 1, Duration.ofSeconds(60));
+
+        SimulatedConsensus consensus = scenario.getCluster().getConsensus();
+        int leaderId = consensus.getLeaderId();
+        SimulatedProcess leader =
+                scenario.getCluster().getNodes().get(leaderId - 1).getProcess();
+        leader.pause();
+        consensus.setPortClosed(leaderId, true);
+        scenario.world.runFor(Duration.ofSeconds(20));
+        List<String> successorKeys = listKeys("/ends-");
+        assertThat(successorKeys).hasSize(1).isNotEqualTo(previousKeys);
+        leader.resume();
+        scenario.world.runFor(Duration.ofSeconds(20));
+
+        assertThat(listKeys("/ends-")).isEqualTo(successorKeys);
+        assertThat(readFromCut()).isEmpty();
     }
 
     /** No later scan could pass a segment that a container has already removed. */

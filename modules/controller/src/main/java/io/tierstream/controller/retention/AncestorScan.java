@@ -1,5 +1,7 @@
 package io.tierstream.controller.retention;
 
+import io.tierstream.controller.state.Command;
+import io.tierstream.controller.state.Proposer;
 import io.tierstream.controller.state.StreamState;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Failure;
@@ -37,6 +39,7 @@ final class AncestorScan {
     private static final int MAX_SEGMENTS_PER_REQUEST = 1024;
 
     private final ContainerClient containers;
+    private final Proposer proposer;
     private final StreamState stream;
     private final long startIdLimit;
     private final long segmentIdLimit;
@@ -53,11 +56,13 @@ final class AncestorScan {
      */
     AncestorScan(
             ContainerClient containers,
+            Proposer proposer,
             StreamState stream,
             LineageMark mark,
             long requestTimeoutNanos,
             Consumer<Boolean> callback) {
         this.containers = containers;
+        this.proposer = proposer;
         this.stream = stream;
         this.startIdLimit = stream.getStart().getSegmentIdLimit();
         this.segmentIdLimit = mark.getSegmentIdLimit();
@@ -71,10 +76,6 @@ final class AncestorScan {
         LineageMark start = stream.getStart();
         var request = new FindAncestorEnds(stream.getInfo().streamId(), start.getSegmentIdLimit());
         sendRequest(stream.getHomeContainerId(), request, FoundAncestorEnds.class, found -> {
-            if (hasStartAdvanced()) {
-                callback.accept(false); // The ends may have been deleted before they were read.
-                return;
-            }
             Map<Long, AncestorEnds.Entry> startEntries = new TreeMap<>();
             found.ends().entries().forEach(entry -> startEntries.put(entry.segmentId(), entry));
             for (SegmentInfo segment : start.segments()) {
@@ -96,7 +97,7 @@ final class AncestorScan {
 
     private void scanNextSegments() {
         if (pendingSegments.isEmpty()) {
-            saveEnds(ends.createEntries(markSegments));
+            runIfStartIsCurrent(() -> saveEnds(ends.createEntries(markSegments)));
             return;
         }
         int containerId = pendingSegments.firstEntry().getValue().containerId();
@@ -141,21 +142,28 @@ final class AncestorScan {
         });
     }
 
-    private boolean hasStartAdvanced() {
-        return stream.getStart().getSegmentIdLimit() != startIdLimit;
+    /**
+     * A truncation that has passed a mark may have deleted the ends and segments that this scan has read, and saved other ends for
+     * the same mark. The barrier detects that of a later leader, which this voter's state may lack.
+     */
+    private void runIfStartIsCurrent(Runnable action) {
+        proposer.submitCommand(new Command.Barrier(), result -> {
+            if (result instanceof Failure || stream.getStart().getSegmentIdLimit() != startIdLimit) {
+                callback.accept(false);
+            } else {
+                action.run();
+            }
+        });
     }
 
     private void abortScan(String reason) {
-        if (hasStartAdvanced()) {
-            callback.accept(
-                    false); // A concurrent truncation has removed segments, and may have saved this mark's ends.
-            return;
-        }
-        LOGGER.warn(
-                "All positions in the removed segments of stream='{}' expire, also those with a key filter: {}",
-                stream.getInfo().name(),
-                reason);
-        saveEnds(List.of());
+        runIfStartIsCurrent(() -> {
+            LOGGER.warn(
+                    "All positions in the removed segments of stream='{}' expire, also those with a key filter: {}",
+                    stream.getInfo().name(),
+                    reason);
+            saveEnds(List.of());
+        });
     }
 
     private void saveEnds(List<AncestorEnds.Entry> savedEntries) {

@@ -354,7 +354,7 @@ public final class RetentionManager {
                     }
                     long timeoutNanos =
                             configVersion == null ? REQUEST_SCAN_TIMEOUT_NANOS : BACKGROUND_MEASURE_TIMEOUT_NANOS;
-                    new AncestorScan(containers, stream, mark, timeoutNanos, submitAction).startScan();
+                    new AncestorScan(containers, proposer, stream, mark, timeoutNanos, submitAction).startScan();
                 });
     }
 
